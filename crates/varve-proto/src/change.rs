@@ -1,0 +1,163 @@
+//! Operations that change the namespace.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttributeChanges, DirectoryHandle, Errno, FileHandle, FileKind, Name, Node, Permissions,
+    ServerId, ServerSet, Timestamp,
+};
+
+/// The layout of a new directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LayoutRequest {
+    /// The parent's default stripe count.
+    Default,
+    /// 1 for a single directory, -1 for the reachable servers (at most 16), or an exact count.
+    StripeCount(i16),
+    /// Exactly these servers.
+    Servers(ServerSet),
+}
+
+/// The type and the fixed contents of a new file.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NewFile {
+    Regular,
+    Symlink {
+        #[serde(with = "serde_bytes")]
+        target: Vec<u8>,
+    },
+    Fifo,
+    Socket,
+    CharacterDevice {
+        device: u32,
+    },
+    BlockDevice {
+        device: u32,
+    },
+}
+
+impl NewFile {
+    pub fn get_kind(&self) -> FileKind {
+        match self {
+            Self::Regular => FileKind::Regular,
+            Self::Symlink { .. } => FileKind::Symlink,
+            Self::Fifo => FileKind::Fifo,
+            Self::Socket => FileKind::Socket,
+            Self::CharacterDevice { .. } => FileKind::CharacterDevice,
+            Self::BlockDevice { .. } => FileKind::BlockDevice,
+        }
+    }
+}
+
+/// What to do with one extended attribute.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum XattrChange {
+    Set(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// `XATTR_CREATE`: fails with `EEXIST` if the attribute exists.
+    Create(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// `XATTR_REPLACE`: fails with `ENODATA` if it does not.
+    Replace(#[serde(with = "serde_bytes")] Vec<u8>),
+    Remove,
+}
+
+/// An atomic change. Modes are final: the client has applied its umask.
+///
+/// A removed directory or a file without links gives `ENOENT` wherever its handle is used.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Change {
+    /// Exclusive create, mknod and symlink.
+    Create {
+        parent: DirectoryHandle,
+        name: Name,
+        file: NewFile,
+        mode: u16,
+    },
+    Mkdir {
+        parent: DirectoryHandle,
+        name: Name,
+        mode: u16,
+        layout: LayoutRequest,
+    },
+    Link {
+        file: FileHandle,
+        parent: DirectoryHandle,
+        name: Name,
+    },
+    Unlink {
+        parent: DirectoryHandle,
+        name: Name,
+    },
+    Rmdir {
+        parent: DirectoryHandle,
+        name: Name,
+    },
+    Rename {
+        source_parent: DirectoryHandle,
+        source_name: Name,
+        target_parent: DirectoryHandle,
+        target_name: Name,
+        no_replace: bool,
+    },
+    SetAttributes {
+        node: Node,
+        changes: AttributeChanges,
+    },
+    /// Names start with `user.` (regular files and directories), or `trusted.` or `security.`
+    /// (set by root only). Other prefixes give `EOPNOTSUPP`.
+    ChangeXattr {
+        node: Node,
+        #[serde(with = "serde_bytes")]
+        name: Vec<u8>,
+        change: XattrChange,
+    },
+}
+
+impl Change {
+    /// Returns the coordinator. It depends on the request alone, so a retry reaches the same one.
+    pub fn get_coordinator(&self) -> ServerId {
+        match self {
+            Self::Create { parent, name, .. }
+            | Self::Mkdir { parent, name, .. }
+            | Self::Link { parent, name, .. }
+            | Self::Unlink { parent, name }
+            | Self::Rmdir { parent, name }
+            | Self::Rename { source_parent: parent, source_name: name, .. } => {
+                parent.get_entry_server(name)
+            }
+            Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {
+                node.get_inode().get_home()
+            }
+        }
+    }
+
+    /// Returns the entry whose lease the sender gives up by sending this change, which saves a
+    /// revocation. At each transmission, the client drops that entry from its cache and voids the
+    /// grants in flight for it, as for `ServerMessage::Revoke`.
+    pub fn get_released_entry(&self) -> Option<(&DirectoryHandle, &Name)> {
+        match self {
+            Self::Rmdir { parent, name }
+            | Self::Rename { source_parent: parent, source_name: name, .. } => Some((parent, name)),
+            _ => None,
+        }
+    }
+}
+
+/// What a successful change returns.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChangeOutput {
+    Done,
+    /// From `Create` and `Mkdir`. All three timestamps of the new inode equal `time`.
+    Created {
+        node: Node,
+        permissions: Permissions,
+        time: Timestamp,
+    },
+}
+
+/// The final result of a change. It is stored, and a retry receives it again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeReply {
+    pub result: Result<ChangeOutput, Errno>,
+    /// Participants of the committed transaction.
+    pub participant_count: u8,
+}

@@ -1,0 +1,36 @@
+//! Identifiers, messages and records of Varve, and their encoding.
+//!
+//! Every type is encoded with `postcard`, so the order of fields and variants is part of the
+//! format: add variants at the end, and change [`WIRE_VERSION`] or [`DISK_VERSION`] otherwise.
+
+mod attributes;
+mod change;
+pub mod codec;
+mod errno;
+mod identifier;
+pub mod limits;
+mod message;
+mod name;
+mod node;
+mod query;
+mod server_set;
+mod status;
+mod time;
+
+pub use attributes::*;
+pub use change::*;
+pub use errno::*;
+pub use identifier::*;
+pub use message::*;
+pub use name::*;
+pub use node::*;
+pub use query::*;
+pub use server_set::*;
+pub use status::*;
+pub use time::*;
+
+/// Version of all messages. Both ends of a connection must have the same one.
+pub const WIRE_VERSION: u32 = 1;
+
+/// Version of log records and store contents.
+pub const DISK_VERSION: u32 = 1;

@@ -1,0 +1,32 @@
+//! Limits on every size that a client controls, and the terms that both sides must agree on.
+
+use std::time::Duration;
+
+/// Metadata servers in one cluster.
+pub const MAX_SERVER_COUNT: usize = 128;
+/// Stripes of a directory whose stripe count is -1.
+pub const MAX_AUTOMATIC_STRIPE_COUNT: usize = 16;
+/// Bytes in a name, and in the name of an extended attribute.
+pub const MAX_NAME_BYTES: usize = 255;
+/// Bytes in a path or a symbolic link's target.
+pub const MAX_PATH_BYTES: usize = 4095;
+/// Symbolic links that one path walk follows.
+pub const MAX_SYMLINK_DEPTH: usize = 40;
+/// Hard links to one file.
+pub const MAX_LINK_COUNT: u32 = i32::MAX as u32;
+/// Bytes in the value of one extended attribute.
+pub const MAX_XATTR_VALUE_BYTES: usize = 64 << 10;
+/// Bytes in all names and values of one inode's extended attributes.
+pub const MAX_XATTR_TOTAL_BYTES: usize = 128 << 10;
+/// Supplementary groups of a caller.
+pub const MAX_GROUP_COUNT: usize = 1024;
+/// Slots in a session, and so unacknowledged changes from one client to one server.
+pub const MAX_SLOT_COUNT: u32 = 1 << 16;
+/// Bytes in one frame.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+
+/// Validity of a client's lease on a server, from the send time of its renewal request.
+pub const LEASE_TERM: Duration = Duration::from_secs(1);
+/// Upper bound on the use of one cached entry, from the send time of its lookup. It lets the
+/// server forget grants.
+pub const GRANT_LIFETIME: Duration = Duration::from_secs(60);

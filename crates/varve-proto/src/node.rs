@@ -1,0 +1,119 @@
+//! Handles: the immutable facts that an entry holds about the inode that it names.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{InodeId, Name, ServerId, ServerSet};
+
+/// Type of an inode that is not a directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum FileKind {
+    Regular,
+    Symlink,
+    Fifo,
+    Socket,
+    CharacterDevice,
+    BlockDevice,
+}
+
+/// Any inode other than a directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileHandle {
+    pub inode: InodeId,
+    pub kind: FileKind,
+}
+
+/// How a directory's entries are placed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LayoutKind {
+    /// All entries are on the home server.
+    Single,
+    /// The name's hash selects one of the servers.
+    Striped,
+    /// Each server holds all entries. Only the root has this layout.
+    Replicated,
+}
+
+/// A directory. The handle is the same for the directory's whole life.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DirectoryHandle {
+    pub inode: InodeId,
+    /// The servers that hold a stripe or a replica. The inode's home is one of them.
+    pub servers: ServerSet,
+    /// The rank at creation. Ranks only decrease, so it is an upper bound on the current one.
+    pub initial_rank: i64,
+}
+
+impl DirectoryHandle {
+    /// Returns the root of a cluster that was formatted with `initial_server_count` servers.
+    pub fn create_root(initial_server_count: usize) -> Self {
+        let servers = ServerSet::from_count(initial_server_count.min(2));
+        Self { inode: InodeId::ROOT, servers, initial_rank: i64::MIN }
+    }
+
+    #[inline]
+    pub fn get_layout_kind(&self) -> LayoutKind {
+        if self.inode == InodeId::ROOT {
+            LayoutKind::Replicated
+        } else if self.servers.len() == 1 {
+            LayoutKind::Single
+        } else {
+            LayoutKind::Striped
+        }
+    }
+
+    /// Returns the servers that hold the entry `name`: one, or each replica of the root.
+    #[inline]
+    pub fn get_entry_servers(&self, name: &Name) -> ServerSet {
+        if self.inode == InodeId::ROOT {
+            return self.servers;
+        }
+        // The low bits select the stripe, so each stripe spans the whole listing order.
+        let index = (u64::from(name.get_hash() as u32) * self.servers.len() as u64) >> 32;
+        self.servers.iter().nth(index as usize).unwrap_or(self.inode.get_home()).into()
+    }
+
+    /// Returns the server that coordinates changes to the entry `name`.
+    #[inline]
+    pub fn get_entry_server(&self, name: &Name) -> ServerId {
+        self.get_entry_servers(name).get_first().unwrap_or(self.inode.get_home())
+    }
+}
+
+/// What an entry names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Node {
+    File(FileHandle),
+    Directory(DirectoryHandle),
+}
+
+impl Node {
+    #[inline]
+    pub fn get_inode(&self) -> InodeId {
+        match self {
+            Self::File(file) => file.inode,
+            Self::Directory(directory) => directory.inode,
+        }
+    }
+
+    #[inline]
+    pub fn is_directory(&self) -> bool {
+        matches!(self, Self::Directory(_))
+    }
+
+    /// Returns the servers that answer reads of the inode: its home, or each replica of the root.
+    #[inline]
+    pub fn get_home_servers(&self) -> ServerSet {
+        match self {
+            Self::Directory(directory) if directory.inode == InodeId::ROOT => directory.servers,
+            _ => self.get_inode().get_home().into(),
+        }
+    }
+}
+
+/// One entry of a directory.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub name: Name,
+    pub node: Node,
+}

@@ -1,0 +1,103 @@
+//! Operations that read the namespace.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attributes, DirectoryEntry, DirectoryHandle, FileHandle, Name, Node, Permissions, ServerId,
+    ServerSet, ServerStatus,
+};
+
+/// A snapshot of one large stripe, held by its server while clients page through it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ListingId {
+    pub directory: DirectoryHandle,
+    pub server: ServerId,
+    /// The stripe's version. If the server lost the snapshot and the stripe still has this
+    /// version, it takes a new one; otherwise `ReadListing` gives `ESTALE`.
+    pub version: u64,
+}
+
+/// Where a page starts. Entries are in the order of `Name`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ListingCursor {
+    /// At the first name whose hash is this value or more.
+    AtHash(u64),
+    After(Name),
+}
+
+/// A linearizable read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Reads one entry and touches no other server. Returns `Entry`.
+    Lookup { parent: DirectoryHandle, name: Name, requests_lease: bool },
+    /// Reads an entry and its inode at one instant. Returns `Attributes`.
+    Stat { parent: DirectoryHandle, name: Name },
+    /// For a directory, reads all stripes at one instant. Returns `Attributes`.
+    GetAttributes { node: Node },
+    /// Reads owner and mode from the home server alone. Returns `Permissions`.
+    GetPermissions { node: Node },
+    /// Returns `Bytes`.
+    ReadLink { file: FileHandle },
+    /// Returns `Bytes`.
+    GetXattr {
+        node: Node,
+        #[serde(with = "serde_bytes")]
+        name: Vec<u8>,
+    },
+    /// Returns `Bytes`: each name followed by NUL, sorted.
+    ListXattrs { node: Node },
+    /// Takes a snapshot of all stripes at one instant. Requires read permission. Returns `Listing`.
+    OpenListing { directory: DirectoryHandle },
+    /// Returns `Page`. The permission check is that of `OpenListing`, at the snapshot's instant.
+    ReadListing { listing: ListingId, cursor: ListingCursor },
+    /// Returns `Status`.
+    GetStatus { server: ServerId },
+}
+
+impl Query {
+    /// Returns the servers that can answer. There are two for the root, and either is sufficient.
+    pub fn get_servers(&self) -> ServerSet {
+        match self {
+            Self::Lookup { parent, name, .. } | Self::Stat { parent, name } => {
+                parent.get_entry_servers(name)
+            }
+            Self::GetAttributes { node }
+            | Self::GetPermissions { node }
+            | Self::GetXattr { node, .. }
+            | Self::ListXattrs { node } => node.get_home_servers(),
+            Self::ReadLink { file } => file.inode.get_home().into(),
+            Self::OpenListing { directory } => Node::Directory(*directory).get_home_servers(),
+            Self::ReadListing { listing, .. } => listing.server.into(),
+            Self::GetStatus { server } => (*server).into(),
+        }
+    }
+}
+
+/// A directory's contents at one instant: `entries` plus the contents of each of `listings`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub attributes: Attributes,
+    /// The entries of all small stripes, in the order of `Name`.
+    pub entries: Vec<DirectoryEntry>,
+    /// One snapshot for each large stripe. Release each with `ClientMessage::CloseListing`.
+    pub listings: Vec<ListingId>,
+}
+
+/// What a successful query returns.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QueryOutput {
+    /// `lease` is set if the client may cache the entry, and holds the parent's permissions.
+    Entry {
+        node: Node,
+        lease: Option<Permissions>,
+    },
+    Attributes(Attributes),
+    Permissions(Permissions),
+    Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
+    Listing(Box<Listing>),
+    Page {
+        entries: Vec<DirectoryEntry>,
+        is_last: bool,
+    },
+    Status(Box<ServerStatus>),
+}
