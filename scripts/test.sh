@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Runs all tests. Arguments go to `cargo test`.
+# The release profile shares its build of RocksDB with `cargo build --release`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install-packages.sh fuse3 iproute2
+cargo test --release --workspace --locked --no-fail-fast "$@"
