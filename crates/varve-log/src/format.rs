@@ -1,0 +1,137 @@
+//! Byte layout of the header file and of fragment headers. Integers are little-endian.
+
+use crate::LogError;
+
+/// Version of the layout in this module. The payload has its own version.
+pub const LOG_VERSION: u32 = 1;
+
+pub(crate) const FRAGMENT_HEADER_BYTES: usize = 48;
+const LOG_MAGIC: &[u8; 8] = b"VARVELOG";
+const FRAGMENT_MAGIC: &[u8; 4] = b"VRVF";
+
+pub(crate) fn compute_checksum(bytes: &[u8]) -> u64 {
+    crc_fast::crc64_nvme(bytes)
+}
+
+fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
+    Some(u32::from_le_bytes(*bytes.get(offset..)?.first_chunk()?))
+}
+
+fn read_u64(bytes: &[u8], offset: usize) -> Option<u64> {
+    Some(u64::from_le_bytes(*bytes.get(offset..)?.first_chunk()?))
+}
+
+/// Parameters that are fixed when a log is formatted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LogHeader {
+    /// A random number that salts the checksums of fragment headers, so that neither another
+    /// log's segments nor payload bytes that a client chose can pass as a fragment.
+    pub log_id: u64,
+    pub segment_bytes: u32,
+    /// Every fragment starts on a new block, so a torn write cannot damage an earlier batch.
+    /// It must be at least the unit in which the disk writes.
+    pub block_bytes: u32,
+}
+
+impl LogHeader {
+    pub(crate) fn validate_geometry(&self) -> Result<(), LogError> {
+        let Self { segment_bytes, block_bytes, .. } = *self;
+        let is_valid = block_bytes >= 64
+            && block_bytes.is_power_of_two()
+            && segment_bytes > 0
+            && segment_bytes.is_multiple_of(block_bytes);
+        if is_valid {
+            Ok(())
+        } else {
+            Err(LogError::InvalidGeometry { segment_bytes, block_bytes })
+        }
+    }
+
+    pub(crate) fn encode_bytes(&self) -> Vec<u8> {
+        let mut bytes = LOG_MAGIC.to_vec();
+        bytes.extend(LOG_VERSION.to_le_bytes());
+        bytes.extend(self.log_id.to_le_bytes());
+        bytes.extend(self.segment_bytes.to_le_bytes());
+        bytes.extend(self.block_bytes.to_le_bytes());
+        bytes.extend(compute_checksum(&bytes).to_le_bytes());
+        bytes
+    }
+
+    pub(crate) fn decode_bytes(bytes: &[u8]) -> Result<Self, LogError> {
+        let version = read_u32(bytes, 8).filter(|_| bytes.starts_with(LOG_MAGIC));
+        let version = version.ok_or(LogError::DamagedHeader)?;
+        if version != LOG_VERSION {
+            return Err(LogError::UnknownVersion(version));
+        }
+        let decode_fields = || {
+            Some(Self {
+                log_id: read_u64(bytes, 12)?,
+                segment_bytes: read_u32(bytes, 20)?,
+                block_bytes: read_u32(bytes, 24)?,
+            })
+        };
+        let header = decode_fields().filter(|header| header.encode_bytes() == bytes);
+        let header = header.ok_or(LogError::DamagedHeader)?;
+        header.validate_geometry()?;
+        Ok(header)
+    }
+
+    /// Returns the bytes that a fragment with `payload_bytes` occupies in its segment.
+    pub(crate) fn get_padded_size(&self, payload_bytes: usize) -> usize {
+        (FRAGMENT_HEADER_BYTES + payload_bytes).next_multiple_of(self.block_bytes as usize)
+    }
+
+    /// Returns a block that holds a valid header of an empty fragment. It marks unused space.
+    pub(crate) fn create_empty_block(&self) -> Vec<u8> {
+        let mut block = FragmentHeader::default().encode_bytes(self.log_id).to_vec();
+        block.resize(self.block_bytes as usize, 0);
+        block
+    }
+}
+
+/// Describes the part of one batch that lies in one segment. The payload follows it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct FragmentHeader {
+    pub payload_bytes: u32,
+    /// Position of the payload's first byte.
+    pub position: u64,
+    /// Position of the batch's first byte. The log was durable up to it when the batch was written.
+    pub batch_start: u64,
+    pub batch_end: u64,
+    pub payload_checksum: u64,
+}
+
+impl FragmentHeader {
+    pub(crate) fn get_end(&self) -> u64 {
+        self.position + u64::from(self.payload_bytes)
+    }
+
+    pub(crate) fn encode_bytes(&self, log_id: u64) -> [u8; FRAGMENT_HEADER_BYTES] {
+        let mut bytes = [0; FRAGMENT_HEADER_BYTES];
+        bytes[0..4].copy_from_slice(FRAGMENT_MAGIC);
+        bytes[4..8].copy_from_slice(&self.payload_bytes.to_le_bytes());
+        bytes[8..16].copy_from_slice(&self.position.to_le_bytes());
+        bytes[16..24].copy_from_slice(&self.batch_start.to_le_bytes());
+        bytes[24..32].copy_from_slice(&self.batch_end.to_le_bytes());
+        bytes[32..40].copy_from_slice(&self.payload_checksum.to_le_bytes());
+        let checksum = compute_checksum(&bytes[..40]) ^ log_id;
+        bytes[40..48].copy_from_slice(&checksum.to_le_bytes());
+        bytes
+    }
+
+    /// Returns `None` unless `block` starts with an intact header of the log `log_id`.
+    pub(crate) fn decode_bytes(block: &[u8], log_id: u64) -> Option<Self> {
+        if !block.starts_with(FRAGMENT_MAGIC)
+            || read_u64(block, 40)? != compute_checksum(&block[..40]) ^ log_id
+        {
+            return None;
+        }
+        Some(Self {
+            payload_bytes: read_u32(block, 4)?,
+            position: read_u64(block, 8)?,
+            batch_start: read_u64(block, 16)?,
+            batch_end: read_u64(block, 24)?,
+            payload_checksum: read_u64(block, 32)?,
+        })
+    }
+}

@@ -1,0 +1,89 @@
+//! The file operations that the log needs, and their implementation on a real directory.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use rustix::fs::{Advice, fadvise};
+
+/// One directory of files. Clones refer to the same directory.
+pub trait Storage: Clone {
+    type File;
+
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Creates an empty file. Its name is durable after [`Storage::sync_directory`].
+    fn create_file(&self, name: &str) -> io::Result<Self::File>;
+    fn open_file(&self, name: &str, is_writable: bool) -> io::Result<Self::File>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    fn sync_directory(&self) -> io::Result<()>;
+
+    fn get_size(&self, file: &Self::File) -> io::Result<u64>;
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, file: &Self::File, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    fn write_at(&self, file: &Self::File, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the file's contents and size durable.
+    fn sync_file(&self, file: &Self::File) -> io::Result<()>;
+    /// Makes later reads come from the disk. After a failed fsync, Linux keeps the unwritten
+    /// pages in its cache and marks them clean, so they would look durable to the next process.
+    fn drop_cache(&self, file: &Self::File) -> io::Result<()>;
+}
+
+/// A directory of the local file system.
+#[derive(Debug, Clone)]
+pub struct DirectoryStorage {
+    directory: PathBuf,
+}
+
+impl DirectoryStorage {
+    /// `directory` must exist.
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into() }
+    }
+}
+
+impl Storage for DirectoryStorage {
+    type File = File;
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.directory)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<File> {
+        File::create_new(self.directory.join(name))
+    }
+
+    fn open_file(&self, name: &str, is_writable: bool) -> io::Result<File> {
+        File::options().read(true).write(is_writable).open(self.directory.join(name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.directory.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(&self.directory)?.sync_all()
+    }
+
+    fn get_size(&self, file: &File) -> io::Result<u64> {
+        Ok(file.metadata()?.len())
+    }
+
+    fn read_at(&self, file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        file.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        file.write_all_at(bytes, offset)
+    }
+
+    fn sync_file(&self, file: &File) -> io::Result<()> {
+        file.sync_data()
+    }
+
+    fn drop_cache(&self, file: &File) -> io::Result<()> {
+        Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+    }
+}
