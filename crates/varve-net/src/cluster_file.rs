@@ -1,0 +1,266 @@
+//! The cluster file, `cluster.toml`.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use varve_proto::DirectoryHandle;
+use varve_proto::limits::MAX_SERVER_COUNT;
+
+use crate::{CredentialError, Role, ServerAddress, ServerKind, TlsCredentials};
+
+/// The name that setup gives to the cluster file.
+pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+/// Bytes in a cluster file.
+pub const MAX_CLUSTER_FILE_BYTES: u64 = 1 << 20;
+/// Data servers in one cluster.
+pub const MAX_DATA_SERVER_COUNT: usize = 4096;
+
+/// A random number that distinguishes clusters. Its text form is 16 hexadecimal digits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    pub fn generate_random() -> Self {
+        let mut bytes = [0; 8];
+        let random = crate::credentials::create_provider().secure_random;
+        random.fill(&mut bytes).expect("the kernel provides random bytes");
+        Self(u64::from_le_bytes(bytes))
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match u64::from_str_radix(&text, 16) {
+            Ok(value) if text.len() == 16 && !text.starts_with('+') => Ok(Self(value)),
+            _ => Err(format!("cluster_id {text:?} is not 16 hexadecimal digits")),
+        }
+    }
+}
+
+/// One server. Its index is its position in the list of its kind.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerEntry {
+    /// `HOST:PORT`, with an IPv6 address in brackets.
+    pub address: String,
+    /// Where the server exports Prometheus metrics, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_address: Option<String>,
+}
+
+impl ServerEntry {
+    pub fn new(address: impl Into<String>) -> Self {
+        Self { address: address.into(), metrics_address: None }
+    }
+}
+
+/// The contents of a cluster file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub cluster_id: ClusterId,
+    /// The count of metadata servers at creation. It fixes the root's handle, so it never changes.
+    pub initial_server_count: usize,
+    /// Whether servers treat a client's root user as `nobody`.
+    #[serde(default)]
+    pub root_squash: bool,
+    /// Relative to `base_directory`. Only servers and administrators need this file.
+    pub server_credentials: PathBuf,
+    /// Relative to `base_directory`.
+    pub client_credentials: PathBuf,
+    pub metadata_servers: Vec<ServerEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub data_servers: Vec<ServerEntry>,
+    /// The directory that contains the cluster file.
+    #[serde(skip)]
+    pub base_directory: PathBuf,
+}
+
+/// A cluster file that cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterFileError {
+    #[error("cluster file {path:?}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("cluster file {path:?} is invalid: {cause}")]
+    Invalid { path: PathBuf, cause: String },
+    #[error(transparent)]
+    Credentials(#[from] CredentialError),
+}
+
+impl ClusterConfig {
+    /// Returns the configuration of a new cluster, with a random ID. Writes nothing.
+    pub fn new(metadata_servers: Vec<ServerEntry>, data_servers: Vec<ServerEntry>) -> Self {
+        Self {
+            cluster_id: ClusterId::generate_random(),
+            initial_server_count: metadata_servers.len(),
+            root_squash: false,
+            server_credentials: "server.pem".into(),
+            client_credentials: "client.pem".into(),
+            metadata_servers,
+            data_servers,
+            base_directory: PathBuf::new(),
+        }
+    }
+
+    /// Writes new credentials, and then the cluster file at `path`. Replaces no file.
+    pub fn create_files(mut self, path: &Path) -> Result<Self, ClusterFileError> {
+        let create_io_error = |cause| ClusterFileError::Io { path: path.into(), cause };
+        self.validate().map_err(|cause| ClusterFileError::Invalid { path: path.into(), cause })?;
+        if path.exists() {
+            return Err(create_io_error(io::ErrorKind::AlreadyExists.into()));
+        }
+        self.base_directory = get_parent_directory(path).map_err(create_io_error)?;
+        std::fs::create_dir_all(&self.base_directory).map_err(create_io_error)?;
+        crate::generate_credentials(
+            &self.get_credentials_path(Role::Server),
+            &self.get_credentials_path(Role::Client),
+        )?;
+        self.save_file(path)?;
+        Ok(self)
+    }
+
+    /// Reads and validates the cluster file at `path`.
+    pub fn load_file(path: &Path) -> Result<Self, ClusterFileError> {
+        let create_io_error = |cause| ClusterFileError::Io { path: path.into(), cause };
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_CLUSTER_FILE_BYTES + 1).read_to_end(&mut bytes))
+            .map_err(create_io_error)?;
+        let mut config = Self::parse_bytes(&bytes)
+            .map_err(|cause| ClusterFileError::Invalid { path: path.into(), cause })?;
+        config.base_directory = get_parent_directory(path).map_err(create_io_error)?;
+        Ok(config)
+    }
+
+    /// Parses and validates the contents of a cluster file.
+    pub fn parse_bytes(bytes: &[u8]) -> Result<Self, String> {
+        if bytes.len() as u64 > MAX_CLUSTER_FILE_BYTES {
+            return Err(format!("it is larger than {MAX_CLUSTER_FILE_BYTES} bytes"));
+        }
+        let text = str::from_utf8(bytes).map_err(|error| format!("it is not UTF-8: {error}"))?;
+        let config: Self = toml::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| error.to_string().trim_end().to_owned())?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Replaces the cluster file at `path`, atomically and durably.
+    pub fn save_file(&self, path: &Path) -> Result<(), ClusterFileError> {
+        let create_invalid_error = |cause| ClusterFileError::Invalid { path: path.into(), cause };
+        self.validate().map_err(create_invalid_error)?;
+        let text =
+            toml::to_string(self).map_err(|error| create_invalid_error(error.to_string()))?;
+        replace_file(path, text.as_bytes())
+            .map_err(|cause| ClusterFileError::Io { path: path.into(), cause })
+    }
+
+    pub fn get_root(&self) -> DirectoryHandle {
+        DirectoryHandle::create_root(self.initial_server_count)
+    }
+
+    pub fn get_servers(&self, kind: ServerKind) -> &[ServerEntry] {
+        match kind {
+            ServerKind::Metadata => &self.metadata_servers,
+            ServerKind::Data => &self.data_servers,
+        }
+    }
+
+    pub fn get_server(&self, server: ServerAddress) -> Option<&ServerEntry> {
+        self.get_servers(server.kind).get(usize::from(server.index))
+    }
+
+    pub fn get_credentials_path(&self, role: Role) -> PathBuf {
+        self.base_directory.join(match role {
+            Role::Server => &self.server_credentials,
+            Role::Client => &self.client_credentials,
+        })
+    }
+
+    /// Reads the credentials of `role`, and no others.
+    pub fn load_credentials(&self, role: Role) -> Result<TlsCredentials, CredentialError> {
+        TlsCredentials::load_file(&self.get_credentials_path(role), role)
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        let server_count = self.metadata_servers.len();
+        if !(1..=MAX_SERVER_COUNT).contains(&server_count) {
+            return Err(format!(
+                "metadata_servers has {server_count} entries; expected 1 to {MAX_SERVER_COUNT}"
+            ));
+        }
+        if self.data_servers.len() > MAX_DATA_SERVER_COUNT {
+            return Err(format!("data_servers has more than {MAX_DATA_SERVER_COUNT} entries"));
+        }
+        if !(1..=server_count).contains(&self.initial_server_count) {
+            return Err(format!(
+                "initial_server_count is {}, but metadata_servers has {server_count} entries",
+                self.initial_server_count
+            ));
+        }
+        if self.server_credentials == self.client_credentials {
+            return Err("server_credentials and client_credentials name the same file".into());
+        }
+        let mut addresses = BTreeSet::new();
+        for server in self.metadata_servers.iter().chain(&self.data_servers) {
+            validate_address(&server.address)?;
+            if !addresses.insert(&server.address) {
+                return Err(format!("two servers have the address {:?}", server.address));
+            }
+            server.metrics_address.as_deref().map_or(Ok(()), validate_address)?;
+        }
+        Ok(())
+    }
+}
+
+fn validate_address(address: &str) -> Result<(), String> {
+    let is_host_name = |host: &str| {
+        (1..=253).contains(&host.len())
+            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+    };
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        port.parse::<std::num::NonZeroU16>().is_ok()
+            && (is_host_name(host) || address.parse::<std::net::SocketAddr>().is_ok())
+    });
+    if is_valid {
+        Ok(())
+    } else {
+        Err(format!("address {address:?} is not HOST:PORT with a port from 1 to 65535"))
+    }
+}
+
+/// The result is absolute, so it stays valid when a daemon changes its working directory.
+fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
+    let mut directory = std::path::absolute(path)?;
+    directory.pop();
+    Ok(directory)
+}
+
+fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let directory = get_parent_directory(path)?;
+    let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+    file.write_all(contents)?;
+    file.as_file().set_permissions(PermissionsExt::from_mode(0o644))?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    File::open(directory)?.sync_all()
+}

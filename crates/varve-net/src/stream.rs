@@ -1,0 +1,157 @@
+//! Connections on tokio.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{
+    FrameDecoder, Hello, HelloRefusal, Purpose, ServerIdentity, TlsCredentials, append_frame,
+    describe_tls_error, get_peer_role, get_tls_server_name, parse_hello_reply,
+};
+
+/// Bound on the TLS handshake and the hello exchange together.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
+
+/// Why a connection was not established.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error("{0}")]
+    Io(io::Error),
+    #[error("{}", describe_tls_error(.0))]
+    Tls(rustls::Error),
+    #[error(transparent)]
+    Refused(#[from] HelloRefusal),
+}
+
+impl ConnectError {
+    /// Returns whether the cause is configuration, so that a retry is unlikely to succeed.
+    pub fn is_misconfiguration(&self) -> bool {
+        !matches!(self, Self::Io(_))
+    }
+}
+
+impl From<io::Error> for ConnectError {
+    fn from(error: io::Error) -> Self {
+        error.downcast().map_or_else(Self::Io, Self::Tls)
+    }
+}
+
+/// A connection whose hello exchange has succeeded.
+#[derive(Debug)]
+pub struct Connection {
+    pub stream: TlsStream,
+    /// May hold bytes that followed the hello frame.
+    pub decoder: FrameDecoder,
+}
+
+impl Connection {
+    /// Connects to `address` and sends `hello`, within [`HANDSHAKE_TIMEOUT`].
+    pub async fn connect_server(
+        address: &str,
+        credentials: &TlsCredentials,
+        hello: Hello,
+    ) -> Result<Self, ConnectError> {
+        apply_handshake_timeout(async {
+            Self::start_connection(TcpStream::connect(address).await?, credentials, hello).await
+        })
+        .await
+    }
+
+    /// Performs the connecting side's handshake on `socket`, without a timeout.
+    pub async fn start_connection(
+        socket: TcpStream,
+        credentials: &TlsCredentials,
+        hello: Hello,
+    ) -> Result<Self, ConnectError> {
+        socket.set_nodelay(true)?;
+        let connector = TlsConnector::from(credentials.get_client_config());
+        let stream = connector.connect(get_tls_server_name(), socket).await?.into();
+        let mut connection = Self { stream, decoder: FrameDecoder::default() };
+        let mut output = Vec::new();
+        hello.append_frame(&mut output);
+        write_bytes(&mut connection.stream, &output).await?;
+        parse_hello_reply(connection.read_required_frame().await?)?;
+        Ok(connection)
+    }
+
+    /// Performs the server's handshake on `socket`, within [`HANDSHAKE_TIMEOUT`].
+    pub async fn accept_connection(
+        socket: TcpStream,
+        credentials: &TlsCredentials,
+        identity: &ServerIdentity,
+    ) -> Result<(Self, Purpose), ConnectError> {
+        apply_handshake_timeout(async {
+            socket.set_nodelay(true)?;
+            let stream = TlsAcceptor::from(credentials.get_server_config()).accept(socket).await?;
+            let role = get_peer_role(stream.get_ref().1);
+            let mut connection = Self { stream: stream.into(), decoder: FrameDecoder::default() };
+            let mut reply = Vec::new();
+            let result =
+                identity.answer_hello(connection.read_required_frame().await?, role, &mut reply);
+            write_bytes(&mut connection.stream, &reply).await?;
+            Ok((connection, result?))
+        })
+        .await
+    }
+
+    /// See [`read_frame`].
+    pub async fn read_frame(&mut self) -> io::Result<Option<&[u8]>> {
+        read_frame(&mut self.stream, &mut self.decoder).await
+    }
+
+    /// Like [`Self::read_frame`], but the end of the stream is an error.
+    pub async fn read_required_frame(&mut self) -> io::Result<&[u8]> {
+        self.read_frame().await?.ok_or_else(create_closed_error)
+    }
+
+    /// Sends one frame with the non-empty `payload`.
+    pub async fn write_frame(&mut self, payload: &[u8]) -> io::Result<()> {
+        let mut output = Vec::new();
+        append_frame(&mut output, payload);
+        write_bytes(&mut self.stream, &output).await
+    }
+}
+
+/// Returns the next payload, or `None` if the stream ended between frames. Cancel-safe.
+pub async fn read_frame<'a>(
+    reader: &mut (impl AsyncRead + Unpin),
+    decoder: &'a mut FrameDecoder,
+) -> io::Result<Option<&'a [u8]>> {
+    while !decoder.has_frame()? {
+        let byte_count = match reader.read(decoder.get_read_buffer()).await {
+            // Frames delimit themselves, so TLS's close notification is optional.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => 0,
+            result => result?,
+        };
+        match byte_count {
+            0 if decoder.get_buffered_byte_count() == 0 => return Ok(None),
+            0 => return Err(create_closed_error()),
+            _ => decoder.commit_read(byte_count),
+        }
+    }
+    Ok(decoder.pop_frame()?)
+}
+
+/// Writes `bytes`, which are whole frames, and flushes TLS's buffer.
+pub async fn write_bytes(writer: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    writer.write_all(bytes).await?;
+    writer.flush().await
+}
+
+fn create_closed_error() -> io::Error {
+    io::Error::new(io::ErrorKind::UnexpectedEof, "the other end closed the connection")
+}
+
+async fn apply_handshake_timeout<T>(
+    handshake: impl Future<Output = Result<T, ConnectError>>,
+) -> Result<T, ConnectError> {
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|_| {
+        let message = format!("no handshake within {HANDSHAKE_TIMEOUT:?}");
+        Err(io::Error::new(io::ErrorKind::TimedOut, message).into())
+    })
+}

@@ -1,0 +1,192 @@
+//! Handshakes over loopback sockets: who is accepted, and what each end says about a refusal.
+
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+use varve_net::*;
+use varve_proto::ServerId;
+
+fn create_cluster() -> (TempDir, ClusterConfig) {
+    let directory = tempfile::tempdir().unwrap();
+    let config = ClusterConfig::new(vec![ServerEntry::new("127.0.0.1:1")], Vec::new())
+        .create_files(&directory.path().join(CLUSTER_FILE_NAME))
+        .unwrap();
+    (directory, config)
+}
+
+fn create_hello(config: &ClusterConfig, purpose: Purpose) -> Hello {
+    Hello { expected: ServerIdentity::new(config, ServerId(0)), purpose }
+}
+
+type HandshakeResults =
+    (Result<Connection, ConnectError>, Result<(Connection, Purpose), ConnectError>);
+
+/// Runs a handshake with metadata server 0 of `config`, which holds the credentials of `role`.
+async fn run_handshake(
+    (config, role): (&ClusterConfig, Role),
+    connector: &TlsCredentials,
+    hello: Hello,
+) -> HandshakeResults {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::join!(Connection::connect_server(&address, connector, hello), async {
+        let (socket, _) = listener.accept().await.unwrap();
+        let identity = ServerIdentity::new(config, ServerId(0));
+        Connection::accept_connection(socket, &config.load_credentials(role).unwrap(), &identity)
+            .await
+    })
+}
+
+fn assert_refused_at_both_ends(results: HandshakeResults, expected: HelloRefusal) {
+    for error in [results.0.unwrap_err(), results.1.unwrap_err()] {
+        assert!(matches!(error, ConnectError::Refused(refusal) if refusal == expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn client_exchanges_frames_without_the_server_key() {
+    let (_directory, config) = create_cluster();
+    let client_directory = tempfile::tempdir().unwrap();
+    for name in [CLUSTER_FILE_NAME, "client.pem"] {
+        let path = client_directory.path().join(name);
+        std::fs::copy(config.base_directory.join(name), path).unwrap();
+    }
+    let copy = ClusterConfig::load_file(&client_directory.path().join(CLUSTER_FILE_NAME)).unwrap();
+    let credentials = copy.load_credentials(Role::Client).unwrap();
+    let hello = create_hello(&copy, Purpose::Client);
+    let (client, server) = run_handshake((&config, Role::Server), &credentials, hello).await;
+    let (mut client, (mut server, purpose)) = (client.unwrap(), server.unwrap());
+    assert_eq!(purpose, Purpose::Client);
+
+    let payload = vec![7; 5 << 20];
+    let (written, read) = tokio::join!(client.write_frame(&payload), server.read_frame());
+    written.unwrap();
+    assert!(read.unwrap() == Some(&payload[..]));
+    drop(client);
+    assert_eq!(server.read_frame().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn peer_and_admin_purposes_require_server_credentials() {
+    let (_directory, config) = create_cluster();
+    for purpose in [Purpose::Peer(ServerId(1)), Purpose::Admin] {
+        let hello = create_hello(&config, purpose);
+        let credentials = config.load_credentials(Role::Client).unwrap();
+        let results = run_handshake((&config, Role::Server), &credentials, hello).await;
+        assert_refused_at_both_ends(results, HelloRefusal::ServerCredentialsRequired(purpose));
+
+        let credentials = config.load_credentials(Role::Server).unwrap();
+        let results = run_handshake((&config, Role::Server), &credentials, hello).await;
+        assert_eq!(results.1.unwrap().1, purpose);
+    }
+}
+
+#[tokio::test]
+async fn wrong_identity_is_named_at_both_ends() {
+    let (_directory, config) = create_cluster();
+    let credentials = config.load_credentials(Role::Client).unwrap();
+    let actual = ServerIdentity::new(&config, ServerId(0));
+    let data_server = ServerAddress::from_data_index(0);
+    for (expected, refusal) in [
+        (
+            ServerIdentity { cluster_id: ClusterId(5), ..actual },
+            HelloRefusal::ClusterId { actual: actual.cluster_id, expected: ClusterId(5) },
+        ),
+        (
+            ServerIdentity { initial_server_count: 2, ..actual },
+            HelloRefusal::InitialServerCount { actual: 1, expected: 2 },
+        ),
+        (
+            ServerIdentity { server: ServerId(3).into(), ..actual },
+            HelloRefusal::WrongServer { actual: actual.server, expected: ServerId(3).into() },
+        ),
+        (
+            ServerIdentity { server: data_server, ..actual },
+            HelloRefusal::WrongServer { actual: actual.server, expected: data_server },
+        ),
+    ] {
+        let hello = Hello { expected, purpose: Purpose::Client };
+        let results = run_handshake((&config, Role::Server), &credentials, hello).await;
+        assert_refused_at_both_ends(results, refusal);
+    }
+}
+
+#[tokio::test]
+async fn credentials_of_another_cluster_are_refused_by_the_server() {
+    let (_directory, config) = create_cluster();
+    let (_other_directory, other) = create_cluster();
+    // The other cluster's certificate and key, with this cluster's authority to trust the server.
+    let split_blocks = |config: &ClusterConfig| {
+        let text = std::fs::read_to_string(config.get_credentials_path(Role::Server)).unwrap();
+        text.split_inclusive("END CERTIFICATE-----\n").map(str::to_owned).collect::<Vec<_>>()
+    };
+    let mut blocks = split_blocks(&other);
+    blocks[1] = split_blocks(&config).remove(1);
+    std::fs::write(other.get_credentials_path(Role::Server), blocks.concat()).unwrap();
+
+    let credentials = other.load_credentials(Role::Server).unwrap();
+    let hello = create_hello(&config, Purpose::Peer(ServerId(1)));
+    let (client, server) = run_handshake((&config, Role::Server), &credentials, hello).await;
+    assert!(client.is_err());
+    assert!(server.unwrap_err().to_string().contains("not valid in this cluster"));
+}
+
+#[tokio::test]
+async fn server_with_foreign_or_client_credentials_is_refused() {
+    let (_directory, config) = create_cluster();
+    let (_other_directory, other) = create_cluster();
+    let credentials = config.load_credentials(Role::Client).unwrap();
+    for server in [(&other, Role::Server), (&config, Role::Client)] {
+        let hello = create_hello(&config, Purpose::Client);
+        let (client, server) = run_handshake(server, &credentials, hello).await;
+        assert!(client.unwrap_err().to_string().contains("not valid in this cluster"));
+        assert!(server.unwrap_err().is_misconfiguration());
+    }
+}
+
+#[tokio::test]
+async fn connection_without_credentials_is_refused() {
+    let (_directory, config) = create_cluster();
+    let mut roots = rustls::RootCertStore::empty();
+    let path = config.get_credentials_path(Role::Client);
+    roots.add(CertificateDer::pem_file_iter(path).unwrap().nth(1).unwrap().unwrap()).unwrap();
+    let credentials = config.load_credentials(Role::Server).unwrap();
+    let provider = credentials.get_client_config().crypto_provider().clone();
+    let anonymous = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client_socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (socket, _) = listener.accept().await.unwrap();
+    let identity = ServerIdentity::new(&config, ServerId(0));
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(anonymous));
+    let (_client, server) = tokio::join!(
+        connector.connect(get_tls_server_name(), client_socket),
+        Connection::accept_connection(socket, &credentials, &identity)
+    );
+    assert!(server.unwrap_err().to_string().contains("presented no credentials"));
+}
+
+#[test]
+fn credential_files_are_private_and_never_replaced() {
+    let (_directory, config) = create_cluster();
+    let paths = [Role::Server, Role::Client].map(|role| config.get_credentials_path(role));
+    for path in &paths {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let contents = std::fs::read_to_string(&paths[1]).unwrap();
+    assert!(generate_credentials(&paths[0], &paths[1]).is_err());
+    assert_eq!(std::fs::read_to_string(&paths[1]).unwrap(), contents);
+
+    let error = TlsCredentials::load_file(&paths[1], Role::Server).unwrap_err();
+    assert!(error.to_string().contains("server credentials are required"));
+    std::fs::write(&paths[1], format!("\u{feff}{}", contents.replace('\n', "\r\n"))).unwrap();
+    config.load_credentials(Role::Client).unwrap();
+}
