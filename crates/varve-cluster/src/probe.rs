@@ -1,0 +1,41 @@
+//! Tests whether a server serves.
+
+use std::time::Duration;
+
+use varve_net::{
+    ClusterConfig, Connection, Hello, Purpose, ServerAddress, ServerIdentity, ServerKind,
+    TlsCredentials,
+};
+use varve_proto::codec::encode_value;
+use varve_proto::{ClientMessage, Credentials, Query, ServerId};
+
+/// Bound on one probe, after which the caller checks again that the process lives.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Succeeds if `server` accepts a connection and, for a metadata server, answers a query.
+pub(crate) async fn probe_server(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    server: ServerAddress,
+) -> anyhow::Result<()> {
+    let address = &config.get_servers(server.kind)[usize::from(server.index)].address;
+    let purpose = match server.kind {
+        ServerKind::Metadata => Purpose::Client,
+        ServerKind::Data => Purpose::Data,
+    };
+    let hello = Hello { expected: ServerIdentity::new(config, server), purpose };
+    let probe = async {
+        let mut connection = Connection::connect_server(address, credentials, hello).await?;
+        if server.kind == ServerKind::Metadata {
+            let query = Query::GetStatus { server: ServerId(server.index as u8) };
+            let message =
+                ClientMessage::Query { tag: 0, credentials: Credentials::default(), query };
+            connection.write_frame(&encode_value(&message)).await?;
+            connection.read_required_frame().await?;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(PROBE_TIMEOUT, probe)
+        .await
+        .unwrap_or_else(|_| Err(anyhow::anyhow!("no answer from {address}")))
+}

@@ -1,0 +1,125 @@
+//! Starts server processes and waits until they serve.
+
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use varve_net::{ClusterConfig, Role, ServerAddress, TlsCredentials};
+
+use crate::LocalCluster;
+use crate::local_cluster::run_for_each_server;
+use crate::probe::probe_server;
+
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const PROBE_INTERVAL: Duration = Duration::from_millis(5);
+
+/// A process that this call started, and the size of its log file before that.
+struct StartedServer {
+    child: Child,
+    log_offset: u64,
+}
+
+impl LocalCluster {
+    /// Starts each server that is not running, and returns when all serve.
+    pub fn start_all(&self) -> anyhow::Result<()> {
+        self.start_servers(&self.list_servers()?)
+    }
+
+    /// Starts `server` if it is not running, and returns when it serves.
+    pub fn start_server(&self, server: impl Into<ServerAddress>) -> anyhow::Result<()> {
+        self.start_servers(&[server.into()])
+    }
+
+    /// Starts those of `servers` that are not running, in parallel, and returns when all serve.
+    /// If one cannot start, the others stay running.
+    pub fn start_servers(&self, servers: &[ServerAddress]) -> anyhow::Result<()> {
+        let _lock = self.lock_directory()?;
+        let config = self.load_config()?;
+        let credentials = config.load_credentials(Role::Client)?;
+        run_for_each_server(servers, "start", |server| {
+            config.get_server(server).context("it is not in the cluster file")?;
+            self.wait_until_serving(&config, &credentials, server)
+        })
+    }
+
+    fn wait_until_serving(
+        &self,
+        config: &ClusterConfig,
+        credentials: &TlsCredentials,
+        server: ServerAddress,
+    ) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let deadline = Instant::now() + START_TIMEOUT;
+        let mut started: Option<StartedServer> = None;
+        loop {
+            let Err(probe_error) = runtime.block_on(probe_server(config, credentials, server))
+            else {
+                return Ok(());
+            };
+            if let Some(StartedServer { child, log_offset }) = &mut started {
+                if let Some(status) = child.try_wait()? {
+                    let cause = self.read_exit_cause(server, *log_offset)?;
+                    let log_path = self.get_log_path(server);
+                    bail!("{cause} ({status}; log in {})", log_path.display());
+                }
+            } else if self.find_process(server).is_none() {
+                // Checked in each round: a process that was just killed looks alive at first.
+                started = Some(self.spawn_server(server)?);
+            }
+            if Instant::now() > deadline {
+                bail!("its process does not serve after {START_TIMEOUT:?}: {probe_error:#}");
+            }
+            std::thread::sleep(PROBE_INTERVAL);
+        }
+    }
+
+    fn spawn_server(&self, server: ServerAddress) -> anyhow::Result<StartedServer> {
+        let (log_path, pid_path) = (self.get_log_path(server), self.get_pid_path(server));
+        let log_file = (File::options().create(true).append(true).open(&log_path))
+            .with_context(|| format!("cannot open {}", log_path.display()))?;
+        let log_offset = log_file.metadata()?.len();
+
+        let mut command = self.create_command();
+        command.args(self.create_server_arguments(server)).current_dir("/");
+        command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
+        detach_command(&mut command);
+        let mut child =
+            command.spawn().with_context(|| format!("cannot run {}", self.program.display()))?;
+        if let Err(error) = std::fs::write(&pid_path, format!("{}\n", child.id())) {
+            // Without a pid file, nothing could stop the process later.
+            child.kill().and_then(|()| child.wait())?;
+            bail!("cannot write {}: {error}", pid_path.display());
+        }
+        Ok(StartedServer { child, log_offset })
+    }
+
+    /// Returns the server's error message, or else the last lines of its log after `log_offset`.
+    fn read_exit_cause(&self, server: ServerAddress, log_offset: u64) -> anyhow::Result<String> {
+        let mut bytes = Vec::new();
+        let mut log_file = File::open(self.get_log_path(server))?;
+        log_file.seek(SeekFrom::Start(log_offset))?;
+        log_file.read_to_end(&mut bytes)?;
+        let output = format!("\n{}", String::from_utf8_lossy(&bytes).trim_end());
+        let cause = match output.rsplit_once("\nvarve: ") {
+            Some((_, message)) => message,
+            None => &output[output.rmatch_indices('\n').nth(4).map_or(0, |(index, _)| index)..],
+        };
+        Ok(if cause.trim().is_empty() { "it exited" } else { cause.trim() }.to_owned())
+    }
+}
+
+/// Gives the process its own session, and none of the caller's descriptors above stderr: an
+/// inherited pipe or lock would stay open for as long as the server runs.
+fn detach_command(command: &mut Command) {
+    // SAFETY: the closure makes two system calls, which are safe between fork and exec.
+    unsafe {
+        command.pre_exec(|| {
+            libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
+            rustix::process::setsid()?;
+            Ok(())
+        });
+    }
+}

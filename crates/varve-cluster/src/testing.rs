@@ -1,0 +1,190 @@
+//! Support for end-to-end tests. Every function panics on failure.
+//!
+//! ```no_run
+//! # use varve_cluster::testing::TestCluster;
+//! # use varve_proto::ServerId;
+//! # let program = "varve";
+//! // In varve-cli's tests, `program` is `env!("CARGO_BIN_EXE_varve")`.
+//! let cluster = TestCluster::start(program, 3, 0);
+//! cluster.run_successfully(["mkdir", "/run"]);
+//! cluster.kill_server(ServerId(1)).unwrap();
+//! cluster.start_all().unwrap();
+//! assert_eq!(cluster.run_successfully(["ls", "/"]), "run\n");
+//! ```
+
+use std::ffi::OsStr;
+use std::ops::{Deref, DerefMut, Range};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+use crate::{ClusterSpecification, LocalCluster, PortRange};
+
+/// The ports that tests reserve. They are below the ephemeral range.
+pub const TEST_PORTS: Range<u16> = 10000..20000;
+/// Ports that a test cluster reserves beyond its own, for servers that a test adds.
+const SPARE_PORT_COUNT: usize = 20;
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The result of a finished command.
+#[derive(Debug)]
+pub struct CommandOutput {
+    /// `None` if a signal ended the process.
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl CommandOutput {
+    /// Runs `command` to its end.
+    pub fn capture(command: &mut Command) -> Self {
+        let output = command.stdin(Stdio::null()).output();
+        output.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}")).into()
+    }
+
+    /// Asserts exit status 0, and returns stdout.
+    #[track_caller]
+    pub fn expect_success(self) -> String {
+        assert_eq!(self.exit_code, Some(0), "stdout: {}\nstderr: {}", self.stdout, self.stderr);
+        self.stdout
+    }
+
+    /// Asserts `exit_code`, and that stderr contains each of `expected_texts`.
+    #[track_caller]
+    pub fn expect_failure(&self, exit_code: i32, expected_texts: &[&str]) {
+        assert_eq!(self.exit_code, Some(exit_code), "{self:#?}");
+        for text in expected_texts {
+            assert!(self.stderr.contains(text), "expected {text:?} in stderr: {}", self.stderr);
+        }
+    }
+
+    /// Asserts exit status 0, and parses stdout.
+    #[track_caller]
+    pub fn expect_json(self) -> serde_json::Value {
+        let stdout = self.expect_success();
+        serde_json::from_str(&stdout).unwrap_or_else(|error| panic!("{error}: {stdout}"))
+    }
+}
+
+impl From<std::process::Output> for CommandOutput {
+    fn from(output: std::process::Output) -> Self {
+        Self {
+            exit_code: output.status.code(),
+            stdout: String::from_utf8_lossy(&output.stdout).into_owned(),
+            stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
+        }
+    }
+}
+
+/// A [`LocalCluster`] on reserved ports in a temporary directory. Dropping it unmounts, kills the
+/// servers and removes the directory; during a panic, it first prints the end of each log.
+pub struct TestCluster {
+    cluster: LocalCluster,
+    specification: ClusterSpecification,
+    ports: PortRange,
+    temporary_directory: TempDir,
+}
+
+impl TestCluster {
+    /// Creates and starts a cluster.
+    pub fn start(
+        program: impl Into<PathBuf>,
+        metadata_server_count: usize,
+        data_server_count: usize,
+    ) -> Self {
+        let specification =
+            ClusterSpecification { metadata_server_count, data_server_count, ..Default::default() };
+        let cluster = Self::create(program, specification);
+        cluster.start_all().unwrap();
+        cluster
+    }
+
+    /// Creates a cluster without starting it. Replaces the `base_port` of `specification`.
+    pub fn create(program: impl Into<PathBuf>, specification: ClusterSpecification) -> Self {
+        let cluster = Self::reserve(program, specification);
+        cluster.create_files(cluster.specification).unwrap();
+        cluster
+    }
+
+    /// Reserves ports and an empty directory, for tests that create the cluster themselves.
+    pub fn reserve(program: impl Into<PathBuf>, mut specification: ClusterSpecification) -> Self {
+        let port_count = specification.get_port_count() + SPARE_PORT_COUNT;
+        let ports = PortRange::reserve(TEST_PORTS, port_count).unwrap();
+        specification.base_port = Some(ports.base_port);
+        let temporary_directory = TempDir::with_prefix("varve-test-").unwrap();
+        let directory = temporary_directory.path().join("cluster");
+        std::fs::create_dir(&directory).unwrap();
+        let cluster = LocalCluster::open(program, &directory).unwrap();
+        Self { cluster, specification, ports, temporary_directory }
+    }
+
+    pub fn get_base_port(&self) -> u16 {
+        self.ports.base_port
+    }
+
+    /// Returns a reserved port that no server uses. `index` is below 20.
+    pub fn get_spare_port(&self, index: usize) -> u16 {
+        assert!(index < SPARE_PORT_COUNT);
+        self.ports.base_port + (self.specification.get_port_count() + index) as u16
+    }
+
+    /// Returns a path for the test's own use, outside the cluster's directory.
+    pub fn get_scratch_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.temporary_directory.path().join(name)
+    }
+
+    /// Runs `varve` with `arguments` on this cluster.
+    pub fn run_command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> CommandOutput {
+        CommandOutput::capture(self.create_command().args(arguments))
+    }
+
+    /// Runs `varve` with `arguments`, asserts exit status 0, and returns stdout.
+    #[track_caller]
+    pub fn run_successfully(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> String {
+        self.run_command(arguments).expect_success()
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut LocalCluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        let servers = self.list_servers_with_file(Some("pid")).unwrap_or_default();
+        if std::thread::panicking() {
+            for &server in &servers {
+                let log = std::fs::read_to_string(self.get_log_path(server)).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- {server}\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
+            }
+        }
+        for error in
+            [self.unmount_all(), self.kill_servers(&servers)].into_iter().filter_map(Result::err)
+        {
+            eprintln!("cannot clean up the test cluster: {error:#}");
+        }
+    }
+}
+
+/// Calls `condition` until it holds. Panics with `description` after two minutes.
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + CONDITION_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
