@@ -2,15 +2,17 @@
 //!
 //! A connection is TCP, then TLS 1.3 with certificates on both sides, then length-prefixed frames.
 //! The first frame in each direction is the hello exchange: the connecting side sends a [`Hello`],
-//! and the server replies with [`ServerIdentity::answer_hello`]. Only the `stream` module performs
+//! and the server replies with [`ServerIdentity::answer_hello`]. Only `stream` and `bulk` perform
 //! network I/O, so servers with their own event loop share the rest.
 
+mod bulk;
 mod cluster_file;
 mod credentials;
 mod frame;
 mod hello;
 mod stream;
 
+pub use bulk::*;
 pub use cluster_file::*;
 pub use credentials::*;
 pub use frame::*;

@@ -6,7 +6,11 @@
 mod attributes;
 mod change;
 pub mod codec;
+mod data_layout;
+mod data_message;
 mod errno;
+mod file_data;
+mod file_lock;
 mod identifier;
 pub mod limits;
 mod message;
@@ -19,7 +23,11 @@ mod time;
 
 pub use attributes::*;
 pub use change::*;
+pub use data_layout::*;
+pub use data_message::*;
 pub use errno::*;
+pub use file_data::*;
+pub use file_lock::*;
 pub use identifier::*;
 pub use message::*;
 pub use name::*;

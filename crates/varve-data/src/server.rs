@@ -1,0 +1,115 @@
+//! The `varve data` command: the listener, signals and shutdown.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::signal::unix::{SignalKind, signal};
+use varve_net::{ClusterConfig, Connection, Role, ServerAddress, ServerIdentity, TlsCredentials};
+
+use crate::connection::Service;
+use crate::store::Store;
+
+/// Threads for TLS. Each one handles 1 to 2 GB/s.
+const MAX_NETWORK_THREAD_COUNT: usize = 8;
+
+#[derive(Debug, clap::Args)]
+pub struct DataArgs {
+    /// The cluster file
+    #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
+    pub config: PathBuf,
+    /// This server's index among the data servers, from 0
+    #[arg(long, value_name = "INDEX")]
+    pub server: u16,
+    /// The directory that `varve format` prepared for this server
+    #[arg(long = "dir", value_name = "DIR")]
+    pub directory: PathBuf,
+}
+
+/// Runs a data server until SIGTERM or SIGINT, or until its disk fails.
+pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
+    let config = ClusterConfig::load_file(&args.config)?;
+    let server = ServerAddress::from_data_index(args.server);
+    let entry = config
+        .get_server(server)
+        .with_context(|| format!("cluster file {:?} has no {server}", args.config))?;
+    let credentials = config.load_credentials(Role::Server)?;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let store = Store::open_directory(config.cluster_id, args.server, &args.directory)?;
+    let service = Arc::new(Service::new(store));
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(std::thread::available_parallelism()?.get().min(MAX_NETWORK_THREAD_COUNT))
+        .thread_name("varve-data")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        let mut terminations = signal(SignalKind::terminate())?;
+        let listener = TcpListener::bind(&entry.address)
+            .await
+            .with_context(|| format!("{server} cannot listen on {}", entry.address))?;
+        let disk = service.store.get_status().disk;
+        tracing::info!(server = args.server, address = entry.address, %disk, "serving");
+        let checkpoints = tokio::task::spawn_blocking({
+            let service = service.clone();
+            move || service.store.run_checkpoints()
+        });
+        let identity = ServerIdentity::new(&config, server);
+        tokio::spawn(accept_connections(listener, credentials, identity, service.clone()));
+        tokio::select! {
+            result = checkpoints => result?.with_context(|| format!("{server} stopped")),
+            _ = terminations.recv() => Ok(()),
+            result = tokio::signal::ctrl_c() => Ok(result?),
+        }
+    });
+    // Everything acknowledged is durable, and clients resend the rest.
+    service.store.stop_checkpoints();
+    runtime.shutdown_background();
+    result
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    credentials: TlsCredentials,
+    identity: ServerIdentity,
+    service: Arc<Service>,
+) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let (credentials, service) = (credentials.clone(), service.clone());
+                tokio::spawn(serve_socket(socket, address, credentials, identity, service));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve_socket(
+    socket: TcpStream,
+    address: SocketAddr,
+    credentials: TlsCredentials,
+    identity: ServerIdentity,
+    service: Arc<Service>,
+) {
+    match Connection::accept_connection(socket, &credentials, &identity).await {
+        Ok((connection, _)) => match service.serve_connection(connection.stream).await {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                tracing::warn!(%address, %error, "closed a connection after an invalid request");
+            }
+            _ => {}
+        },
+        Err(error) if error.is_misconfiguration() => {
+            tracing::warn!(%address, %error, "refused a connection");
+        }
+        Err(_) => {}
+    }
+}

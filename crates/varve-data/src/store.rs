@@ -1,0 +1,348 @@
+//! Executes data requests. Every method blocks, and any number of threads may call them.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use anyhow::Context;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use varve_net::ClusterId;
+use varve_proto::{
+    DataOutput, DataRefusal, DataReply, DataRequest, DataServerStatus, DiskId, InodeId,
+    MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, OBJECT_SHARD_COUNT, ObjectRange, ObjectReference,
+    get_size_after_cuts,
+};
+
+use crate::disk::Disk;
+use crate::journal::{Journal, Record, Stopped};
+use crate::objects::{Objects, apply_cut, hash_inode, read_epoch, read_range, start_writeback};
+
+/// Up to this size, writing the bytes twice costs less than the `fsync` calls of a new object.
+const MAX_JOURNALED_WRITE_BYTES: usize = 256 << 10;
+const OBJECT_LOCK_COUNT: usize = 4096;
+/// A connection's further objects are synced at each write.
+const MAX_UNSYNCED_FILE_COUNT: usize = 32;
+
+/// The objects that one connection has written and not synced. Each stays open, because the
+/// kernel forgets a write-back error when it evicts the inode.
+#[derive(Default)]
+pub struct UnsyncedFiles(Mutex<FxHashMap<InodeId, File>>);
+
+enum Failure {
+    Refused(DataRefusal),
+    Stopped,
+}
+
+impl From<Stopped> for Failure {
+    fn from(Stopped: Stopped) -> Self {
+        Self::Stopped
+    }
+}
+
+impl From<DataRefusal> for Failure {
+    fn from(refusal: DataRefusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Refused(match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DataRefusal::NoSpace,
+            _ => {
+                tracing::error!(%error, "a disk operation failed");
+                DataRefusal::Failed(error.to_string())
+            }
+        })
+    }
+}
+
+/// The objects of one data server.
+pub struct Store {
+    disk: Disk,
+    objects: Objects,
+    journal: Journal,
+    /// Held exclusively to change an object and append its record, so replay has the same order.
+    object_locks: Vec<RwLock<()>>,
+    incarnation: u64,
+    start_time: Instant,
+    read_bytes: AtomicU64,
+    written_bytes: AtomicU64,
+    sync_count: AtomicU64,
+}
+
+impl Store {
+    /// Locks the formatted `directory` and replays its journal.
+    pub fn open_directory(
+        cluster_id: ClusterId,
+        server: u16,
+        directory: &Path,
+    ) -> anyhow::Result<Self> {
+        let recover_store = || {
+            let disk = Disk::open_directory(cluster_id, server, directory)?;
+            let objects = Objects::open_directory(disk.get_objects_directory())?;
+            anyhow::Ok(Self {
+                journal: Journal::recover_objects(&disk, &objects)?,
+                disk,
+                objects,
+                object_locks: (0..OBJECT_LOCK_COUNT).map(|_| RwLock::new(())).collect(),
+                incarnation: fastrand::u64(..),
+                start_time: Instant::now(),
+                read_bytes: AtomicU64::new(0),
+                written_bytes: AtomicU64::new(0),
+                sync_count: AtomicU64::new(0),
+            })
+        };
+        recover_store().with_context(|| format!("data server {server} cannot use {directory:?}"))
+    }
+
+    /// Releases journal space until [`Self::stop_checkpoints`]. An error is the cause of a failed
+    /// write or `fsync`, after which the store acknowledges no change.
+    pub fn run_checkpoints(&self) -> anyhow::Result<()> {
+        self.journal.run_checkpoints(&self.disk)
+    }
+
+    pub fn stop_checkpoints(&self) {
+        self.journal.close_journal();
+    }
+
+    pub fn get_status(&self) -> DataServerStatus {
+        let (free_bytes, total_bytes) = self.disk.get_space().unwrap_or_default();
+        DataServerStatus {
+            disk: self.disk.id,
+            incarnation: self.incarnation,
+            uptime_milliseconds: self.start_time.elapsed().as_millis() as u64,
+            free_bytes,
+            total_bytes,
+            read_bytes: self.read_bytes.load(Relaxed),
+            written_bytes: self.written_bytes.load(Relaxed),
+            sync_count: self.sync_count.load(Relaxed),
+        }
+    }
+
+    /// Returns the reply and its payload, or `None` if the request must stay unanswered.
+    pub fn execute_request(
+        &self,
+        request: &DataRequest,
+        payload: &[u8],
+        unsynced_files: &UnsyncedFiles,
+    ) -> Option<(DataReply, Vec<u8>)> {
+        let mut reply_payload = Vec::new();
+        let result = match request {
+            DataRequest::Attach { .. } | DataRequest::GetStatus => {
+                Ok(DataOutput::Status(self.get_status()))
+            }
+            DataRequest::Read { object, range } => self.read_object(object, *range).map(|bytes| {
+                reply_payload = bytes;
+                DataOutput::Done
+            }),
+            DataRequest::Write { object, ranges, sync } => self
+                .write_object(object, ranges, payload, *sync, unsynced_files)
+                .map(|()| DataOutput::Done),
+            DataRequest::Delete { disk, inodes } => {
+                self.delete_objects(*disk, inodes).map(|()| DataOutput::Done)
+            }
+            DataRequest::List { shard, .. } if *shard >= OBJECT_SHARD_COUNT => {
+                Err(DataRefusal::Failed(format!("there is no shard {shard}")).into())
+            }
+            DataRequest::List { shard, after } => self
+                .objects
+                .list_objects(*shard, *after)
+                .map(DataOutput::Objects)
+                .map_err(Into::into),
+        };
+        match result {
+            Ok(output) => Some((Ok(output), reply_payload)),
+            Err(Failure::Refused(refusal)) => Some((Err(refusal), Vec::new())),
+            Err(Failure::Stopped) => None,
+        }
+    }
+
+    fn get_object_lock(&self, inode: InodeId) -> &RwLock<()> {
+        &self.object_locks[hash_inode(inode) % OBJECT_LOCK_COUNT]
+    }
+
+    fn check_disk(&self, expected: DiskId) -> Result<(), DataRefusal> {
+        let actual = self.disk.id;
+        if expected == actual { Ok(()) } else { Err(DataRefusal::WrongDisk { expected, actual }) }
+    }
+
+    /// Locks the object with `lock_object`, and returns its file, if it exists, at exactly
+    /// `object.epoch`. Applies the cuts that this requires.
+    fn open_at_epoch<'a, Guard>(
+        &'a self,
+        object: &ObjectReference,
+        creates_object: bool,
+        lock_object: impl Fn(&'a RwLock<()>) -> Guard,
+    ) -> Result<(Option<File>, Guard), Failure> {
+        self.check_disk(object.disk)?;
+        loop {
+            let guard = lock_object(self.get_object_lock(object.inode));
+            let file = match creates_object {
+                true => Some(self.objects.open_or_create_object(object.inode)?),
+                false => self.objects.open_object(object.inode)?,
+            };
+            let current = file.as_ref().map_or(Ok(0), read_epoch)?;
+            if current > object.epoch {
+                return Err(DataRefusal::StaleEpoch { current }.into());
+            } else if current == object.epoch {
+                return Ok((file, guard));
+            }
+            drop(guard);
+            self.advance_epoch(object)?;
+        }
+    }
+
+    /// Creates a missing object too: its epoch refuses delayed writes from before the cut.
+    fn advance_epoch(&self, object: &ObjectReference) -> Result<(), Failure> {
+        let ObjectReference { inode, epoch, .. } = *object;
+        let _guard = self.get_object_lock(inode).write();
+        let file = self.objects.open_or_create_object(inode)?;
+        let current = read_epoch(&file)?;
+        if current < epoch {
+            let size = get_size_after_cuts(&object.cuts, current).unwrap_or(u64::MAX);
+            let record = Record::Cut { inode, epoch, size };
+            self.journal.commit_then_apply(&record, || apply_cut(&file, epoch, size))?;
+        }
+        Ok(())
+    }
+
+    fn read_object(
+        &self,
+        object: &ObjectReference,
+        range: ObjectRange,
+    ) -> Result<Vec<u8>, Failure> {
+        check_ranges(&[range], range.length as usize)?;
+        let (Some(file), _guard) = self.open_at_epoch(object, false, RwLock::read)? else {
+            return Ok(Vec::new());
+        };
+        let bytes = read_range(&file, range.offset, range.length as usize)?;
+        self.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(bytes)
+    }
+
+    fn write_object(
+        &self,
+        object: &ObjectReference,
+        ranges: &[ObjectRange],
+        payload: &[u8],
+        sync: bool,
+        unsynced_files: &UnsyncedFiles,
+    ) -> Result<(), Failure> {
+        check_ranges(ranges, payload.len())?;
+        let inode = object.inode;
+        let earlier_file = sync.then(|| unsynced_files.0.lock().remove(&inode)).flatten();
+        let result = if !payload.is_empty() && self.disk.get_space()?.0 < payload.len() as u64 {
+            Err(DataRefusal::NoSpace.into())
+        } else if sync && earlier_file.is_none() && payload.len() <= MAX_JOURNALED_WRITE_BYTES {
+            self.write_through_journal(object, ranges, payload)
+        } else {
+            self.write_directly(object, ranges, payload).and_then(|file| {
+                let mut files = unsynced_files.0.lock();
+                if !sync && (files.len() < MAX_UNSYNCED_FILE_COUNT || files.contains_key(&inode)) {
+                    files.entry(inode).or_insert(file);
+                    return Ok(());
+                }
+                drop(files);
+                Ok(self.sync_object(inode, earlier_file.as_ref().unwrap_or(&file))?)
+            })
+        };
+        if result.is_ok() {
+            self.written_bytes.fetch_add(payload.len() as u64, Relaxed);
+            self.sync_count.fetch_add(sync.into(), Relaxed);
+        }
+        result
+    }
+
+    fn write_through_journal(
+        &self,
+        object: &ObjectReference,
+        ranges: &[ObjectRange],
+        payload: &[u8],
+    ) -> Result<(), Failure> {
+        let (file, guard) = self.open_at_epoch(object, !ranges.is_empty(), RwLock::write)?;
+        let mut position = 0;
+        if let Some(file) = file {
+            for (offset, data) in split_payload(ranges, payload) {
+                file.write_all_at(data, offset)?;
+                let record = Record::Write { inode: object.inode, offset, data };
+                position = self.journal.append_record(&record);
+            }
+        }
+        drop(guard);
+        Ok(self.journal.commit_records(position)?)
+    }
+
+    fn write_directly(
+        &self,
+        object: &ObjectReference,
+        ranges: &[ObjectRange],
+        payload: &[u8],
+    ) -> Result<File, Failure> {
+        let (file, guard) = self.open_at_epoch(object, true, RwLock::read)?;
+        let file = file.expect("the object was created");
+        split_payload(ranges, payload)
+            .try_for_each(|(offset, data)| file.write_all_at(data, offset))?;
+        drop(guard);
+        for (offset, data) in split_payload(ranges, payload) {
+            if data.len() > MAX_JOURNALED_WRITE_BYTES {
+                start_writeback(&file, offset, data.len());
+            }
+        }
+        Ok(file)
+    }
+
+    fn sync_object(&self, inode: InodeId, file: &File) -> Result<(), Stopped> {
+        // Under the lock, all of the object's records up to this position are applied.
+        let guard = self.get_object_lock(inode).read();
+        let position = self.journal.get_end_position();
+        drop(guard);
+        file.sync_all().and_then(|()| self.objects.get_shard(inode).sync_all()).map_err(
+            |error| {
+                self.journal.stop_on_failure(format!("fsync of object {inode} failed: {error}"))
+            },
+        )?;
+        self.journal.commit_records(self.journal.append_record(&Record::Synced { inode, position }))
+    }
+
+    fn delete_objects(&self, disk: DiskId, inodes: &[InodeId]) -> Result<(), Failure> {
+        self.check_disk(disk)?;
+        let mut position = 0;
+        for &inode in inodes {
+            let _guard = self.get_object_lock(inode).write();
+            self.objects.remove_object(inode)?;
+            position = self.journal.append_record(&Record::Delete { inode });
+        }
+        Ok(self.journal.commit_records(position)?)
+    }
+}
+
+fn check_ranges(ranges: &[ObjectRange], payload_bytes: usize) -> Result<(), DataRefusal> {
+    let total_bytes: u64 = ranges.iter().map(|range| u64::from(range.length)).sum();
+    if total_bytes != payload_bytes as u64 || payload_bytes > MAX_DATA_PAYLOAD_BYTES {
+        return Err(DataRefusal::Failed(format!(
+            "ranges of {total_bytes} bytes must match the payload of {payload_bytes} bytes, and \
+             not exceed {MAX_DATA_PAYLOAD_BYTES}"
+        )));
+    }
+    match ranges.iter().find(|range| range.offset > MAX_FILE_BYTES - u64::from(range.length)) {
+        Some(range) => Err(DataRefusal::Failed(format!("{range:?} ends after {MAX_FILE_BYTES}"))),
+        None => Ok(()),
+    }
+}
+
+/// Returns each range's offset and bytes.
+fn split_payload<'a>(
+    ranges: &'a [ObjectRange],
+    mut payload: &'a [u8],
+) -> impl Iterator<Item = (u64, &'a [u8])> {
+    ranges.iter().map(move |range| {
+        let data;
+        (data, payload) = payload.split_at(range.length as usize);
+        (range.offset, data)
+    })
+}

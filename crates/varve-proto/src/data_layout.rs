@@ -1,0 +1,96 @@
+//! Placement of a file's bytes on data servers.
+
+use serde::{Deserialize, Serialize};
+
+/// Consecutive bytes of a file that one data server holds. Part of the disk format.
+pub const STRIPE_UNIT_BYTES: u64 = 1 << 20;
+/// Data servers that one file is striped over.
+pub const MAX_DATA_STRIPE_COUNT: usize = 8;
+/// Bytes in a file. An object can be as large as its file, and ext4 stops short of 16 TiB.
+pub const MAX_FILE_BYTES: u64 = 15 << 40;
+
+/// The random identity that formatting gives to a data server's disk.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskId(#[serde(with = "postcard::fixint::le")] pub u32);
+
+impl std::fmt::Display for DiskId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{:08x}", self.0)
+    }
+}
+
+/// A data server, and the disk that it had when the layout was chosen.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DataStripe {
+    pub server: u16,
+    pub disk: DiskId,
+}
+
+/// Unit `i` of a file is unit `i / n` of its object on stripe `i % n`. A layout is empty until
+/// a client finds a data server for the file, and never changes afterwards.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DataLayout {
+    pub stripes: Vec<DataStripe>,
+}
+
+impl DataLayout {
+    pub fn is_empty(&self) -> bool {
+        self.stripes.is_empty()
+    }
+
+    /// Returns whether the stripes are few enough and on distinct servers.
+    pub fn is_valid(&self) -> bool {
+        let is_repeated = |(index, stripe): (usize, &DataStripe)| {
+            self.stripes[..index].iter().any(|earlier| earlier.server == stripe.server)
+        };
+        self.stripes.len() <= MAX_DATA_STRIPE_COUNT
+            && !self.stripes.iter().enumerate().any(is_repeated)
+    }
+
+    /// Returns the stripe index and the object offset of the byte at `file_offset`.
+    ///
+    /// # Panics
+    /// If the layout is empty.
+    pub fn locate_offset(&self, file_offset: u64) -> (usize, u64) {
+        let (unit, stripe_count) = (file_offset / STRIPE_UNIT_BYTES, self.stripes.len() as u64);
+        let object_offset =
+            unit / stripe_count * STRIPE_UNIT_BYTES + file_offset % STRIPE_UNIT_BYTES;
+        ((unit % stripe_count) as usize, object_offset)
+    }
+
+    /// Returns how many of a file's first `file_size` bytes belong to `stripe_index`.
+    pub fn get_object_size(&self, stripe_index: usize, file_size: u64) -> u64 {
+        let row_bytes = STRIPE_UNIT_BYTES * self.stripes.len() as u64;
+        let last_row_bytes =
+            (file_size % row_bytes).saturating_sub(stripe_index as u64 * STRIPE_UNIT_BYTES);
+        file_size / row_bytes * STRIPE_UNIT_BYTES + last_row_bytes.min(STRIPE_UNIT_BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_layout(servers: &[u16]) -> DataLayout {
+        let create_stripe = |&server| DataStripe { server, disk: DiskId(1) };
+        DataLayout { stripes: servers.iter().map(create_stripe).collect() }
+    }
+
+    #[test]
+    fn object_sizes_agree_with_byte_locations() {
+        let layout = create_layout(&[4, 0, 2]);
+        for unit in 0..8 {
+            for size in [0, 1, 777, STRIPE_UNIT_BYTES - 1].map(|n| unit * STRIPE_UNIT_BYTES + n) {
+                let (stripe_index, object_offset) = layout.locate_offset(size);
+                assert_eq!(layout.get_object_size(stripe_index, size), object_offset);
+                assert_eq!((0..3).map(|i| layout.get_object_size(i, size)).sum::<u64>(), size);
+            }
+        }
+    }
+
+    #[test]
+    fn repeated_server_is_invalid() {
+        assert!(create_layout(&[4, 0, 2]).is_valid());
+        assert!(!create_layout(&[4, 0, 4]).is_valid());
+    }
+}

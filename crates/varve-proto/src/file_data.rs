@@ -1,0 +1,108 @@
+//! What a metadata server keeps about a regular file's data, and the operations on it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cut, DataLayout, FileLock, HolderId, InodeId, LockRequest, ServerId, Timestamp,
+    get_size_after_cuts,
+};
+
+/// Cuts that an inode keeps.
+pub const MAX_CUT_COUNT: usize = 16;
+/// Inodes in one `RenewHolds`.
+pub const MAX_RENEWAL_INODE_COUNT: usize = 4096;
+
+/// The data state of a regular file. A file has none until it is first opened.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DataState {
+    pub layout: DataLayout,
+    /// Incremented by each truncation.
+    pub epoch: u64,
+    /// Every data server of the layout has durably applied the cuts up to this epoch.
+    pub confirmed_epoch: u64,
+    /// Confirmed cuts up to this epoch may be missing from `cuts`.
+    pub forgotten_epoch: u64,
+    /// In file offsets, with increasing epochs and sizes: a cut replaces all larger ones.
+    pub cuts: Vec<Cut>,
+    /// The end of the last range that an append reserved.
+    pub reserved_size: u64,
+    pub locks: Vec<FileLock>,
+}
+
+impl DataState {
+    /// Returns the cuts that a data server may not have applied yet.
+    pub fn get_unconfirmed_cuts(&self) -> impl Iterator<Item = &Cut> {
+        self.cuts.iter().filter(|cut| cut.epoch > self.confirmed_epoch)
+    }
+
+    /// Returns the offset from which bytes written in `epoch` have been cut (`u64::MAX` if none
+    /// have), or `None` if that is forgotten.
+    pub fn get_surviving_size(&self, epoch: u64) -> Option<u64> {
+        (epoch >= self.forgotten_epoch)
+            .then(|| get_size_after_cuts(&self.cuts, epoch).unwrap_or(u64::MAX))
+    }
+}
+
+/// What a client needs to read and write a file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileState {
+    pub size: u64,
+    pub link_count: u32,
+    pub modify_time: Timestamp,
+    /// Increases with every change of `size` or of the data epoch, so it orders replies.
+    pub change_time: Timestamp,
+    pub data: Option<DataState>,
+}
+
+/// A change to a regular file, at its home. Except where stated, the permission check was that of
+/// the open. A reclaimed file gives `ENOENT`, and an old `epoch` gives `ESTALE`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DataChange {
+    /// Creates the data state if there is none, and sets its layout if that is empty.
+    Initialize { layout: DataLayout },
+    /// Raises the size to at least `size`, and sets the modification time.
+    CommitSize { epoch: u64, size: u64 },
+    /// Requires write permission unless `is_open`. Gives `EBUSY` if `MAX_CUT_COUNT` cuts are
+    /// unconfirmed.
+    Truncate { size: u64, is_open: bool },
+    /// States that all data servers of the layout have applied the cuts up to `epoch`.
+    ConfirmCuts { epoch: u64 },
+    /// Reserves `length` bytes at the end of the file, and at or after `minimum_offset`.
+    ReserveAppend { epoch: u64, minimum_offset: u64, length: u64 },
+    /// Gives `EAGAIN` on a conflict with a lock whose holder still holds the file.
+    SetLock { holder: HolderId, request: LockRequest },
+    /// Closes a file without links to all holders, so that its objects may be deleted. Gives
+    /// `EBUSY` while it may be held.
+    BeginReclaim,
+    /// Removes the inode of a file whose objects are deleted.
+    FinishReclaim,
+}
+
+/// A read of data state, at the inode's home.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DataQuery {
+    /// Requires the `ACCESS_*` bits of `access`. Returns `State`, without the expired locks.
+    GetState { inode: InodeId, access: u16 },
+    /// Extends `holder`'s holds by one term. Returns `Done`. It proves nothing about a hold that
+    /// had lapsed: follow it with `GetState` for those.
+    RenewHolds { server: ServerId, holder: HolderId, inodes: Vec<InodeId> },
+    /// Returns `Queue`: the next files after `after`, in inode order, that have no links or have
+    /// unconfirmed cuts. It may lag behind recent changes.
+    ListQueue { server: ServerId, after: Option<InodeId> },
+}
+
+impl DataQuery {
+    pub fn get_server(&self) -> ServerId {
+        match self {
+            Self::GetState { inode, .. } => inode.get_home(),
+            Self::RenewHolds { server, .. } | Self::ListQueue { server, .. } => *server,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DataAnswer {
+    Done,
+    State(FileState),
+    Queue(Vec<InodeId>),
+}

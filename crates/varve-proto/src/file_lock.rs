@@ -1,0 +1,149 @@
+//! `flock` and `fcntl` locks.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Errno;
+
+/// Locks on one file.
+pub const MAX_FILE_LOCK_COUNT: usize = 4096;
+
+/// The random identity of one client, which its holds and locks belong to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HolderId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Locks of different classes never conflict, as in Linux.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LockClass {
+    Flock,
+    Range,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+}
+
+/// Sets what `owner` holds in a byte range.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LockRequest {
+    pub class: LockClass,
+    pub owner: u64,
+    pub pid: u32,
+    pub start: u64,
+    /// Inclusive.
+    pub end: u64,
+    /// `None` unlocks.
+    pub mode: Option<LockMode>,
+}
+
+/// A granted lock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileLock {
+    pub holder: HolderId,
+    pub class: LockClass,
+    pub owner: u64,
+    pub pid: u32,
+    pub start: u64,
+    /// Inclusive.
+    pub end: u64,
+    pub mode: LockMode,
+}
+
+impl FileLock {
+    fn has_same_owner(&self, holder: HolderId, request: &LockRequest) -> bool {
+        (self.holder, self.class, self.owner) == (holder, request.class, request.owner)
+    }
+
+    /// Returns whether this lock prevents `holder`'s `request`.
+    pub fn is_conflicting(&self, holder: HolderId, request: &LockRequest) -> bool {
+        let Some(mode) = request.mode else { return false };
+        self.class == request.class
+            && !self.has_same_owner(holder, request)
+            && (self.start <= request.end && request.start <= self.end)
+            && (self.mode == LockMode::Exclusive || mode == LockMode::Exclusive)
+    }
+}
+
+impl LockRequest {
+    /// Returns `locks` after this request from `holder`. The owner's earlier locks are split or
+    /// merged as in POSIX. Fails with `EAGAIN` on a conflict.
+    pub fn apply_to_locks(
+        &self,
+        holder: HolderId,
+        locks: &[FileLock],
+    ) -> Result<Vec<FileLock>, Errno> {
+        let Self { class, owner, pid, mut start, mut end, mode } = *self;
+        if start > end {
+            return Err(Errno::EINVAL);
+        }
+        if locks.iter().any(|lock| lock.is_conflicting(holder, self)) {
+            return Err(Errno::EAGAIN);
+        }
+        let mut result = Vec::with_capacity(locks.len() + 2);
+        for lock in locks {
+            let is_adjacent = lock.start <= self.end.saturating_add(1)
+                && self.start <= lock.end.saturating_add(1);
+            if !lock.has_same_owner(holder, self) || !is_adjacent {
+                result.push(*lock);
+            } else if Some(lock.mode) == mode {
+                (start, end) = (start.min(lock.start), end.max(lock.end));
+            } else {
+                if lock.start < self.start {
+                    result.push(FileLock { end: self.start - 1, ..*lock });
+                }
+                if lock.end > self.end {
+                    result.push(FileLock { start: self.end + 1, ..*lock });
+                }
+            }
+        }
+        result.extend(mode.map(|mode| FileLock { holder, class, owner, pid, start, end, mode }));
+        if result.len() > MAX_FILE_LOCK_COUNT { Err(Errno::ENOLCK) } else { Ok(result) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use LockMode::{Exclusive, Shared};
+
+    const HOLDER: HolderId = HolderId(1);
+
+    fn create_request(start: u64, end: u64, mode: Option<LockMode>) -> LockRequest {
+        LockRequest { class: LockClass::Range, owner: 7, pid: 1, start, end, mode }
+    }
+
+    fn apply_requests(requests: &[(u64, u64, Option<LockMode>)]) -> Vec<FileLock> {
+        requests.iter().fold(Vec::new(), |locks, &(start, end, mode)| {
+            create_request(start, end, mode).apply_to_locks(HOLDER, &locks).unwrap()
+        })
+    }
+
+    #[test]
+    fn ranges_of_one_owner_split_and_merge() {
+        let locks = apply_requests(&[
+            (0, 9, Some(Shared)),
+            (10, u64::MAX, Some(Shared)),
+            (20, 29, Some(Exclusive)),
+            (25, 39, None),
+        ]);
+        let mut ranges: Vec<_> = locks.iter().map(|l| (l.start, l.end, l.mode)).collect();
+        ranges.sort_by_key(|range| range.0);
+        assert_eq!(ranges, [(0, 19, Shared), (20, 24, Exclusive), (40, u64::MAX, Shared)]);
+    }
+
+    #[test]
+    fn conflict_requires_overlap_other_owner_same_class_and_exclusive_mode() {
+        let locks = apply_requests(&[(10, 19, Some(Shared))]);
+        let request = create_request(19, 30, Some(Exclusive));
+        let is_refused = |request: LockRequest, holder| {
+            request.apply_to_locks(holder, &locks) == Err(Errno::EAGAIN)
+        };
+        assert!(is_refused(request, HolderId(2)));
+        assert!(is_refused(LockRequest { owner: 8, ..request }, HOLDER));
+        assert!(!is_refused(request, HOLDER));
+        assert!(!is_refused(LockRequest { start: 20, ..request }, HolderId(2)));
+        assert!(!is_refused(LockRequest { mode: Some(Shared), ..request }, HolderId(2)));
+        assert!(!is_refused(LockRequest { class: LockClass::Flock, ..request }, HolderId(2)));
+    }
+}
