@@ -22,9 +22,15 @@ pub struct Credentials {
     pub gid: u32,
     /// Supplementary groups, at most `MAX_GROUP_COUNT`.
     pub groups: Vec<u32>,
+    /// The caller's `SLURM_JOB_ID`, or 0. It attributes load in `varve top` and grants nothing.
+    pub job_id: u32,
 }
 
 impl Credentials {
+    pub fn new(uid: u32, gid: u32, groups: Vec<u32>) -> Self {
+        Self { uid, gid, groups, job_id: 0 }
+    }
+
     #[inline]
     pub fn is_root(&self) -> bool {
         self.uid == 0
