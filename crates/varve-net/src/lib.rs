@@ -5,6 +5,7 @@
 //! and the server replies with [`ServerIdentity::answer_hello`]. Only `stream` and `bulk` perform
 //! network I/O, so servers with their own event loop share the rest.
 
+mod admin;
 mod bulk;
 mod cluster_file;
 mod credentials;
@@ -12,6 +13,7 @@ mod frame;
 mod hello;
 mod stream;
 
+pub use admin::*;
 pub use bulk::*;
 pub use cluster_file::*;
 pub use credentials::*;
