@@ -1,10 +1,15 @@
 //! The `varve` binary: parses the command line and dispatches.
 
+mod cluster;
 mod manual;
+mod setup;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, Parser};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,6 +19,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "varve", version)]
 #[command(after_help = "Exit status: 0 success, 1 failure, 2 usage error, 75 retryable failure.")]
 enum Command {
+    /// Start or stop a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Write the cluster file and the credentials of a new cluster
+    Init(setup::InitArgs),
+    /// Format the directory of one server
+    Format(setup::FormatArgs),
+    /// Run one data server in the foreground
+    Data(varve_data::DataArgs),
     /// Print a shell's completion script
     Completions(manual::CompletionsArgs),
     /// Write the man pages to a directory
@@ -22,13 +36,29 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Cluster(command) => cluster::run_cluster(command),
+        Command::Init(args) => setup::run_init(args),
+        Command::Format(args) => setup::run_format(args),
+        Command::Data(args) => varve_data::run_data_server(args),
         Command::Completions(args) => manual::run_completions(args, Command::command()),
         Command::Manual(args) => manual::run_manual(args, Command::command()),
     }
 }
 
+/// Sends log records to stderr, one line each. `VARVE_LOG` selects levels, as in `varve_mds=debug`.
+fn start_logging() -> anyhow::Result<()> {
+    let filter = std::env::var("VARVE_LOG").unwrap_or_else(|_| "info".into());
+    let targets: Targets =
+        filter.parse().with_context(|| format!("invalid VARVE_LOG {filter:?}"))?;
+    let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
+    // A full disk or a closed pipe loses log records, and must not stop a server.
+    tracing_subscriber::registry().with(layer.log_internal_errors(false)).with(targets).init();
+    Ok(())
+}
+
 fn main() -> ExitCode {
-    match run_command(Command::parse()) {
+    let command = Command::parse();
+    match start_logging().and_then(|()| run_command(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("varve: {error:#}");
