@@ -1,0 +1,238 @@
+//! The client handle, and the two calls that all others are built on.
+
+use std::fmt;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use varve_proto::{
+    Change, ChangeOutput, Credentials, DirectoryHandle, FileHandle, MonotonicTime, Node,
+    Permissions, Query, QueryOutput, ServerSet, Timestamp,
+};
+
+use crate::Error;
+use crate::engine::{Answer, ClientCounters, Engine, PendingCall, Work};
+
+/// Settings of one client. The defaults suit a long-running process.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ClientOptions {
+    /// How long a call retries; `None` is forever. [`Client::with_timeout`] overrides it.
+    pub timeout: Option<Duration>,
+    /// If set, a call fails at once when the server that blocks it has been unreachable for this
+    /// long, and fails when servers have refused it for this long.
+    pub unreachable_timeout: Option<Duration>,
+    /// How long a connection attempt, or a probe of a silent server, may go unanswered before the
+    /// connection is replaced.
+    pub silence_timeout: Duration,
+    /// Maximum count of cached directory entries. 0 disables the cache and leases.
+    pub cache_capacity: usize,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Some(Duration::from_secs(30)),
+            unreachable_timeout: None,
+            silence_timeout: Duration::from_secs(3),
+            cache_capacity: 1 << 16,
+        }
+    }
+}
+
+/// The result of a successful change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Changed {
+    pub output: ChangeOutput,
+    /// Servers that took part in the committed transaction.
+    pub participant_count: u8,
+}
+
+/// The result of a successful create or mkdir.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Created<Handle> {
+    pub handle: Handle,
+    pub permissions: Permissions,
+    /// All three timestamps of the new inode.
+    pub time: Timestamp,
+    /// Servers that took part in the committed transaction.
+    pub participant_count: u8,
+}
+
+impl Changed {
+    pub(crate) fn into_file(self) -> Result<Created<FileHandle>, Error> {
+        let participant_count = self.participant_count;
+        match self.output {
+            ChangeOutput::Created { node: Node::File(handle), permissions, time } => {
+                Ok(Created { handle, permissions, time, participant_count })
+            }
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
+    pub(crate) fn into_directory(self) -> Result<Created<DirectoryHandle>, Error> {
+        let participant_count = self.participant_count;
+        match self.output {
+            ChangeOutput::Created { node: Node::Directory(handle), permissions, time } => {
+                Ok(Created { handle, permissions, time, participant_count })
+            }
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+}
+
+/// What all handles of one client share. The driver holds the engine but not this.
+pub(crate) struct Shared {
+    pub(crate) engine: Arc<Engine>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.engine.start_close();
+    }
+}
+
+/// A handle to one client: its connections, sessions and cache.
+///
+/// Clones are cheap and share all three, so use one client per process. Each handle has its own
+/// credentials and timeout. Dropping a call's future stops its retries; a change that was already
+/// sent may still be applied. Dropping the last handle closes the client in the background.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) credentials: Arc<Credentials>,
+    timeout: Option<Duration>,
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("Client");
+        fields.field("credentials", &self.credentials).field("timeout", &self.timeout);
+        fields.finish_non_exhaustive()
+    }
+}
+
+impl Client {
+    /// Returns the client of an engine that the caller drives, with root's credentials.
+    pub fn from_engine(engine: Arc<Engine>) -> Self {
+        let timeout = engine.get_config().options.timeout;
+        Self { shared: Arc::new(Shared { engine }), credentials: Arc::default(), timeout }
+    }
+
+    /// Returns a handle that acts as `credentials`.
+    #[must_use]
+    pub fn with_credentials(&self, credentials: impl Into<Arc<Credentials>>) -> Self {
+        Self { shared: self.shared.clone(), credentials: credentials.into(), timeout: self.timeout }
+    }
+
+    /// Returns a handle whose calls retry for `timeout`, or forever with `None`.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: impl Into<Option<Duration>>) -> Self {
+        Self { timeout: timeout.into(), ..self.clone() }
+    }
+
+    pub fn get_credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    pub fn get_timeout(&self) -> Option<Duration> {
+        self.timeout
+    }
+
+    #[inline]
+    pub fn get_root(&self) -> DirectoryHandle {
+        self.get_engine().get_root()
+    }
+
+    /// Returns the count of metadata servers that this client knows of.
+    pub fn get_server_count(&self) -> usize {
+        self.get_engine().get_server_count()
+    }
+
+    /// Returns the servers whose connection has failed or whose replies are overdue.
+    pub fn get_unreachable_servers(&self) -> ServerSet {
+        self.get_engine().get_unreachable_servers()
+    }
+
+    pub fn get_counters(&self) -> ClientCounters {
+        self.get_engine().get_counters()
+    }
+
+    /// Applies `change` at most once, retrying under one request ID until the timeout.
+    pub async fn change(&self, change: Change) -> Result<Changed, Error> {
+        self.change_until(change, self.compute_deadline()).await
+    }
+
+    /// Performs the linearizable read `query`, retrying until the timeout.
+    pub async fn query(&self, query: Query) -> Result<QueryOutput, Error> {
+        self.query_until(query, self.compute_deadline()).await
+    }
+
+    /// Fails the calls of all handles, releases the leases, and closes each session that has no
+    /// unacknowledged [`crate::Request`]. Waits at most half a second for the servers.
+    ///
+    /// Call it before the process exits. Otherwise, other clients' changes to directories that this
+    /// client has cached wait up to one lease term.
+    pub async fn close(&self) {
+        self.get_engine().start_close();
+        poll_fn(|context| self.get_engine().poll_closed(context.waker())).await;
+    }
+
+    #[inline]
+    pub(crate) fn get_engine(&self) -> &Engine {
+        &self.shared.engine
+    }
+
+    #[inline]
+    pub(crate) fn compute_deadline(&self) -> MonotonicTime {
+        self.compute_deadline_from(self.get_engine().get_time())
+    }
+
+    #[inline]
+    pub(crate) fn compute_deadline_from(&self, start: MonotonicTime) -> MonotonicTime {
+        self.timeout.map_or(MonotonicTime::NEVER, |timeout| start + timeout)
+    }
+
+    /// Starts the call now. The future holds no copy of `work`, which keeps callers' futures small.
+    #[inline]
+    pub(crate) fn run_call<T>(
+        &self,
+        work: Work,
+        deadline: MonotonicTime,
+        convert: impl FnOnce(Answer) -> Result<T, Error>,
+    ) -> impl Future<Output = Result<T, Error>> {
+        let call = PendingCall::start_call(self.get_engine(), work, &self.credentials, deadline);
+        async move { convert(call?.await?) }
+    }
+
+    #[inline]
+    pub(crate) fn change_until(
+        &self,
+        change: Change,
+        deadline: MonotonicTime,
+    ) -> impl Future<Output = Result<Changed, Error>> {
+        self.run_call(Work::Change { change, id: None }, deadline, Answer::into_changed)
+    }
+
+    #[inline]
+    pub(crate) fn query_until(
+        &self,
+        query: Query,
+        deadline: MonotonicTime,
+    ) -> impl Future<Output = Result<QueryOutput, Error>> {
+        self.run_call(Work::Query(query), deadline, Answer::into_output)
+    }
+}
+
+impl Answer {
+    #[inline]
+    pub(crate) fn into_changed(self) -> Result<Changed, Error> {
+        let Self::Changed(reply) = self else { unreachable!("the engine checks reply types") };
+        Ok(Changed { output: reply.result?, participant_count: reply.participant_count })
+    }
+
+    #[inline]
+    pub(crate) fn into_output(self) -> Result<QueryOutput, Error> {
+        let Self::Output(output) = self else { unreachable!("the engine checks reply types") };
+        Ok(output)
+    }
+}

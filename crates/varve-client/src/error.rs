@@ -1,0 +1,100 @@
+//! Results other than success.
+
+use std::fmt;
+use std::sync::Arc;
+
+use varve_proto::{Errno, ServerId};
+
+/// Why a call did not succeed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The file system refused the call, and nothing changed.
+    #[error(transparent)]
+    Errno(#[from] Errno),
+    /// Nothing changed, and the call may be repeated. Reads fail only this way.
+    #[error("not applied: metadata server {server} {cause}")]
+    NotApplied { server: ServerId, cause: Cause },
+    /// The change may have been applied, or may be applied later. Only a [`crate::Request`] can be
+    /// submitted again without the risk of applying it twice.
+    #[error("outcome unknown: metadata server {server} {cause}")]
+    OutcomeUnknown { server: ServerId, cause: Cause },
+    /// The request was acknowledged or its session expired. It may have been applied, and it is
+    /// never executed again.
+    #[error("outcome unknown: the request ID has expired on metadata server {server}")]
+    Expired { server: ServerId },
+    /// Nothing changed, and a retry cannot succeed: wrong credentials, a wrong cluster file, or a
+    /// request that was altered.
+    #[error("{0}")]
+    Rejected(Arc<str>),
+}
+
+/// Why a server gave no final answer.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Cause {
+    /// There is no connection, for this reason.
+    Unreachable(Arc<str>),
+    /// No reply arrived in time.
+    Timeout,
+    /// The coordinator refused because this server is down, slow or holds a contended key.
+    Unavailable,
+    /// [`crate::Client::close`] was called.
+    Closed,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unreachable(reason) => write!(formatter, "is unreachable: {reason}"),
+            Self::Timeout => formatter.write_str("did not reply in time"),
+            Self::Unavailable => formatter.write_str("is down, slow or holds a contended key"),
+            Self::Closed => formatter.write_str("had not replied when the client was closed"),
+        }
+    }
+}
+
+impl Error {
+    /// Returns whether the failure is temporary: `NotApplied` or `OutcomeUnknown`.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::NotApplied { .. } | Self::OutcomeUnknown { .. })
+    }
+
+    /// Returns the metadata server that blocked the call.
+    pub fn get_server(&self) -> Option<ServerId> {
+        match self {
+            Self::NotApplied { server, .. }
+            | Self::OutcomeUnknown { server, .. }
+            | Self::Expired { server } => Some(*server),
+            _ => None,
+        }
+    }
+
+    /// Returns the number for a system call: `EAGAIN` if not applied, `EIO` if unknown.
+    pub fn to_errno(&self) -> Errno {
+        match self {
+            Self::Errno(errno) => *errno,
+            Self::NotApplied { .. } => Errno::EAGAIN,
+            _ => Errno::EIO,
+        }
+    }
+
+    /// Returns the error for a reply whose type does not match the request.
+    #[cold]
+    pub(crate) fn from_unexpected_reply(reply: impl fmt::Debug) -> Self {
+        Self::Rejected(format!("unexpected reply from a metadata server: {reply:.200?}").into())
+    }
+}
+
+impl PartialEq<Errno> for Error {
+    fn eq(&self, errno: &Errno) -> bool {
+        matches!(self, Self::Errno(own) if own == errno)
+    }
+}
+
+impl From<Error> for std::io::Error {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Errno(errno) => errno.into(),
+            _ => Self::new(Self::from(error.to_errno()).kind(), error),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Calls by handle, like the `*at` and `f*` system calls.
+
+use varve_proto::{
+    ACCESS_EXECUTE, AttributeChanges, Attributes, Change, Credentials, DirectoryHandle, Errno,
+    FileHandle, LayoutRequest, MonotonicTime, Name, NewFile, Node, Permissions, Query, QueryOutput,
+    XattrChange,
+};
+
+use crate::{Changed, Client, Created, Error};
+
+/// The identity that servers give to root under `root_squash`.
+static NOBODY: Credentials = Credentials { uid: 65534, gid: 65534, groups: Vec::new(), job_id: 0 };
+
+#[inline]
+pub(crate) fn extract_attributes(output: QueryOutput) -> Result<Attributes, Error> {
+    match output {
+        QueryOutput::Attributes(attributes) => Ok(attributes),
+        output => Err(Error::from_unexpected_reply(output)),
+    }
+}
+
+pub(crate) fn extract_permissions(output: QueryOutput) -> Result<Permissions, Error> {
+    match output {
+        QueryOutput::Permissions(permissions) => Ok(permissions),
+        output => Err(Error::from_unexpected_reply(output)),
+    }
+}
+
+pub(crate) fn extract_bytes(output: QueryOutput) -> Result<Vec<u8>, Error> {
+    match output {
+        QueryOutput::Bytes(bytes) => Ok(bytes),
+        output => Err(Error::from_unexpected_reply(output)),
+    }
+}
+
+pub(crate) fn extract_xattr_names(output: QueryOutput) -> Result<Vec<Vec<u8>>, Error> {
+    let bytes = extract_bytes(output)?;
+    Ok(bytes.split(|&byte| byte == 0).filter(|name| !name.is_empty()).map(<[u8]>::to_vec).collect())
+}
+
+impl Client {
+    /// Returns what `name` names in `parent`. A cached directory needs no message.
+    pub async fn lookup_at(&self, parent: DirectoryHandle, name: Name) -> Result<Node, Error> {
+        if let Some((directory, permissions)) = self.find_cached_directory(parent, &name) {
+            self.check_search_permission(permissions)?;
+            return Ok(Node::Directory(directory));
+        }
+        self.fetch_entry(parent, name, self.compute_deadline()).await
+    }
+
+    /// Returns the directory `name` and the permissions of `parent`, if the cache holds them under
+    /// a valid lease. Checks no permission.
+    pub fn find_cached_directory(
+        &self,
+        parent: DirectoryHandle,
+        name: &Name,
+    ) -> Option<(DirectoryHandle, Permissions)> {
+        self.get_engine().read_cache(|cache| cache.find_directory(parent.inode, name.as_bytes()))
+    }
+
+    /// Reads an entry and its inode at one instant.
+    pub async fn stat_at(&self, parent: DirectoryHandle, name: Name) -> Result<Attributes, Error> {
+        extract_attributes(self.query(Query::Stat { parent, name }).await?)
+    }
+
+    /// For a directory, reads all stripes at one instant.
+    pub async fn get_attributes_of(&self, node: Node) -> Result<Attributes, Error> {
+        extract_attributes(self.query(Query::GetAttributes { node }).await?)
+    }
+
+    /// Reads owner and mode, from one server even for a striped directory.
+    pub async fn get_permissions_of(&self, node: Node) -> Result<Permissions, Error> {
+        extract_permissions(self.query(Query::GetPermissions { node }).await?)
+    }
+
+    pub async fn readlink_of(&self, file: FileHandle) -> Result<Vec<u8>, Error> {
+        extract_bytes(self.query(Query::ReadLink { file }).await?)
+    }
+
+    pub async fn get_xattr_of(&self, node: Node, name: &[u8]) -> Result<Vec<u8>, Error> {
+        extract_bytes(self.query(Query::GetXattr { node, name: name.into() }).await?)
+    }
+
+    /// Returns the names of the extended attributes, sorted.
+    pub async fn list_xattrs_of(&self, node: Node) -> Result<Vec<Vec<u8>>, Error> {
+        extract_xattr_names(self.query(Query::ListXattrs { node }).await?)
+    }
+
+    /// Creates a file of any type, exclusively. No umask is applied to `mode`.
+    pub async fn create_at(
+        &self,
+        parent: DirectoryHandle,
+        name: Name,
+        file: NewFile,
+        mode: u16,
+    ) -> Result<Created<FileHandle>, Error> {
+        self.change(Change::Create { parent, name, file, mode }).await?.into_file()
+    }
+
+    pub async fn mkdir_at(
+        &self,
+        parent: DirectoryHandle,
+        name: Name,
+        mode: u16,
+        layout: LayoutRequest,
+    ) -> Result<Created<DirectoryHandle>, Error> {
+        self.change(Change::Mkdir { parent, name, mode, layout }).await?.into_directory()
+    }
+
+    pub async fn link_at(
+        &self,
+        file: FileHandle,
+        parent: DirectoryHandle,
+        name: Name,
+    ) -> Result<Changed, Error> {
+        self.change(Change::Link { file, parent, name }).await
+    }
+
+    pub async fn unlink_at(&self, parent: DirectoryHandle, name: Name) -> Result<Changed, Error> {
+        self.change(Change::Unlink { parent, name }).await
+    }
+
+    pub async fn rmdir_at(&self, parent: DirectoryHandle, name: Name) -> Result<Changed, Error> {
+        self.change(Change::Rmdir { parent, name }).await
+    }
+
+    /// With `no_replace`, an existing target gives `EEXIST`.
+    pub async fn rename_at(
+        &self,
+        (source_parent, source_name): (DirectoryHandle, Name),
+        (target_parent, target_name): (DirectoryHandle, Name),
+        no_replace: bool,
+    ) -> Result<Changed, Error> {
+        let change =
+            Change::Rename { source_parent, source_name, target_parent, target_name, no_replace };
+        self.change(change).await
+    }
+
+    pub async fn set_attributes_of(
+        &self,
+        node: Node,
+        changes: AttributeChanges,
+    ) -> Result<Changed, Error> {
+        self.change(Change::SetAttributes { node, changes }).await
+    }
+
+    pub async fn change_xattr_of(
+        &self,
+        node: Node,
+        name: &[u8],
+        change: XattrChange,
+    ) -> Result<Changed, Error> {
+        self.change(Change::ChangeXattr { node, name: name.into(), change }).await
+    }
+
+    /// Looks `name` up on its server, and caches it if it is a directory.
+    #[inline]
+    pub(crate) fn fetch_entry(
+        &self,
+        parent: DirectoryHandle,
+        name: Name,
+        deadline: MonotonicTime,
+    ) -> impl Future<Output = Result<Node, Error>> {
+        let requests_lease = self.get_engine().get_config().options.cache_capacity > 0;
+        let work = crate::engine::Work::Query(Query::Lookup { parent, name, requests_lease });
+        self.run_call(work, deadline, |answer| match answer.into_output()? {
+            QueryOutput::Entry { node, .. } => Ok(node),
+            output => Err(Error::from_unexpected_reply(output)),
+        })
+    }
+
+    /// Returns the identity that servers check permissions against.
+    #[inline]
+    pub(crate) fn get_effective_credentials(&self) -> &Credentials {
+        let is_squashed = self.credentials.is_root() && self.get_engine().get_config().root_squash;
+        if is_squashed { &NOBODY } else { &self.credentials }
+    }
+
+    #[inline]
+    pub(crate) fn check_search_permission(&self, directory: Permissions) -> Result<(), Errno> {
+        directory.check_access(self.get_effective_credentials(), ACCESS_EXECUTE)
+    }
+}

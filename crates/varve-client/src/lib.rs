@@ -1,0 +1,47 @@
+//! The asynchronous client library of Varve.
+//!
+//! ```no_run
+//! use varve_client::{Client, proto::LayoutRequest};
+//!
+//! # async fn run_example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::from_cluster_file("/etc/varve/cluster.toml")?;
+//! client.mkdir("/scratch/run-1", 0o755, LayoutRequest::StripeCount(-1)).await?;
+//! client.create("/scratch/run-1/output.tmp", 0o644).await?;
+//! client.rename("/scratch/run-1/output.tmp", "/scratch/run-1/output.nc").await?;
+//!
+//! let mut reader = client.read_directory("/scratch/run-1").await?;
+//! while let Some(entry) = reader.read_entry().await? {
+//!     println!("{}", entry.name);
+//! }
+//! client.close().await;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Methods named after a system call take paths. Methods that end in `_at` take a directory handle
+//! and a name, and those that end in `_of` take the handle of the inode itself.
+//!
+//! All protocol logic is in [`engine`], which has no I/O and no clock of its own. [`Connector`]
+//! drives it with tokio and TLS; a simulator can drive the same code deterministically.
+
+mod client;
+pub mod engine;
+mod error;
+mod handle;
+mod listing;
+mod path;
+mod path_change;
+mod request;
+mod status;
+mod transport;
+mod walk;
+
+pub use client::{Changed, Client, ClientOptions, Created};
+pub use error::{Cause, Error};
+pub use listing::DirectoryReader;
+pub use path_change::PathChange;
+pub use request::Request;
+pub use status::FileSystemStatistics;
+pub use transport::{BootClock, Connector};
+pub use varve_proto as proto;
+pub use walk::Symlinks;

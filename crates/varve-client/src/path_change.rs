@@ -1,0 +1,238 @@
+//! Turning a change by path into a change by handle.
+
+use varve_proto::{
+    AttributeChanges, Change, DirectoryHandle, Errno, LayoutRequest, MonotonicTime, Name, NewFile,
+    Node, XattrChange,
+};
+
+use crate::walk::{LastComponent, Walk};
+use crate::{Changed, Client, Error, Symlinks};
+
+/// A [`Change`] whose operands are paths.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum PathChange<'a> {
+    /// Exclusive create, mknod and symlink.
+    Create {
+        path: &'a [u8],
+        file: NewFile,
+        mode: u16,
+    },
+    Mkdir {
+        path: &'a [u8],
+        mode: u16,
+        layout: LayoutRequest,
+    },
+    /// Links to `source` itself if it is a symbolic link.
+    Link {
+        source: &'a [u8],
+        target: &'a [u8],
+    },
+    Unlink {
+        path: &'a [u8],
+    },
+    Rmdir {
+        path: &'a [u8],
+    },
+    Rename {
+        source: &'a [u8],
+        target: &'a [u8],
+        no_replace: bool,
+    },
+    SetAttributes {
+        path: &'a [u8],
+        symlinks: Symlinks,
+        changes: AttributeChanges,
+    },
+    ChangeXattr {
+        path: &'a [u8],
+        symlinks: Symlinks,
+        name: &'a [u8],
+        change: XattrChange,
+    },
+}
+
+/// Where the last component of a path is.
+struct Location {
+    parent: DirectoryHandle,
+    last: LastComponent,
+    has_trailing_slash: bool,
+}
+
+/// Resolves the paths of one operation under one deadline.
+pub(crate) struct Resolver<'a> {
+    client: &'a Client,
+    deadline: Option<MonotonicTime>,
+}
+
+impl Client {
+    /// Resolves the paths of `change` without applying it, as for [`Self::prepare_request`].
+    pub async fn resolve_change(&self, change: PathChange<'_>) -> Result<Change, Error> {
+        Resolver::new(self).resolve_change(&change).await
+    }
+
+    /// Resolves the paths of `change` and applies it. The timeout covers both steps.
+    pub async fn change_path(&self, change: PathChange<'_>) -> Result<Changed, Error> {
+        let mut resolver = Resolver::new(self);
+        let mut missing_node = None;
+        loop {
+            let resolved = resolver.resolve_change(&change).await?;
+            let node = match &resolved {
+                Change::Link { file, .. } => Some(Node::File(*file)),
+                Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
+                    Some(*node)
+                }
+                _ => None,
+            };
+            if node.is_some() && node == missing_node {
+                return Err(Errno::ENOENT.into());
+            }
+            match self.change_until(resolved, resolver.get_deadline()).await {
+                // A rename may have replaced the inode after the lookup, while the path existed.
+                Err(Error::Errno(Errno::ENOENT)) if node.is_some() => missing_node = node,
+                result => return result,
+            }
+        }
+    }
+}
+
+impl<'a> Resolver<'a> {
+    pub(crate) fn new(client: &'a Client) -> Self {
+        Self { client, deadline: None }
+    }
+
+    #[inline]
+    pub(crate) fn get_deadline(&mut self) -> MonotonicTime {
+        *self.deadline.get_or_insert_with(|| self.client.compute_deadline())
+    }
+
+    pub(crate) async fn resolve_node(
+        &mut self,
+        path: &[u8],
+        symlinks: Symlinks,
+    ) -> Result<Node, Error> {
+        let mut walk = Walk::new(self.client, path, self.deadline)?;
+        let node = walk.resolve_node(symlinks).await?;
+        self.deadline = Some(walk.get_deadline());
+        Ok(node)
+    }
+
+    #[inline]
+    async fn resolve_location(&mut self, path: &[u8]) -> Result<Location, Error> {
+        let mut walk = Walk::new(self.client, path, self.deadline)?;
+        let last = walk.resolve_parent().await?;
+        self.deadline = Some(walk.get_deadline());
+        Ok(Location { parent: walk.directory, last, has_trailing_slash: walk.has_trailing_slash() })
+    }
+
+    async fn resolve_change(&mut self, change: &PathChange<'_>) -> Result<Change, Error> {
+        Ok(match *change {
+            PathChange::Create { path, ref file, mode } => {
+                let (parent, name) = self.resolve_new_file(path, *file == NewFile::Regular).await?;
+                Change::Create { parent, name, file: file.clone(), mode }
+            }
+            PathChange::Mkdir { path, mode, layout } => {
+                let Location { parent, last, .. } = self.resolve_location(path).await?;
+                let LastComponent::Name(name) = last else { return Err(Errno::EEXIST.into()) };
+                Change::Mkdir { parent, name, mode, layout }
+            }
+            PathChange::Link { source, target } => {
+                let node = self.resolve_node(source, Symlinks::NoFollow).await?;
+                let (parent, name) = self.resolve_new_file(target, false).await?;
+                let Node::File(file) = node else {
+                    return Err(self.select_creation_error(parent, name, Errno::EPERM).await);
+                };
+                Change::Link { file, parent, name }
+            }
+            PathChange::Unlink { path } => {
+                let Location { parent, last, has_trailing_slash } =
+                    self.resolve_location(path).await?;
+                let LastComponent::Name(name) = last else { return Err(Errno::EISDIR.into()) };
+                if has_trailing_slash {
+                    self.require_directory(parent, name).await?;
+                    return Err(Errno::EISDIR.into());
+                }
+                Change::Unlink { parent, name }
+            }
+            PathChange::Rmdir { path } => {
+                let Location { parent, last, .. } = self.resolve_location(path).await?;
+                match last {
+                    LastComponent::Name(name) => Change::Rmdir { parent, name },
+                    LastComponent::Dot => return Err(Errno::EINVAL.into()),
+                    LastComponent::DotDot => return Err(Errno::ENOTEMPTY.into()),
+                    LastComponent::Root => return Err(Errno::EBUSY.into()),
+                }
+            }
+            PathChange::Rename { source, target, no_replace } => {
+                self.resolve_rename(source, target, no_replace).await?
+            }
+            PathChange::SetAttributes { path, symlinks, changes } => {
+                Change::SetAttributes { node: self.resolve_node(path, symlinks).await?, changes }
+            }
+            PathChange::ChangeXattr { path, symlinks, name, ref change } => {
+                let node = self.resolve_node(path, symlinks).await?;
+                Change::ChangeXattr { node, name: name.into(), change: change.clone() }
+            }
+        })
+    }
+
+    #[inline]
+    async fn resolve_new_file(
+        &mut self,
+        path: &[u8],
+        is_open_call: bool,
+    ) -> Result<(DirectoryHandle, Name), Error> {
+        let Location { parent, last, has_trailing_slash } = self.resolve_location(path).await?;
+        match last {
+            LastComponent::Name(name) if !has_trailing_slash => Ok((parent, name)),
+            LastComponent::Name(_) if is_open_call => Err(Errno::EISDIR.into()),
+            LastComponent::Name(name) => {
+                Err(self.select_creation_error(parent, name, Errno::ENOENT).await)
+            }
+            _ => Err(Errno::EEXIST.into()),
+        }
+    }
+
+    async fn resolve_rename(
+        &mut self,
+        source: &[u8],
+        target: &[u8],
+        no_replace: bool,
+    ) -> Result<Change, Error> {
+        let source = self.resolve_location(source).await?;
+        let target = self.resolve_location(target).await?;
+        let LastComponent::Name(source_name) = source.last else { return Err(Errno::EBUSY.into()) };
+        let LastComponent::Name(target_name) = target.last else {
+            return Err(if no_replace { Errno::EEXIST } else { Errno::EBUSY }.into());
+        };
+        let (source_parent, target_parent) = (source.parent, target.parent);
+        if source.has_trailing_slash || target.has_trailing_slash {
+            self.require_directory(source_parent, source_name.clone()).await?;
+        }
+        Ok(Change::Rename { source_parent, source_name, target_parent, target_name, no_replace })
+    }
+
+    async fn require_directory(
+        &mut self,
+        parent: DirectoryHandle,
+        name: Name,
+    ) -> Result<(), Error> {
+        match self.client.fetch_entry(parent, name, self.get_deadline()).await? {
+            Node::Directory(_) => Ok(()),
+            Node::File(_) => Err(Errno::ENOTDIR.into()),
+        }
+    }
+
+    /// For a creation that cannot succeed: an existing name takes precedence over `errno`.
+    async fn select_creation_error(
+        &mut self,
+        parent: DirectoryHandle,
+        name: Name,
+        errno: Errno,
+    ) -> Error {
+        match self.client.fetch_entry(parent, name, self.get_deadline()).await {
+            Ok(_) => Errno::EEXIST.into(),
+            Err(Error::Errno(Errno::ENOENT)) => errno.into(),
+            Err(error) => error,
+        }
+    }
+}

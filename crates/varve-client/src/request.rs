@@ -1,0 +1,70 @@
+//! Changes whose request ID the caller keeps, so that they survive the process.
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{Change, Credentials, RequestId};
+
+use crate::engine::{Answer, Work};
+use crate::{Changed, Client, Error};
+
+/// A change with its request ID. Any process can submit it any number of times: it is applied at
+/// most once, and every submission that gets a final result gets the same one.
+///
+/// ```no_run
+/// use varve_client::{Client, PathChange, proto::codec};
+///
+/// # async fn run_example(client: Client) -> Result<(), Box<dyn std::error::Error>> {
+/// let rename = PathChange::Rename { source: b"/scratch/a", target: b"/archive/a", no_replace: true };
+/// let request = client.prepare_request(client.resolve_change(rename).await?).await?;
+/// std::fs::write("rename.request", codec::encode_value(&request))?;
+///
+/// // Later, possibly in another process:
+/// let request = codec::decode_value(&std::fs::read("rename.request")?)?;
+/// client.submit_request(&request).await?;
+/// client.acknowledge_request(&request).await?;
+/// # Ok(())
+/// # }
+/// ```
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub cluster_id: u64,
+    pub id: RequestId,
+    pub credentials: Credentials,
+    pub change: Change,
+}
+
+impl Client {
+    /// Reserves a request ID for `change` on its coordinator. Does not send the change.
+    pub async fn prepare_request(&self, change: Change) -> Result<Request, Error> {
+        let work = Work::Prepare(change.get_coordinator());
+        let Answer::Prepared(id) = self.run_call(work, self.compute_deadline(), Ok).await? else {
+            unreachable!("the engine checks reply types")
+        };
+        let cluster_id = self.get_engine().get_config().cluster_id;
+        Ok(Request { cluster_id, id, credentials: self.get_credentials().clone(), change })
+    }
+
+    /// Submits `request`, with the credentials that it holds. [`Error::NotApplied`] means that the
+    /// server had applied no submission when it refused this one.
+    pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
+        self.check_cluster(request)?;
+        let work = Work::Submit { change: request.change.clone(), id: request.id };
+        let client = self.with_credentials(request.credentials.clone());
+        client.run_call(work, self.compute_deadline(), Answer::into_changed).await
+    }
+
+    /// Lets the server discard the stored result. Later submissions give [`Error::Expired`].
+    pub async fn acknowledge_request(&self, request: &Request) -> Result<(), Error> {
+        self.check_cluster(request)?;
+        let work = Work::Acknowledge { server: request.change.get_coordinator(), id: request.id };
+        self.run_call(work, self.compute_deadline(), |_| Ok(())).await
+    }
+
+    fn check_cluster(&self, request: &Request) -> Result<(), Error> {
+        let (actual, expected) = (request.cluster_id, self.get_engine().get_config().cluster_id);
+        if actual == expected {
+            return Ok(());
+        }
+        let text = format!("the request is for cluster {actual:016x}, not {expected:016x}");
+        Err(Error::Rejected(text.into()))
+    }
+}

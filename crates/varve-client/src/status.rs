@@ -1,0 +1,72 @@
+//! The state of the servers.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use varve_proto::{Query, QueryOutput, ServerId, ServerSet, ServerStatus};
+
+use crate::engine::Work;
+use crate::{Client, Error};
+
+/// Bound on the wait for one silent server when all are asked.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Sums over the metadata servers that answered.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct FileSystemStatistics {
+    pub file_count: u64,
+    pub directory_count: u64,
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+    /// The servers that the sums leave out.
+    pub unreachable_servers: ServerSet,
+}
+
+fn extract_status(output: QueryOutput) -> Result<ServerStatus, Error> {
+    match output {
+        QueryOutput::Status(status) => Ok(*status),
+        output => Err(Error::from_unexpected_reply(output)),
+    }
+}
+
+impl Client {
+    /// Returns the status of `server`, retrying until the timeout.
+    pub async fn get_server_status(&self, server: ServerId) -> Result<ServerStatus, Error> {
+        extract_status(self.query(Query::GetStatus { server }).await?)
+    }
+
+    /// Asks all metadata servers at once, and returns their results in index order. A server fails
+    /// when one connection attempt does, or after two seconds of silence.
+    pub async fn get_cluster_status(&self) -> Vec<Result<ServerStatus, Error>> {
+        let now = self.get_engine().get_time();
+        let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
+        let probe_server = |server| {
+            self.run_call(Work::Probe(server), deadline, |answer| {
+                extract_status(answer.into_output()?)
+            })
+        };
+        join_all(ServerSet::from_count(self.get_server_count()).iter().map(probe_server)).await
+    }
+
+    /// Returns inode counts and metadata space. Fails only if no server answers.
+    pub async fn statfs(&self) -> Result<FileSystemStatistics, Error> {
+        let results = self.get_cluster_status().await;
+        if results.iter().all(Result::is_err)
+            && let Some(Err(error)) = results.first()
+        {
+            return Err(error.clone());
+        }
+        let mut sums = FileSystemStatistics::default();
+        for (index, result) in results.into_iter().enumerate() {
+            let Ok(status) = result else {
+                sums.unreachable_servers.insert(ServerId(index as u8));
+                continue;
+            };
+            sums.file_count += status.file_count;
+            sums.directory_count += status.directory_count;
+            sums.free_bytes += status.free_bytes;
+            sums.total_bytes += status.total_bytes;
+        }
+        Ok(sums)
+    }
+}

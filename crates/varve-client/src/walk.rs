@@ -1,0 +1,272 @@
+//! Path resolution, as in Linux: a sequence of lookups, each of them linearizable.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use varve_proto::limits::{MAX_PATH_BYTES, MAX_SYMLINK_DEPTH};
+use varve_proto::{
+    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, MonotonicTime, Name, Node, Query,
+};
+
+use crate::handle::{extract_attributes, extract_bytes, extract_permissions};
+use crate::{Client, Error};
+
+/// Whether a symbolic link in the last component of a path is followed. Others always are.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Symlinks {
+    Follow,
+    NoFollow,
+}
+
+/// The last component of a path.
+pub(crate) enum LastComponent {
+    Name(Name),
+    Dot,
+    DotDot,
+    /// The path has only slashes.
+    Root,
+}
+
+/// A path in the course of resolution. A relative path starts at the root.
+pub(crate) struct Walk<'a> {
+    client: &'a Client,
+    /// The caller's path, or a link's target followed by what remained of the path.
+    path: Cow<'a, [u8]>,
+    /// The next component of `path`. It is empty only if the path has none.
+    component: Range<usize>,
+    /// The directory that holds `component`.
+    pub(crate) directory: DirectoryHandle,
+    /// The directories that led to `directory`, without the root, for `..`.
+    ancestors: SmallVec<[DirectoryHandle; 4]>,
+    symlink_count: usize,
+    /// Shared by all calls of the operation. The first cache read sets it if it is unset.
+    deadline: Option<MonotonicTime>,
+}
+
+#[inline]
+fn find_component(path: &[u8], offset: usize) -> Range<usize> {
+    let start = offset + path[offset..].iter().take_while(|&&byte| byte == b'/').count();
+    start..memchr::memchr(b'/', &path[start..]).map_or(path.len(), |length| start + length)
+}
+
+impl<'a> Walk<'a> {
+    #[inline]
+    pub(crate) fn new(
+        client: &'a Client,
+        path: &'a [u8],
+        deadline: Option<MonotonicTime>,
+    ) -> Result<Self, Errno> {
+        match path.len() {
+            0 => Err(Errno::ENOENT),
+            1..=MAX_PATH_BYTES => Ok(Self {
+                client,
+                path: path.into(),
+                component: find_component(path, 0),
+                directory: client.get_root(),
+                ancestors: SmallVec::new(),
+                symlink_count: 0,
+                deadline,
+            }),
+            _ => Err(Errno::ENAMETOOLONG),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_deadline(&mut self) -> MonotonicTime {
+        *self.deadline.get_or_insert_with(|| self.client.compute_deadline())
+    }
+
+    /// At the last component, returns whether the path requires it to be a directory.
+    #[inline]
+    pub(crate) fn has_trailing_slash(&self) -> bool {
+        self.component.end < self.path.len()
+    }
+
+    /// Resolves all components but the last, which it returns. `directory` is then its parent.
+    #[inline]
+    pub(crate) async fn resolve_parent(&mut self) -> Result<LastComponent, Error> {
+        while !self.skip_cached_components()? {
+            // Boxed to keep the future of a warm walk small.
+            Box::pin(self.resolve_inner_component()).await?;
+        }
+        let last = self.parse_component()?;
+        if matches!(last, LastComponent::Dot | LastComponent::DotDot) {
+            Box::pin(self.check_search_permission()).await?;
+        }
+        Ok(last)
+    }
+
+    /// Resolves the whole path.
+    pub(crate) async fn resolve_node(&mut self, symlinks: Symlinks) -> Result<Node, Error> {
+        loop {
+            let name = match self.resolve_parent().await? {
+                LastComponent::Name(name) => name,
+                last => return Ok(Node::Directory(self.select_directory(&last))),
+            };
+            let node = match self.client.find_cached_directory(self.directory, &name) {
+                Some((directory, permissions)) => {
+                    self.client.check_search_permission(permissions)?;
+                    Node::Directory(directory)
+                }
+                None => self.client.fetch_entry(self.directory, name, self.get_deadline()).await?,
+            };
+            match self.find_link_to_follow(node, symlinks)? {
+                Some(link) => Box::pin(self.follow_symlink(link)).await?,
+                None => return Ok(node),
+            }
+        }
+    }
+
+    /// Resolves the whole path, and reads the last entry and its inode in one call.
+    pub(crate) async fn read_attributes(
+        &mut self,
+        symlinks: Symlinks,
+    ) -> Result<Attributes, Error> {
+        loop {
+            let query = match self.resolve_parent().await? {
+                LastComponent::Name(name) => Query::Stat { parent: self.directory, name },
+                last => {
+                    Query::GetAttributes { node: Node::Directory(self.select_directory(&last)) }
+                }
+            };
+            let attributes =
+                extract_attributes(self.client.query_until(query, self.get_deadline()).await?)?;
+            match self.find_link_to_follow(attributes.node, symlinks)? {
+                Some(link) => Box::pin(self.follow_symlink(link)).await?,
+                None => return Ok(attributes),
+            }
+        }
+    }
+
+    /// Advances over cached directories. Returns whether `component` is the last one.
+    #[inline]
+    fn skip_cached_components(&mut self) -> Result<bool, Errno> {
+        let client = self.client;
+        client.get_engine().read_cache(|cache| {
+            self.deadline.get_or_insert_with(|| client.compute_deadline_from(cache.get_time()));
+            loop {
+                let next = find_component(&self.path, self.component.end);
+                if next.is_empty() {
+                    return Ok(true);
+                }
+                let name = &self.path[self.component.clone()];
+                let Some((found, permissions)) = cache.find_directory(self.directory.inode, name)
+                else {
+                    return Ok(false);
+                };
+                client.check_search_permission(permissions)?;
+                self.enter_directory(found);
+                self.component = next;
+            }
+        })
+    }
+
+    async fn resolve_inner_component(&mut self) -> Result<(), Error> {
+        match self.parse_component()? {
+            LastComponent::Name(name) => {
+                match self.client.fetch_entry(self.directory, name, self.get_deadline()).await? {
+                    Node::Directory(directory) => self.enter_directory(directory),
+                    Node::File(link) if link.kind == FileKind::Symlink => {
+                        return self.follow_symlink(link).await;
+                    }
+                    Node::File(_) => return Err(Errno::ENOTDIR.into()),
+                }
+            }
+            LastComponent::DotDot => {
+                self.check_search_permission().await?;
+                self.directory = self.ancestors.pop().unwrap_or(self.client.get_root());
+            }
+            // The next component checks the search permission of the same directory.
+            LastComponent::Dot | LastComponent::Root => {}
+        }
+        self.component = find_component(&self.path, self.component.end);
+        Ok(())
+    }
+
+    #[inline]
+    fn enter_directory(&mut self, directory: DirectoryHandle) {
+        let parent = std::mem::replace(&mut self.directory, directory);
+        if parent.inode != varve_proto::InodeId::ROOT {
+            self.ancestors.push(parent);
+        }
+    }
+
+    #[inline]
+    fn parse_component(&self) -> Result<LastComponent, Errno> {
+        Ok(match &self.path[self.component.clone()] {
+            b"" => LastComponent::Root,
+            b"." => LastComponent::Dot,
+            b".." => LastComponent::DotDot,
+            name => LastComponent::Name(Name::new(name)?),
+        })
+    }
+
+    /// Returns the directory that a last component without a name denotes.
+    fn select_directory(&self, last: &LastComponent) -> DirectoryHandle {
+        match last {
+            LastComponent::DotDot => {
+                self.ancestors.last().copied().unwrap_or(self.client.get_root())
+            }
+            _ => self.directory,
+        }
+    }
+
+    /// `.` and `..` involve no lookup, so no server checks this for them.
+    async fn check_search_permission(&mut self) -> Result<(), Error> {
+        if self.client.get_effective_credentials().is_root() {
+            return Ok(());
+        }
+        let query = Query::GetPermissions { node: Node::Directory(self.directory) };
+        let output = self.client.query_until(query, self.get_deadline()).await?;
+        Ok(self.client.check_search_permission(extract_permissions(output)?)?)
+    }
+
+    /// Returns the link to follow if the last component, which names `node`, does not end the walk.
+    #[inline]
+    fn find_link_to_follow(
+        &self,
+        node: Node,
+        symlinks: Symlinks,
+    ) -> Result<Option<FileHandle>, Errno> {
+        let Node::File(file) = node else { return Ok(None) };
+        match (file.kind, self.has_trailing_slash()) {
+            (FileKind::Symlink, true) => Ok(Some(file)),
+            (FileKind::Symlink, false) => Ok((symlinks == Symlinks::Follow).then_some(file)),
+            (_, true) => Err(Errno::ENOTDIR),
+            (_, false) => Ok(None),
+        }
+    }
+
+    /// Replaces `component`, which names `link`, with the link's target.
+    async fn follow_symlink(&mut self, link: FileHandle) -> Result<(), Error> {
+        if self.symlink_count == MAX_SYMLINK_DEPTH {
+            return Err(Errno::ELOOP.into());
+        }
+        let query = Query::ReadLink { file: link };
+        let mut path = match self.client.query_until(query, self.get_deadline()).await {
+            // The link was removed or replaced after the lookup, so the component is read again.
+            Err(Error::Errno(Errno::ENOENT)) => return self.check_link_is_gone(link).await,
+            result => extract_bytes(result?)?,
+        };
+        self.symlink_count += 1;
+        match path.first() {
+            None => return Err(Errno::ENOENT.into()),
+            Some(b'/') => {
+                (self.directory, self.ancestors) = (self.client.get_root(), SmallVec::new())
+            }
+            Some(_) => {}
+        }
+        path.extend_from_slice(&self.path[self.component.end..]);
+        self.component = find_component(&path, 0);
+        self.path = path.into();
+        Ok(())
+    }
+
+    /// Prevents an endless walk if an entry names a missing inode, as after the loss of a disk.
+    async fn check_link_is_gone(&mut self, link: FileHandle) -> Result<(), Error> {
+        let name = Name::new(&self.path[self.component.clone()])?;
+        let node = self.client.fetch_entry(self.directory, name, self.get_deadline()).await?;
+        if node == Node::File(link) { Err(Errno::ENOENT.into()) } else { Ok(()) }
+    }
+}
