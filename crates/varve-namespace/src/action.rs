@@ -1,0 +1,182 @@
+//! The steps of a transaction, and the locks that each needs.
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{
+    DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, ServerSet, Timestamp,
+};
+use varve_txn::{LockKey, LockMode, LockSet};
+
+use crate::{Inode, StoreKey, Xattrs};
+
+/// The template of every stripe of a new directory.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewDirectory {
+    pub handle: DirectoryHandle,
+    pub permissions: Permissions,
+    pub parent: InodeId,
+    pub parent_rank_bound: i64,
+}
+
+/// The attributes that every stripe of a directory holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryChanges {
+    pub permissions: Permissions,
+    pub are_permissions_changed: bool,
+    pub default_stripe_count: i16,
+    pub access_time: Option<Timestamp>,
+    pub modify_time: Option<Timestamp>,
+}
+
+/// A precondition and an update. Permissions are those of the transaction's caller.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Requires that the entry is `old` and that the caller may change it. If `new` equals `old`,
+    /// it only requires the entry's value.
+    SetEntry {
+        directory: DirectoryHandle,
+        name: Name,
+        old: Option<Node>,
+        new: Option<Node>,
+        /// The transaction has a `RequireOwner` for `old`, as a sticky directory may demand.
+        is_owner_required: bool,
+    },
+    /// Writes an inode that the coordinator, its home, has computed.
+    PutInode {
+        id: InodeId,
+        inode: Inode,
+        is_new: bool,
+    },
+    AddLink {
+        file: FileHandle,
+    },
+    /// Removes the inode with its last link.
+    DropLink {
+        file: FileHandle,
+    },
+    CreateDirectory(NewDirectory),
+    /// Requires that the stripe is empty.
+    RemoveDirectory {
+        directory: DirectoryHandle,
+    },
+    /// Requires write permission on the directory, and a rank above `parent_rank_bound`.
+    MoveDirectory {
+        directory: DirectoryHandle,
+        parent: InodeId,
+        parent_rank_bound: i64,
+    },
+    /// Requires that `parent` is still the parent. `parent_rank` is an upper bound on its rank.
+    LowerRank {
+        directory: InodeId,
+        parent: InodeId,
+        parent_rank: i64,
+        target_rank: i64,
+    },
+    SetDirectoryAttributes {
+        directory: InodeId,
+        changes: DirectoryChanges,
+    },
+    SetDirectoryXattrs {
+        directory: InodeId,
+        xattrs: Xattrs,
+    },
+    /// Requires that the caller owns `node`.
+    RequireOwner {
+        node: Node,
+    },
+}
+
+/// An action, and the servers that each perform it on their own state.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub servers: ServerSet,
+    pub action: Action,
+    /// Inverts the precondition: the action must fail with this errno. A transaction whose result
+    /// is an errno changes nothing; it proves that several servers' conditions held together.
+    pub expected_errno: Option<Errno>,
+}
+
+/// An odd multiplier is a bijection, so distinct inodes never share a lock.
+pub(crate) fn mix_bits(value: u64) -> u64 {
+    let product = value.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    product ^ product >> 32
+}
+
+/// Returns the lock of a file's inode, or of this server's stripe of a directory.
+#[inline]
+pub fn get_inode_lock(inode: InodeId) -> LockKey {
+    LockKey(mix_bits(inode.0))
+}
+
+/// Returns the lock of a directory's `Position`.
+#[inline]
+pub fn get_position_lock(directory: InodeId) -> LockKey {
+    LockKey(mix_bits(!directory.0))
+}
+
+#[inline]
+pub fn get_entry_lock(directory: InodeId, name: &Name) -> LockKey {
+    LockKey(mix_bits(directory.0) ^ name.get_hash())
+}
+
+impl Action {
+    #[inline]
+    pub fn add_locks(&self, locks: &mut LockSet) {
+        use LockMode::{Commute, Exclusive};
+        match self {
+            Self::SetEntry { directory, name, .. } => {
+                locks.insert(get_inode_lock(directory.inode), Commute);
+                locks.insert(get_entry_lock(directory.inode, name), Exclusive);
+            }
+            Self::MoveDirectory { directory: DirectoryHandle { inode, .. }, .. }
+            | Self::LowerRank { directory: inode, .. } => {
+                locks.insert(get_inode_lock(*inode), Commute);
+                locks.insert(get_position_lock(*inode), Exclusive);
+            }
+            Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
+            Self::PutInode { id: inode, .. }
+            | Self::AddLink { file: FileHandle { inode, .. } }
+            | Self::DropLink { file: FileHandle { inode, .. } }
+            | Self::CreateDirectory(NewDirectory {
+                handle: DirectoryHandle { inode, .. }, ..
+            })
+            | Self::RemoveDirectory { directory: DirectoryHandle { inode, .. } }
+            | Self::SetDirectoryAttributes { directory: inode, .. }
+            | Self::SetDirectoryXattrs { directory: inode, .. } => {
+                locks.insert(get_inode_lock(*inode), Exclusive)
+            }
+        }
+    }
+
+    /// Returns the key that must be cached when the action is applied.
+    pub fn get_modified_key(&self) -> Option<StoreKey> {
+        match self {
+            Self::AddLink { file } | Self::DropLink { file } => Some(StoreKey::Inode(file.inode)),
+            Self::SetEntry { directory, .. } | Self::MoveDirectory { directory, .. } => {
+                Some(StoreKey::Stripe(directory.inode))
+            }
+            Self::LowerRank { directory, .. }
+            | Self::SetDirectoryAttributes { directory, .. }
+            | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
+            Self::PutInode { .. }
+            | Self::CreateDirectory(_)
+            | Self::RemoveDirectory { .. }
+            | Self::RequireOwner { .. } => None,
+        }
+    }
+
+    /// Returns the leases that must end first: a directory, and one name's hash or all names.
+    #[inline]
+    pub fn get_revoked_leases(&self) -> Option<(InodeId, Option<u64>)> {
+        match self {
+            Self::SetEntry {
+                directory, name, old: old @ Some(Node::Directory(_)), new, ..
+            } if old != new => Some((directory.inode, Some(name.get_hash()))),
+            Self::SetDirectoryAttributes { directory, changes }
+                if changes.are_permissions_changed =>
+            {
+                Some((*directory, None))
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Updates of actions. They cannot fail, and depend only on the record and the stored state.
+
+use std::sync::Arc;
+
+use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, Timestamp, TransactionId};
+
+use crate::action::mix_bits;
+use crate::cache::{EntryKey, InodeKey, StripeKey};
+use crate::{Action, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, Position, Stripe};
+
+impl Namespace {
+    /// Applies an action of the committed transaction `id`. Its modified key must be cached.
+    #[inline]
+    pub fn apply_action(&mut self, action: &Action, id: TransactionId, time: Timestamp) {
+        match action {
+            Action::SetEntry { old, new, .. } if old == new => {}
+            Action::SetEntry { directory, name, old, new, .. } => {
+                self.set_entry(directory.inode, name, *old, *new, id, time)
+            }
+            Action::PutInode { id, inode, is_new } => {
+                self.counts.file_count += u64::from(*is_new);
+                self.cache.put_value(InodeKey(*id), Some(inode.clone()), !is_new);
+            }
+            Action::AddLink { file } => {
+                let inode = self.cache.get_value_mut(InodeKey(file.inode));
+                inode.link_count += 1;
+                inode.times.change = time;
+            }
+            Action::DropLink { file } => self.drop_link(*file, time),
+            Action::CreateDirectory(directory) => self.create_stripe(directory, time),
+            Action::RemoveDirectory { directory } => {
+                self.counts.directory_count -= u64::from(directory.inode.get_home() == self.server);
+                self.cache.put_value(StripeKey(directory.inode), None, true);
+            }
+            Action::MoveDirectory { directory, parent, parent_rank_bound } => {
+                let position = self.get_position_mut(directory.inode);
+                position.parent = *parent;
+                position.parent_rank_bound = *parent_rank_bound;
+                position.move_count += 1;
+            }
+            Action::LowerRank { directory, parent_rank, target_rank, .. } => {
+                let position = self.get_position_mut(*directory);
+                position.parent_rank_bound = position.parent_rank_bound.min(*parent_rank);
+                position.rank =
+                    position.rank.min((position.parent_rank_bound + 1).max(*target_rank));
+            }
+            Action::SetDirectoryAttributes { directory, changes } => {
+                let stripe = self.change_stripe(*directory, id, time);
+                stripe.permissions = changes.permissions;
+                stripe.default_stripe_count = changes.default_stripe_count;
+                stripe.times.access = changes.access_time.unwrap_or(stripe.times.access);
+                stripe.times.modify = changes.modify_time.unwrap_or(stripe.times.modify);
+                stripe.is_modify_time_explicit |= changes.modify_time.is_some();
+            }
+            Action::SetDirectoryXattrs { directory, xattrs } => {
+                self.change_stripe(*directory, id, time).xattrs = xattrs.clone();
+            }
+            Action::RequireOwner { .. } => {}
+        }
+    }
+
+    fn get_position_mut(&mut self, directory: InodeId) -> &mut Position {
+        let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
+        stripe.position.as_mut().expect("the home stripe has a position")
+    }
+
+    /// Returns a stripe for a change that stat or readdir can see. The effects here commute.
+    #[inline]
+    fn change_stripe(
+        &mut self,
+        directory: InodeId,
+        id: TransactionId,
+        time: Timestamp,
+    ) -> &mut Stripe {
+        let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
+        stripe.version =
+            stripe.version.wrapping_add(mix_bits(mix_bits(InodeId::new(id, id.coordinator).0)));
+        stripe.times.change = stripe.times.change.max(time);
+        stripe
+    }
+
+    fn set_entry(
+        &mut self,
+        directory: InodeId,
+        name: &Name,
+        old: Option<Node>,
+        new: Option<Node>,
+        id: TransactionId,
+        time: Timestamp,
+    ) {
+        let stripe = self.change_stripe(directory, id, time);
+        let count_directories =
+            |node: Option<Node>| u32::from(node.is_some_and(|node| node.is_directory()));
+        stripe.entry_count =
+            stripe.entry_count + u64::from(new.is_some()) - u64::from(old.is_some());
+        stripe.subdirectory_count =
+            stripe.subdirectory_count + count_directories(new) - count_directories(old);
+        let was_explicit = std::mem::take(&mut stripe.is_modify_time_explicit);
+        stripe.times.modify = if was_explicit { time } else { stripe.times.modify.max(time) };
+
+        let Some(entries) = &mut stripe.inline_entries else {
+            if stripe.entry_count == 0 {
+                stripe.inline_entries = Some(Vec::new());
+            }
+            return self.cache.put_value(EntryKey(directory, name), new, old.is_some());
+        };
+        match (entries.binary_search_by(|entry| entry.name.cmp(name)), new) {
+            (Ok(index), Some(node)) => entries[index].node = node,
+            (Ok(index), None) => drop(entries.remove(index)),
+            (Err(index), Some(node)) => {
+                entries.insert(index, DirectoryEntry { name: name.clone(), node })
+            }
+            (Err(_), None) => {
+                panic!("transaction {id} removes {name:?}, which directory {directory} lacks")
+            }
+        }
+        if entries.len() > MAX_INLINE_ENTRY_COUNT {
+            for entry in stripe.inline_entries.take().into_iter().flatten() {
+                self.cache.put_value(EntryKey(directory, &entry.name), Some(entry.node), false);
+            }
+        }
+    }
+
+    fn drop_link(&mut self, file: FileHandle, time: Timestamp) {
+        let inode = self.cache.get_value_mut(InodeKey(file.inode));
+        inode.link_count -= 1;
+        inode.times.change = time;
+        if inode.link_count == 0 {
+            self.counts.file_count -= 1;
+            self.cache.put_value(InodeKey(file.inode), None, true);
+        }
+    }
+
+    fn create_stripe(&mut self, directory: &NewDirectory, time: Timestamp) {
+        let NewDirectory { handle, permissions, parent, parent_rank_bound } = *directory;
+        let mut stripe = Stripe::new(handle, permissions, time);
+        if handle.inode.get_home() == self.server {
+            self.counts.directory_count += 1;
+            stripe.position = Some(Position {
+                parent,
+                rank: handle.initial_rank,
+                parent_rank_bound,
+                move_count: 0,
+            });
+        }
+        self.cache.put_value(StripeKey(handle.inode), Some(Arc::new(stripe)), false);
+    }
+}

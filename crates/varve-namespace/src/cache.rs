@@ -1,0 +1,357 @@
+//! The write-back cache, in generations.
+//!
+//! All changes go to the active generation. A checkpoint freezes it, which takes constant time,
+//! and another thread writes its dirty slots to the store. Frozen generations then serve as the
+//! read cache: a hit is copied to the active one, and eviction drops the oldest as a whole. A key
+//! that is created and removed within one generation never reaches the store.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use varve_proto::codec::decode_value;
+use varve_proto::{InodeId, Name, Node};
+
+use crate::{Inode, StoreKey, Stripe, WriteBatch, create_decode_error};
+
+/// Estimated memory of a slot, with its share of the hash table and its name.
+const SLOT_BYTES: usize = 160;
+
+#[derive(Debug, Clone, Copy)]
+pub struct CacheLimits {
+    /// Estimated bytes of all frozen generations. The newest one is kept in any case.
+    pub frozen_bytes: usize,
+    /// Each frozen generation adds a probe to a cache miss.
+    pub frozen_generation_count: usize,
+}
+
+pub(crate) struct Slot<V> {
+    /// `None` if the key is absent.
+    pub(crate) value: Option<V>,
+    is_dirty: bool,
+    /// The key had a value when this generation began, so its removal must reach the store.
+    was_present: bool,
+}
+
+impl<V> Slot<V> {
+    fn create_clean(value: Option<V>) -> Self {
+        Self { was_present: value.is_some(), is_dirty: false, value }
+    }
+}
+
+/// The keys that were read or written between two checkpoints.
+#[derive(Default)]
+pub struct Generation {
+    entries: FxHashMap<InodeId, FxHashMap<Name, Slot<Node>>>,
+    inodes: FxHashMap<InodeId, Slot<Inode>>,
+    stripes: FxHashMap<InodeId, Slot<Arc<Stripe>>>,
+    byte_count: usize,
+}
+
+impl Generation {
+    /// Adds the dirty slots to `batch`.
+    pub fn encode_writes(&self, batch: &mut WriteBatch) {
+        fn encode_table<K: Ord, V: Serialize>(
+            table: &FxHashMap<K, Slot<V>>,
+            create_key: impl Fn(&K) -> StoreKey,
+            batch: &mut WriteBatch,
+        ) {
+            let mut slots: Vec<_> = table.iter().filter(|(_, slot)| slot.is_dirty).collect();
+            slots.sort_unstable_by_key(|&(key, _)| key);
+            for (key, slot) in slots {
+                batch.push_write(&create_key(key), slot.value.as_ref());
+            }
+        }
+        let mut directories: Vec<_> = self.entries.iter().collect();
+        directories.sort_unstable_by_key(|&(directory, _)| *directory);
+        for (&directory, entries) in directories {
+            encode_table(entries, |name| StoreKey::Entry(directory, name.clone()), batch);
+        }
+        encode_table(&self.inodes, |&inode| StoreKey::Inode(inode), batch);
+        encode_table(&self.stripes, |&inode| StoreKey::Stripe(inode), batch);
+    }
+
+    fn iterate_dirty_entries(
+        &self,
+        directory: InodeId,
+    ) -> impl Iterator<Item = (Name, Option<Node>)> {
+        let slots = self.entries.get(&directory).into_iter().flatten();
+        slots.filter(|(_, slot)| slot.is_dirty).map(|(name, slot)| (name.clone(), slot.value))
+    }
+}
+
+/// A key of one of a generation's tables.
+pub(crate) trait CacheKey: Copy {
+    type Value: Clone;
+
+    fn to_store_key(self) -> StoreKey;
+    fn get_slot(self, generation: &Generation) -> Option<&Slot<Self::Value>>;
+    fn get_slot_mut(self, generation: &mut Generation) -> Option<&mut Slot<Self::Value>>;
+    fn insert_slot(self, generation: &mut Generation, slot: Slot<Self::Value>);
+    fn remove_slot(self, generation: &mut Generation);
+    /// Estimates the heap memory of `value`.
+    fn get_heap_bytes(value: &Self::Value) -> usize;
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct InodeKey(pub(crate) InodeId);
+#[derive(Clone, Copy)]
+pub(crate) struct StripeKey(pub(crate) InodeId);
+#[derive(Clone, Copy)]
+pub(crate) struct EntryKey<'a>(pub(crate) InodeId, pub(crate) &'a Name);
+
+macro_rules! implement_inode_key {
+    ($key:ty, $variant:ident, $table:ident, $value:ty, $get_heap_bytes:expr) => {
+        impl CacheKey for $key {
+            type Value = $value;
+
+            fn to_store_key(self) -> StoreKey {
+                StoreKey::$variant(self.0)
+            }
+
+            fn get_slot(self, generation: &Generation) -> Option<&Slot<$value>> {
+                generation.$table.get(&self.0)
+            }
+
+            fn get_slot_mut(self, generation: &mut Generation) -> Option<&mut Slot<$value>> {
+                generation.$table.get_mut(&self.0)
+            }
+
+            fn insert_slot(self, generation: &mut Generation, slot: Slot<$value>) {
+                generation.$table.insert(self.0, slot);
+            }
+
+            fn remove_slot(self, generation: &mut Generation) {
+                generation.$table.remove(&self.0);
+            }
+
+            fn get_heap_bytes(value: &$value) -> usize {
+                $get_heap_bytes(value)
+            }
+        }
+    };
+}
+
+implement_inode_key!(InodeKey, Inode, inodes, Inode, |inode: &Inode| {
+    let extension = inode.extension.as_ref();
+    extension.map_or(0, |extension| {
+        SLOT_BYTES + extension.symlink_target.len() + extension.xattrs.get_byte_count()
+    })
+});
+implement_inode_key!(StripeKey, Stripe, stripes, Arc<Stripe>, |stripe: &Stripe| {
+    let entry_count = stripe.inline_entries.as_ref().map_or(0, Vec::len);
+    size_of::<Stripe>() + entry_count * SLOT_BYTES + stripe.xattrs.get_byte_count()
+});
+
+impl CacheKey for EntryKey<'_> {
+    type Value = Node;
+
+    fn to_store_key(self) -> StoreKey {
+        StoreKey::Entry(self.0, self.1.clone())
+    }
+
+    fn get_slot(self, generation: &Generation) -> Option<&Slot<Node>> {
+        generation.entries.get(&self.0)?.get(self.1)
+    }
+
+    fn get_slot_mut(self, generation: &mut Generation) -> Option<&mut Slot<Node>> {
+        generation.entries.get_mut(&self.0)?.get_mut(self.1)
+    }
+
+    fn insert_slot(self, generation: &mut Generation, slot: Slot<Node>) {
+        generation.entries.entry(self.0).or_default().insert(self.1.clone(), slot);
+    }
+
+    fn remove_slot(self, generation: &mut Generation) {
+        if let Some(entries) = generation.entries.get_mut(&self.0) {
+            entries.remove(self.1);
+            if entries.is_empty() {
+                generation.entries.remove(&self.0);
+            }
+        }
+    }
+
+    fn get_heap_bytes(_: &Node) -> usize {
+        0
+    }
+}
+
+/// A key and what the store holds for it, decoded.
+#[derive(Debug)]
+pub enum LoadedValue {
+    Entry(InodeId, Name, Option<Node>),
+    Inode(InodeId, Option<Inode>),
+    Stripe(InodeId, Option<Arc<Stripe>>),
+}
+
+impl LoadedValue {
+    pub fn decode(key: &StoreKey, value: Option<&[u8]>) -> io::Result<Self> {
+        let loaded = match key {
+            StoreKey::Entry(directory, name) => value
+                .map(decode_value)
+                .transpose()
+                .map(|node| Self::Entry(*directory, name.clone(), node)),
+            StoreKey::Inode(id) => {
+                value.map(decode_value).transpose().map(|inode| Self::Inode(*id, inode))
+            }
+            StoreKey::Stripe(id) => {
+                value.map(decode_value).transpose().map(|stripe| Self::Stripe(*id, stripe))
+            }
+            StoreKey::ServerState => {
+                return Err(create_decode_error(&key.encode(), "not a namespace key"));
+            }
+        };
+        loaded.map_err(|error| create_decode_error(&key.encode(), error))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    active: Generation,
+    /// Newest first.
+    frozen: VecDeque<Arc<Generation>>,
+    /// The store may not hold the dirty slots of the newest frozen generation yet.
+    has_unwritten_generation: bool,
+    /// Number of the active generation.
+    generation_number: u64,
+}
+
+impl Cache {
+    pub(crate) fn get_generation_number(&self) -> u64 {
+        self.generation_number
+    }
+
+    pub(crate) fn get_active_bytes(&self) -> usize {
+        self.active.byte_count
+    }
+
+    fn insert_active<K: CacheKey>(&mut self, key: K, slot: Slot<K::Value>) {
+        self.active.byte_count += SLOT_BYTES + slot.value.as_ref().map_or(0, K::get_heap_bytes);
+        key.insert_slot(&mut self.active, slot);
+    }
+
+    /// Returns the slot of `key` in the active generation, or the key to load from the store.
+    #[inline]
+    fn get_active_slot<K: CacheKey>(&mut self, key: K) -> Result<&mut Slot<K::Value>, StoreKey> {
+        if key.get_slot(&self.active).is_none() {
+            let frozen_slot = self.frozen.iter().find_map(|generation| key.get_slot(generation));
+            let value = frozen_slot.ok_or_else(|| key.to_store_key())?.value.clone();
+            self.insert_active(key, Slot::create_clean(value));
+        }
+        Ok(key.get_slot_mut(&mut self.active).expect("the slot was found or inserted"))
+    }
+
+    #[inline]
+    pub(crate) fn get_value<K: CacheKey>(&mut self, key: K) -> Result<Option<&K::Value>, StoreKey> {
+        Ok(self.get_active_slot(key)?.value.as_ref())
+    }
+
+    /// Returns the value of a key that a validated transaction changes, and marks it dirty.
+    #[inline]
+    pub(crate) fn get_value_mut<K: CacheKey>(&mut self, key: K) -> &mut K::Value {
+        let slot = self.get_active_slot(key).unwrap_or_else(|key| panic!("{key:?} is not cached"));
+        slot.is_dirty = true;
+        slot.value.as_mut().unwrap_or_else(|| panic!("{:?} is absent", key.to_store_key()))
+    }
+
+    /// Sets or removes a key that need not be cached. `is_present` says whether it exists now.
+    #[inline]
+    pub(crate) fn put_value<K: CacheKey>(
+        &mut self,
+        key: K,
+        value: Option<K::Value>,
+        is_present: bool,
+    ) {
+        let Some(slot) = key.get_slot_mut(&mut self.active) else {
+            return self
+                .insert_active(key, Slot { value, is_dirty: true, was_present: is_present });
+        };
+        let old_bytes = slot.value.as_ref().map_or(0, K::get_heap_bytes);
+        let new_bytes = if value.is_none() && !slot.was_present {
+            key.remove_slot(&mut self.active);
+            0
+        } else {
+            slot.value = value;
+            slot.is_dirty = true;
+            SLOT_BYTES + slot.value.as_ref().map_or(0, K::get_heap_bytes)
+        };
+        self.active.byte_count =
+            (self.active.byte_count + new_bytes).saturating_sub(SLOT_BYTES + old_bytes);
+    }
+
+    /// Adds a value that was read from the store after generation `generation_number` began.
+    pub(crate) fn insert_loaded(&mut self, loaded: LoadedValue, generation_number: u64) {
+        // A change since the read is visible only while its generation is in memory.
+        let Some(newer_frozen_count) = usize::try_from(self.generation_number - generation_number)
+            .ok()
+            .filter(|&count| count <= self.frozen.len())
+        else {
+            return;
+        };
+        match loaded {
+            LoadedValue::Entry(directory, name, node) => {
+                self.insert_if_missing(EntryKey(directory, &name), node, newer_frozen_count);
+            }
+            LoadedValue::Inode(id, inode) => {
+                self.insert_if_missing(InodeKey(id), inode, newer_frozen_count)
+            }
+            LoadedValue::Stripe(id, stripe) => {
+                self.insert_if_missing(StripeKey(id), stripe, newer_frozen_count)
+            }
+        }
+    }
+
+    fn insert_if_missing<K: CacheKey>(
+        &mut self,
+        key: K,
+        value: Option<K::Value>,
+        frozen_count: usize,
+    ) {
+        let is_frozen = self
+            .frozen
+            .iter()
+            .take(frozen_count)
+            .any(|generation| key.get_slot(generation).is_some());
+        if !is_frozen && key.get_slot(&self.active).is_none() {
+            self.insert_active(key, Slot::create_clean(value));
+        }
+    }
+
+    /// Returns the entries of `directory` that the store may lack, oldest first.
+    pub(crate) fn copy_unwritten_entries(&self, directory: InodeId) -> Vec<(Name, Option<Node>)> {
+        let unwritten = self.frozen.front().filter(|_| self.has_unwritten_generation);
+        let generations = unwritten.map(Arc::as_ref).into_iter().chain([&self.active]);
+        generations.flat_map(|generation| generation.iterate_dirty_entries(directory)).collect()
+    }
+
+    /// Freezes the active generation, and returns it with the evicted ones.
+    pub(crate) fn freeze_generation(
+        &mut self,
+        limits: CacheLimits,
+    ) -> (Arc<Generation>, Vec<Arc<Generation>>) {
+        assert!(!self.has_unwritten_generation, "one checkpoint is written at a time");
+        let mut next = Generation::default();
+        // Growing a large table would stall the server for milliseconds.
+        next.inodes.reserve(self.active.inodes.len());
+        next.stripes.reserve(self.active.stripes.len());
+        let generation = Arc::new(std::mem::replace(&mut self.active, next));
+        self.frozen.push_front(generation.clone());
+        self.has_unwritten_generation = true;
+        self.generation_number += 1;
+
+        let mut byte_count = 0;
+        let retained =
+            self.frozen.iter().take(limits.frozen_generation_count).take_while(|generation| {
+                byte_count += generation.byte_count;
+                byte_count <= limits.frozen_bytes
+            });
+        let retained_count = retained.count().max(1);
+        (generation, self.frozen.drain(retained_count..).collect())
+    }
+
+    pub(crate) fn mark_generation_written(&mut self) {
+        self.has_unwritten_generation = false;
+    }
+}

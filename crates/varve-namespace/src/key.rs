@@ -1,0 +1,72 @@
+//! The keys in the store.
+
+use varve_proto::{InodeId, Name};
+
+const ENTRY_PREFIX: u8 = b'e';
+const INODE_PREFIX: u8 = b'i';
+const STRIPE_PREFIX: u8 = b's';
+const SERVER_STATE_KEY: u8 = b'z';
+
+/// Encoded keys sort as these values do.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum StoreKey {
+    /// An entry of a stripe that is not inline. The value is a `Node`.
+    Entry(InodeId, Name),
+    /// The value is an `Inode`.
+    Inode(InodeId),
+    /// The value is a `Stripe`.
+    Stripe(InodeId),
+    /// Everything in a checkpoint other than the namespace.
+    ServerState,
+}
+
+impl StoreKey {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut output = Vec::with_capacity(80);
+        self.append_encoded(&mut output);
+        output
+    }
+
+    pub fn append_encoded(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Entry(directory, name) => {
+                append_entry_key(*directory, name.get_hash(), name.as_bytes(), output)
+            }
+            Self::Inode(inode) => append_inode_key(INODE_PREFIX, *inode, output),
+            Self::Stripe(inode) => append_inode_key(STRIPE_PREFIX, *inode, output),
+            Self::ServerState => output.push(SERVER_STATE_KEY),
+        }
+    }
+
+    /// Returns `None` if `bytes` is not the encoding of a key.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        if bytes == [SERVER_STATE_KEY] {
+            return Some(Self::ServerState);
+        }
+        let (&prefix, bytes) = bytes.split_first()?;
+        let (inode, bytes) = bytes.split_first_chunk()?;
+        let inode = InodeId(u64::from_be_bytes(*inode));
+        match prefix {
+            INODE_PREFIX if bytes.is_empty() => Some(Self::Inode(inode)),
+            STRIPE_PREFIX if bytes.is_empty() => Some(Self::Stripe(inode)),
+            ENTRY_PREFIX => {
+                let (hash, name) = bytes.split_first_chunk()?;
+                let name = Name::new(name).ok()?;
+                (name.get_hash() == u64::from_be_bytes(*hash)).then_some(Self::Entry(inode, name))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn append_inode_key(prefix: u8, inode: InodeId, output: &mut Vec<u8>) {
+    output.push(prefix);
+    output.extend_from_slice(&inode.0.to_be_bytes());
+}
+
+/// With an empty `name`, the result is a scan bound.
+pub(crate) fn append_entry_key(directory: InodeId, hash: u64, name: &[u8], output: &mut Vec<u8>) {
+    append_inode_key(ENTRY_PREFIX, directory, output);
+    output.extend_from_slice(&hash.to_be_bytes());
+    output.extend_from_slice(name);
+}

@@ -1,0 +1,30 @@
+//! The namespace on one server: the key schema, the cache in front of the store, and the
+//! translation of each operation into preconditions and updates. It performs no I/O.
+
+mod action;
+mod apply;
+mod cache;
+mod key;
+mod listing;
+mod namespace;
+mod operation;
+mod planner;
+mod rank;
+mod schema;
+mod store;
+mod validate;
+mod xattr;
+
+pub use action::{
+    Action, DirectoryChanges, NewDirectory, Step, get_entry_lock, get_inode_lock, get_position_lock,
+};
+pub use cache::{CacheLimits, Generation, LoadedValue};
+pub use key::StoreKey;
+pub use listing::{StripeSnapshot, StripeSummary, merge_summaries};
+pub use namespace::{InodeCounts, Namespace, ReadError};
+pub use planner::{Facts, Interruption, Placement, Plan, PlanContext, plan_change};
+pub use rank::{RankProgress, RankRepair, RankRequest};
+pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, Position, Stripe, Times};
+pub use store::{ScanVisitor, StoreReader, WriteBatch, create_decode_error};
+pub use validate::{Objection, ValidationContext};
+pub use xattr::Xattrs;

@@ -1,0 +1,157 @@
+//! Reads of this server's part of the namespace. None of them looks at locks.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{
+    ACCESS_EXECUTE, Credentials, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node,
+    Permissions, ServerId,
+};
+
+use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
+use crate::{
+    Action, CacheLimits, Generation, Inode, LoadedValue, Position, StoreKey, Stripe,
+    StripeSnapshot, Xattrs,
+};
+
+/// Why a read has no value.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ReadError {
+    Errno(Errno),
+    /// The key is not cached. Load it and read again.
+    Miss(StoreKey),
+}
+
+impl From<Errno> for ReadError {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+impl From<StoreKey> for ReadError {
+    fn from(key: StoreKey) -> Self {
+        Self::Miss(key)
+    }
+}
+
+/// Inodes whose home is this server.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InodeCounts {
+    pub file_count: u64,
+    pub directory_count: u64,
+}
+
+pub struct Namespace {
+    pub(crate) server: ServerId,
+    pub(crate) cache: Cache,
+    pub(crate) counts: InodeCounts,
+}
+
+impl Namespace {
+    pub fn new(server: ServerId, counts: InodeCounts) -> Self {
+        Self { server, cache: Cache::default(), counts }
+    }
+
+    pub fn get_counts(&self) -> InodeCounts {
+        self.counts
+    }
+
+    /// Fails with `ESTALE` if `directory` is not the handle that the stripe was created with.
+    #[inline]
+    pub fn get_stripe(&mut self, directory: &DirectoryHandle) -> Result<&Stripe, ReadError> {
+        let stripe = self.cache.get_value(StripeKey(directory.inode))?.ok_or(Errno::ENOENT)?;
+        if stripe.handle == *directory { Ok(stripe) } else { Err(Errno::ESTALE.into()) }
+    }
+
+    #[inline]
+    pub fn get_inode(&mut self, file: FileHandle) -> Result<&Inode, ReadError> {
+        let inode = self.cache.get_value(InodeKey(file.inode))?.ok_or(Errno::ENOENT)?;
+        if inode.kind == file.kind { Ok(inode) } else { Err(Errno::ESTALE.into()) }
+    }
+
+    pub fn get_position(&mut self, directory: InodeId) -> Result<Position, ReadError> {
+        let stripe = self.cache.get_value(StripeKey(directory))?;
+        Ok(stripe.and_then(|stripe| stripe.position).ok_or(Errno::ENOENT)?)
+    }
+
+    pub fn get_permissions(&mut self, node: &Node) -> Result<Permissions, ReadError> {
+        match node {
+            Node::File(file) => Ok(self.get_inode(*file)?.permissions),
+            Node::Directory(directory) => Ok(self.get_stripe(directory)?.permissions),
+        }
+    }
+
+    pub fn get_xattrs(&mut self, node: &Node) -> Result<&Xattrs, ReadError> {
+        match node {
+            Node::File(file) => Ok(self
+                .get_inode(*file)?
+                .extension
+                .as_ref()
+                .map_or(Xattrs::EMPTY, |extension| &extension.xattrs)),
+            Node::Directory(directory) => Ok(&self.get_stripe(directory)?.xattrs),
+        }
+    }
+
+    /// Checks search permission, and returns the entry with the permissions of `parent`.
+    #[inline]
+    pub fn find_entry(
+        &mut self,
+        caller: &Credentials,
+        parent: &DirectoryHandle,
+        name: &Name,
+    ) -> Result<(Option<Node>, Permissions), ReadError> {
+        let stripe = self.get_stripe(parent)?;
+        let permissions = stripe.permissions;
+        permissions.check_access(caller, ACCESS_EXECUTE)?;
+        let node = match &stripe.inline_entries {
+            Some(entries) => entries
+                .binary_search_by(|entry| entry.name.cmp(name))
+                .ok()
+                .map(|index| entries[index].node),
+            None => self.cache.get_value(EntryKey(parent.inode, name))?.copied(),
+        };
+        Ok((node, permissions))
+    }
+
+    /// Captures a stripe that is not inline. The caller takes a store snapshot in the same step.
+    pub fn create_stripe_snapshot(&self, directory: InodeId) -> StripeSnapshot {
+        StripeSnapshot::new(directory, self.cache.copy_unwritten_entries(directory))
+    }
+
+    /// Moves what `action` modifies into the active generation, or returns the key to load.
+    pub fn pin_modified_key(&mut self, action: &Action) -> Result<(), StoreKey> {
+        match action.get_modified_key() {
+            Some(StoreKey::Inode(inode)) => self.cache.get_value(InodeKey(inode)).map(drop),
+            Some(StoreKey::Stripe(inode)) => self.cache.get_value(StripeKey(inode)).map(drop),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the number to pass to `insert_loaded` for a read that starts now.
+    pub fn get_generation_number(&self) -> u64 {
+        self.cache.get_generation_number()
+    }
+
+    /// Caches the result of a store read, unless it may be out of date.
+    pub fn insert_loaded(&mut self, loaded: LoadedValue, generation_number: u64) {
+        self.cache.insert_loaded(loaded, generation_number);
+    }
+
+    /// Returns the estimated memory of the active generation.
+    pub fn get_active_bytes(&self) -> usize {
+        self.cache.get_active_bytes()
+    }
+
+    /// Starts a checkpoint. Returns the generation to write and those that were evicted.
+    pub fn freeze_generation(
+        &mut self,
+        limits: CacheLimits,
+    ) -> (Arc<Generation>, Vec<Arc<Generation>>) {
+        self.cache.freeze_generation(limits)
+    }
+
+    /// Ends a checkpoint.
+    pub fn mark_generation_written(&mut self) {
+        self.cache.mark_generation_written();
+    }
+}

@@ -1,0 +1,48 @@
+//! One module for each change.
+
+mod change_xattr;
+mod create;
+mod link;
+mod mkdir;
+mod remove;
+mod rename;
+mod set_attributes;
+
+use varve_proto::{Change, ChangeOutput};
+
+use crate::Interruption;
+use crate::planner::Planner;
+
+pub(crate) type PlanResult = Result<ChangeOutput, Interruption>;
+
+impl<'a> Planner<'a> {
+    #[inline]
+    pub(crate) fn plan_operation(&mut self, change: &'a Change) -> PlanResult {
+        match change {
+            Change::Create { parent, name, file, mode } => {
+                self.plan_create(parent, name, file, *mode)
+            }
+            Change::Mkdir { parent, name, mode, layout } => {
+                self.plan_mkdir(parent, name, *mode, *layout)
+            }
+            Change::Link { file, parent, name } => self.plan_link(*file, parent, name),
+            Change::Unlink { parent, name } => self.plan_remove(parent, name, false),
+            Change::Rmdir { parent, name } => self.plan_remove(parent, name, true),
+            Change::Rename {
+                source_parent,
+                source_name,
+                target_parent,
+                target_name,
+                no_replace,
+            } => self.plan_rename(
+                (source_parent, source_name),
+                (target_parent, target_name),
+                *no_replace,
+            ),
+            Change::SetAttributes { node, changes } => self.plan_set_attributes(node, changes),
+            Change::ChangeXattr { node, name, change } => {
+                self.plan_change_xattr(node, name, change)
+            }
+        }
+    }
+}

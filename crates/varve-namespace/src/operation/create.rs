@@ -1,0 +1,79 @@
+//! create, mknod and symlink. The inode is made on the server of its entry.
+
+use varve_proto::limits::MAX_PATH_BYTES;
+use varve_proto::{
+    ChangeOutput, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID, Name,
+    NewFile, Node, Permissions,
+};
+
+use super::PlanResult;
+use super::set_attributes::MODE_GROUP_EXECUTE;
+use crate::planner::{EntryState, Planner};
+use crate::{Action, Inode, InodeExtension, Times};
+
+impl Planner<'_> {
+    pub(super) fn plan_create(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &Name,
+        file: &NewFile,
+        mode: u16,
+    ) -> PlanResult {
+        let parent_permissions = self.require_absent(parent, name)?;
+        let caller = self.context.validation.caller;
+        let mut permissions = self.get_new_permissions(&parent_permissions, mode & MODE_MASK);
+        if mode & MODE_GROUP_EXECUTE != 0
+            && !caller.is_root()
+            && !caller.is_in_group(permissions.gid)
+        {
+            permissions.mode &= !MODE_SETGID;
+        }
+        let extension = match file {
+            NewFile::Regular | NewFile::Fifo | NewFile::Socket => None,
+            NewFile::Symlink { target } => {
+                check_symlink_target(target)?;
+                permissions.mode = 0o777;
+                Some(Box::new(InodeExtension {
+                    symlink_target: target.clone(),
+                    ..Default::default()
+                }))
+            }
+            NewFile::CharacterDevice { device } | NewFile::BlockDevice { device }
+                if caller.is_root() =>
+            {
+                Some(Box::new(InodeExtension { device: *device, ..Default::default() }))
+            }
+            NewFile::CharacterDevice { .. } | NewFile::BlockDevice { .. } => {
+                return Err(Errno::EPERM.into());
+            }
+        };
+        let (server, time, kind) = (self.get_server(), self.context.time, file.get_kind());
+        let id = InodeId::new(self.context.id, server);
+        let node = Node::File(FileHandle { inode: id, kind });
+        let size = extension.as_ref().map_or(0, |extension| extension.symlink_target.len() as u64);
+        let inode =
+            Inode { kind, permissions, link_count: 1, size, times: Times::new(time), extension };
+        self.set_entry(parent, name, EntryState::default(), Some(node))?;
+        self.add_step(server.into(), Action::PutInode { id, inode, is_new: true })?;
+        Ok(ChangeOutput::Created { node, permissions, time })
+    }
+
+    /// A setgid directory gives its group to what is made in it.
+    pub(super) fn get_new_permissions(&self, parent: &Permissions, mode: u16) -> Permissions {
+        let caller = self.context.validation.caller;
+        Permissions {
+            mode,
+            uid: caller.uid,
+            gid: if parent.mode & MODE_SETGID != 0 { parent.gid } else { caller.gid },
+        }
+    }
+}
+
+fn check_symlink_target(target: &[u8]) -> Result<(), Errno> {
+    match target.len() {
+        0 => Err(Errno::ENOENT),
+        1..=MAX_PATH_BYTES if target.contains(&0) => Err(Errno::EINVAL),
+        1..=MAX_PATH_BYTES => Ok(()),
+        _ => Err(Errno::ENAMETOOLONG),
+    }
+}

@@ -1,0 +1,62 @@
+//! rename. The server of the source entry coordinates, so only the target entry can be unknown.
+
+use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node};
+
+use super::PlanResult;
+use super::remove::check_type;
+use crate::Action;
+use crate::planner::Planner;
+
+impl<'a> Planner<'a> {
+    pub(super) fn plan_rename(
+        &mut self,
+        (source_parent, source_name): (&DirectoryHandle, &'a Name),
+        (target_parent, target_name): (&DirectoryHandle, &'a Name),
+        no_replace: bool,
+    ) -> PlanResult {
+        let (source, _) = self.read_entry(source_parent, source_name)?;
+        let node = source.node.ok_or(Errno::ENOENT)?;
+        let target_servers = target_parent.get_entry_servers(target_name);
+        let target = if target_servers.contains(self.get_server()) {
+            self.read_entry(target_parent, target_name)?.0
+        } else {
+            let target = self.context.facts.target;
+            self.entry_checks = Some([
+                (self.get_server().into(), *source_parent, source_name, source.node),
+                (target_servers, *target_parent, target_name, target.node),
+            ]);
+            target
+        };
+
+        if target.node.is_some() && no_replace {
+            return Err(Errno::EEXIST.into());
+        }
+        if target.node == source.node {
+            // POSIX leaves both names in place.
+            self.set_entry(source_parent, source_name, source, source.node)?;
+            self.set_entry(target_parent, target_name, target, target.node)?;
+            return Ok(ChangeOutput::Done);
+        }
+        self.set_entry(source_parent, source_name, source, None)?;
+        self.set_entry(target_parent, target_name, target, Some(node))?;
+        if let Some(replaced) = target.node {
+            check_type(&replaced, node.is_directory())?;
+            self.release_node(replaced)?;
+        }
+        if let Node::Directory(directory) = node
+            && source_parent.inode != target_parent.inode
+        {
+            // The target's step checks the handle, and with it this bound.
+            let initial_rank = target_parent.initial_rank;
+            let parent_rank_bound = self
+                .context
+                .facts
+                .target_parent_rank
+                .map_or(initial_rank, |rank| rank.min(initial_rank));
+            let action =
+                Action::MoveDirectory { directory, parent: target_parent.inode, parent_rank_bound };
+            self.add_step(node.get_home_servers(), action)?;
+        }
+        Ok(ChangeOutput::Done)
+    }
+}

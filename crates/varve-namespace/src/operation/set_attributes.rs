@@ -1,0 +1,116 @@
+//! chmod, chown and utimens. For a directory, they change every stripe.
+
+use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{
+    ACCESS_WRITE, AttributeChanges, ChangeOutput, Credentials, Errno, FileKind, MODE_MASK,
+    MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange,
+};
+
+use super::PlanResult;
+use crate::planner::Planner;
+use crate::{Action, DirectoryChanges};
+
+pub(super) const MODE_GROUP_EXECUTE: u16 = 0o010;
+
+impl Planner<'_> {
+    pub(super) fn plan_set_attributes(
+        &mut self,
+        node: &Node,
+        changes: &AttributeChanges,
+    ) -> PlanResult {
+        self.add_read(node.get_inode());
+        let (caller, time) = (self.context.validation.caller, self.context.time);
+        let old_permissions = self.namespace.get_permissions(node)?;
+        let permissions = compute_permissions(caller, node, old_permissions, changes)?;
+        check_time_changes(caller, &old_permissions, changes)?;
+        let [access_time, modify_time] = [changes.access_time, changes.modify_time].map(|change| {
+            change.map(|change| {
+                if let TimeChange::At(explicit_time) = change { explicit_time } else { time }
+            })
+        });
+        if let Some(count) = changes.default_stripe_count {
+            old_permissions.check_owner(caller)?;
+            if !node.is_directory() {
+                return Err(Errno::ENOTDIR.into());
+            } else if count != -1 && !(1..=MAX_SERVER_COUNT as i16).contains(&count) {
+                return Err(Errno::EINVAL.into());
+            }
+        }
+        match node {
+            Node::File(file) => {
+                let mut inode = self.namespace.get_inode(*file)?.clone();
+                inode.permissions = permissions;
+                inode.times.access = access_time.unwrap_or(inode.times.access);
+                inode.times.modify = modify_time.unwrap_or(inode.times.modify);
+                inode.times.change = time;
+                self.add_step(
+                    self.get_server().into(),
+                    Action::PutInode { id: file.inode, inode, is_new: false },
+                )?;
+            }
+            Node::Directory(directory) => {
+                let old_stripe_count = self.namespace.get_stripe(directory)?.default_stripe_count;
+                let changes = DirectoryChanges {
+                    permissions,
+                    are_permissions_changed: permissions != old_permissions,
+                    default_stripe_count: changes.default_stripe_count.unwrap_or(old_stripe_count),
+                    access_time,
+                    modify_time,
+                };
+                self.add_step(
+                    directory.servers,
+                    Action::SetDirectoryAttributes { directory: directory.inode, changes },
+                )?;
+            }
+        }
+        Ok(ChangeOutput::Done)
+    }
+}
+
+/// Applies Linux's rules for chown and chmod.
+fn compute_permissions(
+    caller: &Credentials,
+    node: &Node,
+    old: Permissions,
+    changes: &AttributeChanges,
+) -> Result<Permissions, Errno> {
+    let mut new = Permissions {
+        mode: old.mode,
+        uid: changes.uid.unwrap_or(old.uid),
+        gid: changes.gid.unwrap_or(old.gid),
+    };
+    let is_member = |gid| caller.is_root() || caller.is_in_group(gid);
+    if changes.uid.is_some() || changes.gid.is_some() {
+        old.check_owner(caller)?;
+        if (new.uid != old.uid && !caller.is_root()) || (new.gid != old.gid && !is_member(new.gid))
+        {
+            return Err(Errno::EPERM);
+        }
+        if !node.is_directory() {
+            let clears_setgid = old.mode & MODE_GROUP_EXECUTE != 0 || !is_member(old.gid);
+            new.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });
+        }
+    }
+    if let Some(mode) = changes.mode {
+        if matches!(node, Node::File(file) if file.kind == FileKind::Symlink) {
+            return Err(Errno::EOPNOTSUPP);
+        }
+        old.check_owner(caller)?;
+        new.mode = mode & MODE_MASK & !if is_member(new.gid) { 0 } else { MODE_SETGID };
+    }
+    Ok(new)
+}
+
+fn check_time_changes(
+    caller: &Credentials,
+    permissions: &Permissions,
+    changes: &AttributeChanges,
+) -> Result<(), Errno> {
+    match (changes.access_time, changes.modify_time) {
+        (None, None) => Ok(()),
+        (Some(TimeChange::Now), Some(TimeChange::Now)) => permissions
+            .check_owner(caller)
+            .or_else(|_| permissions.check_access(caller, ACCESS_WRITE)),
+        _ => permissions.check_owner(caller),
+    }
+}

@@ -1,0 +1,316 @@
+//! Turns a change into the steps of a transaction, on its coordinator.
+//!
+//! Local state is read. Remote state is guessed and stated as a precondition; a refusal adds to
+//! the [`Facts`] of the next plan.
+
+use varve_proto::{
+    Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node, Permissions, ServerId,
+    ServerSet, Timestamp, TransactionId,
+};
+use varve_txn::{LockMode, LockSet};
+
+use crate::validate::is_owner_required;
+use crate::{
+    Action, Namespace, Objection, ReadError, Step, StoreKey, ValidationContext, get_entry_lock,
+    get_inode_lock,
+};
+
+/// Chooses servers for new directories.
+pub trait Placement {
+    /// Returns the servers of the cluster.
+    fn get_all_servers(&self) -> ServerSet;
+
+    /// `stripe_count` is -1, or from 1 to the count of all servers.
+    fn choose_servers(
+        &mut self,
+        stripe_count: i16,
+        parent: &DirectoryHandle,
+    ) -> Result<ServerSet, Interruption>;
+}
+
+pub struct PlanContext<'a> {
+    /// The ID that the transaction will have. New inodes take their number from it.
+    pub id: TransactionId,
+    pub time: Timestamp,
+    pub validation: ValidationContext<'a>,
+    pub facts: &'a Facts,
+    pub placement: &'a mut dyn Placement,
+}
+
+/// An entry, and whether its directory lets the caller remove it only as its owner.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct EntryState {
+    pub(crate) node: Option<Node>,
+    pub(crate) is_owner_required: bool,
+}
+
+/// What earlier attempts at a rename have learned. Each fact but the rank is validated again.
+#[derive(Debug, Clone, Default)]
+pub struct Facts {
+    pub(crate) target: EntryState,
+    /// An action that a server refused with an errno.
+    failure: Option<Box<(ServerId, Action, Errno)>>,
+    /// An upper bound on the rank of the target's parent.
+    pub target_parent_rank: Option<i64>,
+}
+
+impl Facts {
+    /// Records that `server` objected to `steps[step_index]`. Returns the errno that ends the
+    /// operation, or `None` if it must be planned again.
+    pub fn learn_objection(
+        &mut self,
+        steps: &[Step],
+        step_index: usize,
+        server: ServerId,
+        coordinator: ServerId,
+        objection: Objection,
+    ) -> Option<Errno> {
+        self.failure = None;
+        match objection {
+            Objection::EntryDiffers { found, is_owner_required } => {
+                self.target = EntryState { node: found, is_owner_required }
+            }
+            Objection::Errno(errno) => {
+                // An errno is final only if the entries that led to its key were locked when it
+                // arose: on the coordinator, or by the refused step itself.
+                let is_final = steps.iter().enumerate().all(|(index, step)| {
+                    !matches!(step.action, Action::SetEntry { .. })
+                        || index == step_index
+                        || step.servers.contains(coordinator)
+                });
+                if is_final {
+                    return Some(errno);
+                }
+                self.failure = Some(Box::new((server, steps[step_index].action.clone(), errno)));
+            }
+            Objection::RankTooLow { .. } | Objection::FailureDiffers => {}
+        }
+        None
+    }
+}
+
+/// Why planning ended without a result.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Interruption {
+    /// The change fails. `plan_change` turns this into a plan's result.
+    Errno(Errno),
+    Miss(StoreKey),
+    /// The change needs this server, which is unreachable.
+    Unavailable(ServerId),
+    /// The rename of `moved`, whose home is the coordinator, needs a `RankRepair`.
+    RankTooLow {
+        moved: InodeId,
+        rank: i64,
+    },
+}
+
+impl From<Errno> for Interruption {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+impl From<ReadError> for Interruption {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Errno(errno) => Self::Errno(errno),
+            ReadError::Miss(key) => Self::Miss(key),
+        }
+    }
+}
+
+/// The result of planning. It is valid only if none of `locks` conflicts.
+#[derive(Debug)]
+pub struct Plan {
+    /// With an errno, `steps` holds preconditions only, and is empty if all are local.
+    pub result: Result<ChangeOutput, Interruption>,
+    pub steps: Vec<Step>,
+    /// The keys that the coordinator has read or will change.
+    pub locks: LockSet,
+}
+
+/// An entry's servers, directory, name and planned value.
+type EntryCheck<'a> = (ServerSet, DirectoryHandle, &'a Name, Option<Node>);
+
+pub(crate) struct Planner<'a> {
+    pub(crate) namespace: &'a mut Namespace,
+    pub(crate) context: PlanContext<'a>,
+    steps: Vec<Step>,
+    locks: LockSet,
+    /// Set once the plan rests on a remote entry: the steps that hold both of a rename's entries.
+    pub(crate) entry_checks: Option<[EntryCheck<'a>; 2]>,
+    /// The step that caused the errno, if one did.
+    failed_step: Option<Step>,
+}
+
+/// Plans `change`, whose coordinator is this server.
+pub fn plan_change<'a>(
+    namespace: &'a mut Namespace,
+    context: PlanContext<'a>,
+    change: &'a Change,
+) -> Plan {
+    let mut planner = Planner {
+        namespace,
+        context,
+        steps: Vec::new(),
+        locks: LockSet::default(),
+        entry_checks: None,
+        failed_step: None,
+    };
+    let mut result = planner.plan_operation(change);
+    if let Err(Interruption::Errno(_)) = result {
+        planner.keep_preconditions();
+    }
+    let servers = planner.context.placement.get_all_servers();
+    if planner.steps.iter().any(|step| !servers.contains_all(step.servers)) {
+        planner.steps.clear();
+        result = Err(Errno::ESTALE.into());
+    }
+    Plan { result, steps: planner.steps, locks: planner.locks }
+}
+
+impl Planner<'_> {
+    #[inline]
+    pub(crate) fn get_server(&self) -> ServerId {
+        self.context.id.coordinator
+    }
+
+    /// Notes that the result depends on a local inode or stripe.
+    pub(crate) fn add_read(&mut self, inode: InodeId) {
+        self.locks.insert(get_inode_lock(inode), LockMode::Read);
+    }
+
+    /// Reads a local entry, and returns it with the permissions of `parent`.
+    #[inline]
+    pub(crate) fn read_entry(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &Name,
+    ) -> Result<(EntryState, Permissions), Interruption> {
+        self.add_read(parent.inode);
+        self.locks.insert(get_entry_lock(parent.inode, name), LockMode::Read);
+        let caller = self.context.validation.caller;
+        let (node, permissions) = self.namespace.find_entry(caller, parent, name)?;
+        let is_owner_required = node.is_some() && is_owner_required(caller, &permissions);
+        Ok((EntryState { node, is_owner_required }, permissions))
+    }
+
+    /// Fails with `EEXIST` if the local entry exists. Returns the permissions of `parent`.
+    #[inline]
+    pub(crate) fn require_absent(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &Name,
+    ) -> Result<Permissions, Interruption> {
+        let (entry, permissions) = self.read_entry(parent, name)?;
+        if entry.node.is_some() { Err(Errno::EEXIST.into()) } else { Ok(permissions) }
+    }
+
+    /// Adds the steps that change an entry from `old` to `new`.
+    #[inline]
+    pub(crate) fn set_entry(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &Name,
+        old: EntryState,
+        new: Option<Node>,
+    ) -> Result<(), Interruption> {
+        let EntryState { node: old, is_owner_required } = old;
+        let action = Action::SetEntry {
+            directory: *parent,
+            name: name.clone(),
+            old,
+            new,
+            is_owner_required,
+        };
+        self.add_step(parent.get_entry_servers(name), action)?;
+        match old {
+            Some(node) if is_owner_required && old != new => {
+                self.add_step(node.get_home_servers(), Action::RequireOwner { node })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Adds the step for an inode that loses an entry.
+    pub(crate) fn release_node(&mut self, node: Node) -> Result<(), Interruption> {
+        match node {
+            Node::File(file) => self.add_step(node.get_home_servers(), Action::DropLink { file }),
+            Node::Directory(directory) => {
+                self.add_step(directory.servers, Action::RemoveDirectory { directory })
+            }
+        }
+    }
+
+    /// Adds a step, and fails if it is known to fail here or on another server.
+    #[inline]
+    pub(crate) fn add_step(
+        &mut self,
+        servers: ServerSet,
+        action: Action,
+    ) -> Result<(), Interruption> {
+        let step = Step { servers, action, expected_errno: None };
+        let server = self.get_server();
+        if servers.contains(server) {
+            step.action.add_locks(&mut self.locks);
+            match self
+                .namespace
+                .validate_step(&step, self.context.validation)
+                .map_err(Interruption::Miss)?
+            {
+                None => {}
+                Some(Objection::Errno(errno)) => return self.fail_step(server, step.action, errno),
+                Some(objection) => return Err(convert_objection(objection, &step.action)),
+            }
+        }
+        if let Some((server, action, errno)) = self.context.facts.failure.as_deref()
+            && *action == step.action
+        {
+            return self.fail_step(*server, step.action, *errno);
+        }
+        self.steps.push(step);
+        Ok(())
+    }
+
+    fn fail_step(
+        &mut self,
+        server: ServerId,
+        action: Action,
+        errno: Errno,
+    ) -> Result<(), Interruption> {
+        self.failed_step =
+            Some(Step { servers: server.into(), action, expected_errno: Some(errno) });
+        Err(errno.into())
+    }
+
+    /// Replaces the steps with the preconditions of the errno that planning ended with.
+    fn keep_preconditions(&mut self) {
+        self.steps.clear();
+        // A remote failure is known only to a plan that rests on a remote entry.
+        let Some(entry_checks) = self.entry_checks.take() else { return };
+        for (servers, directory, name, node) in entry_checks {
+            let action = Action::SetEntry {
+                directory,
+                name: name.clone(),
+                old: node,
+                new: node,
+                is_owner_required: false,
+            };
+            self.steps.push(Step { servers, action, expected_errno: None });
+        }
+        self.steps.extend(self.failed_step.take());
+        let server = self.get_server();
+        for step in self.steps.iter().filter(|step| step.servers.contains(server)) {
+            step.action.add_locks(&mut self.locks);
+        }
+    }
+}
+
+fn convert_objection(objection: Objection, action: &Action) -> Interruption {
+    match (objection, action) {
+        (Objection::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
+            Interruption::RankTooLow { moved: directory.inode, rank }
+        }
+        _ => unreachable!("{action:?} was planned from local state, but has {objection:?}"),
+    }
+}

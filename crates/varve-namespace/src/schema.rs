@@ -1,0 +1,140 @@
+//! The values in the store.
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{
+    Attributes, DirectoryEntry, DirectoryHandle, FileHandle, FileKind, InodeId, Node, Permissions,
+    Timestamp,
+};
+
+use crate::Xattrs;
+
+/// A stripe keeps up to this many entries inside its own value. Most directories are that small,
+/// and for them a lookup or a listing is one point read.
+pub const MAX_INLINE_ENTRY_COUNT: usize = 32;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedTimes", into = "EncodedTimes")]
+pub struct Times {
+    pub access: Timestamp,
+    pub modify: Timestamp,
+    pub change: Timestamp,
+}
+
+impl Times {
+    pub fn new(time: Timestamp) -> Self {
+        Self { access: time, modify: time, change: time }
+    }
+}
+
+/// The times are usually equal or close, so two are stored as differences.
+#[derive(Serialize, Deserialize)]
+struct EncodedTimes(Timestamp, i64, i64);
+
+impl From<Times> for EncodedTimes {
+    fn from(Times { access, modify, change }: Times) -> Self {
+        Self(modify, access.0.wrapping_sub(modify.0), change.0.wrapping_sub(modify.0))
+    }
+}
+
+impl From<EncodedTimes> for Times {
+    fn from(EncodedTimes(modify, access, change): EncodedTimes) -> Self {
+        let add_offset = |offset| Timestamp(modify.0.wrapping_add(offset));
+        Self { access: add_offset(access), modify, change: add_offset(change) }
+    }
+}
+
+/// Any inode other than a directory.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    pub kind: FileKind,
+    pub permissions: Permissions,
+    pub link_count: u32,
+    pub size: u64,
+    pub times: Times,
+    pub extension: Option<Box<InodeExtension>>,
+}
+
+/// The fields that most inodes lack.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InodeExtension {
+    pub device: u32,
+    #[serde(with = "serde_bytes")]
+    pub symlink_target: Vec<u8>,
+    pub xattrs: Xattrs,
+}
+
+impl Inode {
+    pub fn get_attributes(&self, inode: InodeId) -> Attributes {
+        Attributes {
+            node: Node::File(FileHandle { inode, kind: self.kind }),
+            permissions: self.permissions,
+            link_count: self.link_count,
+            size: self.size,
+            device: self.extension.as_ref().map_or(0, |extension| extension.device),
+            default_stripe_count: 0,
+            access_time: self.times.access,
+            modify_time: self.times.modify,
+            change_time: self.times.change,
+        }
+    }
+}
+
+/// Where a directory is in the tree. The invariant `rank > parent_rank_bound >= rank(parent)`
+/// excludes cycles.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub parent: InodeId,
+    /// Only ever decreases.
+    pub rank: i64,
+    pub parent_rank_bound: i64,
+    pub move_count: u64,
+}
+
+/// One server's part of a directory: a stripe, a replica of the root, or a whole single directory.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    pub handle: DirectoryHandle,
+    pub permissions: Permissions,
+    pub default_stripe_count: i16,
+    pub entry_count: u64,
+    pub subdirectory_count: u32,
+    /// A sum of hashes of the transactions that changed the stripe. Unlike a counter, it cannot
+    /// return to an earlier value when a crash reorders commuting transactions.
+    pub version: u64,
+    pub times: Times,
+    /// `times.modify` was set by utimens, and no entry of this stripe has changed since.
+    pub is_modify_time_explicit: bool,
+    /// On the home server only, and not for the root.
+    pub position: Option<Position>,
+    /// On the home server only; for the root, on each replica.
+    pub xattrs: Xattrs,
+    /// The entries in `Name` order, or `None` if each has its own key. They move out when their
+    /// count passes `MAX_INLINE_ENTRY_COUNT`, and the stripe is inline again when it is empty.
+    pub inline_entries: Option<Vec<DirectoryEntry>>,
+}
+
+impl Stripe {
+    pub fn new(handle: DirectoryHandle, permissions: Permissions, time: Timestamp) -> Self {
+        Self {
+            handle,
+            permissions,
+            default_stripe_count: 1,
+            entry_count: 0,
+            subdirectory_count: 0,
+            version: 0,
+            times: Times::new(time),
+            is_modify_time_explicit: false,
+            position: None,
+            xattrs: Xattrs::default(),
+            inline_entries: Some(Vec::new()),
+        }
+    }
+
+    /// Returns a replica of the root of a new file system.
+    pub fn create_root(initial_server_count: usize, time: Timestamp) -> Self {
+        // As in /tmp, every user may create entries, and remove only their own.
+        let permissions = Permissions { mode: 0o1777, uid: 0, gid: 0 };
+        let handle = DirectoryHandle::create_root(initial_server_count);
+        Self { default_stripe_count: -1, ..Self::new(handle, permissions, time) }
+    }
+}

@@ -1,0 +1,55 @@
+//! The interface to the ordered byte store under the cache.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use serde::Serialize;
+use varve_proto::codec::append_encoded;
+
+use crate::StoreKey;
+
+/// Receives a key and its value.
+pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// An ordered byte store, or a snapshot of one.
+pub trait StoreReader {
+    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+
+    /// Visits the keys in `start..end` in order, with their values.
+    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> io::Result<()>;
+}
+
+/// Writes to apply atomically, with sorted and unique keys.
+#[derive(Debug, Clone, Default)]
+pub struct WriteBatch {
+    bytes: Vec<u8>,
+    /// For each write, the end of its key and of its value in `bytes`. No value is empty, so an
+    /// empty one stands for a deletion.
+    ends: Vec<(usize, usize)>,
+}
+
+impl WriteBatch {
+    /// Adds a write whose `key` is greater than all earlier ones. `None` deletes.
+    pub fn push_write<T: Serialize>(&mut self, key: &StoreKey, value: Option<&T>) {
+        key.append_encoded(&mut self.bytes);
+        let key_end = self.bytes.len();
+        if let Some(value) = value {
+            append_encoded(value, &mut self.bytes);
+        }
+        self.ends.push((key_end, self.bytes.len()));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let mut start = 0;
+        self.ends.iter().map(move |&(key_end, value_end)| {
+            let key = &self.bytes[std::mem::replace(&mut start, value_end)..key_end];
+            (key, (value_end > key_end).then(|| &self.bytes[key_end..value_end]))
+        })
+    }
+}
+
+/// Returns the error for a stored key or value that cannot be decoded.
+pub fn create_decode_error(key: &[u8], cause: impl std::fmt::Display) -> io::Error {
+    let message = format!("the store is damaged at key \"{}\": {cause}", key.escape_ascii());
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

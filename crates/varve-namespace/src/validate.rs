@@ -1,0 +1,120 @@
+//! Preconditions of actions.
+
+use serde::{Deserialize, Serialize};
+use varve_proto::limits::MAX_LINK_COUNT;
+use varve_proto::{ACCESS_WRITE, Credentials, Errno, MODE_STICKY, Node, Permissions};
+
+use crate::{Action, Namespace, ReadError, Step, StoreKey};
+
+/// Why a precondition does not hold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Objection {
+    Errno(Errno),
+    /// The entry is not the one planned, or the plan lacks the sticky directory's owner check.
+    EntryDiffers {
+        found: Option<Node>,
+        is_owner_required: bool,
+    },
+    /// The moved directory's rank is not above its new parent's.
+    RankTooLow {
+        rank: i64,
+    },
+    /// A step that was expected to fail did not fail that way.
+    FailureDiffers,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct ValidationContext<'a> {
+    pub caller: &'a Credentials,
+    /// Free space is below the reserve, so growth is refused.
+    pub is_full: bool,
+}
+
+impl ValidationContext<'_> {
+    pub(crate) fn check_space(&self) -> Result<(), Errno> {
+        if self.is_full { Err(Errno::ENOSPC) } else { Ok(()) }
+    }
+}
+
+/// Returns whether `caller` may remove only their own entries from a directory.
+pub(crate) fn is_owner_required(caller: &Credentials, directory: &Permissions) -> bool {
+    directory.mode & MODE_STICKY != 0 && directory.check_owner(caller).is_err()
+}
+
+impl Namespace {
+    /// Returns the objection to `step`, if any, or the key to load first.
+    #[inline]
+    pub fn validate_step(
+        &mut self,
+        step: &Step,
+        context: ValidationContext<'_>,
+    ) -> Result<Option<Objection>, StoreKey> {
+        let objection = match self.validate_action(&step.action, context) {
+            Ok(objection) => objection,
+            Err(ReadError::Errno(errno)) => Some(Objection::Errno(errno)),
+            Err(ReadError::Miss(key)) => return Err(key),
+        };
+        Ok(match step.expected_errno {
+            None => objection,
+            Some(errno) => {
+                (objection != Some(Objection::Errno(errno))).then_some(Objection::FailureDiffers)
+            }
+        })
+    }
+
+    fn validate_action(
+        &mut self,
+        action: &Action,
+        context: ValidationContext<'_>,
+    ) -> Result<Option<Objection>, ReadError> {
+        let caller = context.caller;
+        match action {
+            Action::SetEntry { directory, name, old, new, is_owner_required: has_owner_check } => {
+                let (found, permissions) = self.find_entry(caller, directory, name)?;
+                let is_owner_required = found.is_some() && is_owner_required(caller, &permissions);
+                if found != *old || (old != new && is_owner_required != *has_owner_check) {
+                    return Ok(Some(Objection::EntryDiffers { found, is_owner_required }));
+                }
+                if old != new {
+                    permissions.check_access(caller, ACCESS_WRITE)?;
+                }
+                if old.is_none() && new.is_some() {
+                    context.check_space()?;
+                }
+            }
+            Action::AddLink { file } => match self.get_inode(*file)?.link_count {
+                0 => return Err(Errno::ENOENT.into()),
+                MAX_LINK_COUNT.. => return Err(Errno::EMLINK.into()),
+                _ => {}
+            },
+            Action::DropLink { file } => {
+                self.get_inode(*file)?;
+            }
+            Action::CreateDirectory(_) => context.check_space()?,
+            Action::RemoveDirectory { directory } => {
+                if self.get_stripe(directory)?.entry_count != 0 {
+                    return Err(Errno::ENOTEMPTY.into());
+                }
+            }
+            Action::MoveDirectory { directory, parent_rank_bound, .. } => {
+                self.get_stripe(directory)?.permissions.check_access(caller, ACCESS_WRITE)?;
+                let rank = self.get_position(directory.inode)?.rank;
+                if rank <= *parent_rank_bound {
+                    return Ok(Some(Objection::RankTooLow { rank }));
+                }
+            }
+            Action::LowerRank { directory, parent, .. } => {
+                if self.get_position(*directory)?.parent != *parent {
+                    return Err(Errno::ESTALE.into());
+                }
+            }
+            Action::RequireOwner { node } => self.get_permissions(node)?.check_owner(caller)?,
+            // The coordinator has checked these against its own stripe, under the same lock.
+            Action::SetDirectoryAttributes { .. } | Action::SetDirectoryXattrs { .. } => {
+                self.pin_modified_key(action)?
+            }
+            Action::PutInode { .. } => {}
+        }
+        Ok(None)
+    }
+}

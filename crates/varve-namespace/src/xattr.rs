@@ -1,0 +1,99 @@
+//! Extended attributes and Linux's rules for them.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use varve_proto::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
+use varve_proto::{
+    ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, Node, Permissions, XattrChange,
+};
+
+use crate::validate::is_owner_required;
+
+const USER_PREFIX: &[u8] = b"user.";
+const TRUSTED_PREFIX: &[u8] = b"trusted.";
+const SECURITY_PREFIX: &[u8] = b"security.";
+
+/// The extended attributes of one inode, sorted by name.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Xattrs(Vec<(ByteBuf, ByteBuf)>);
+
+impl Xattrs {
+    pub(crate) const EMPTY: &Self = &Self(Vec::new());
+
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.0.iter().map(|(name, value)| name.len() + value.len()).sum()
+    }
+
+    fn find_index(&self, name: &[u8]) -> Result<usize, usize> {
+        self.0.binary_search_by(|(known_name, _)| known_name.as_slice().cmp(name))
+    }
+
+    /// Returns the value of `name` on `node`, whose owner and mode are `permissions`.
+    pub fn get_value(
+        &self,
+        caller: &Credentials,
+        node: &Node,
+        permissions: &Permissions,
+        name: &[u8],
+    ) -> Result<&[u8], Errno> {
+        check_name_access(caller, node, permissions, name, ACCESS_READ)?;
+        Ok(&self.0[self.find_index(name).map_err(|_| Errno::ENODATA)?].1)
+    }
+
+    /// Returns the names that `caller` may see, each followed by NUL.
+    pub fn list_names(&self, caller: &Credentials) -> Vec<u8> {
+        let names = self.0.iter().map(|(name, _)| name);
+        let visible_names =
+            names.filter(|name| caller.is_root() || !name.starts_with(TRUSTED_PREFIX));
+        visible_names.flat_map(|name| name.iter().copied().chain([0])).collect()
+    }
+
+    pub(crate) fn apply_change(&mut self, name: &[u8], change: &XattrChange) -> Result<(), Errno> {
+        use XattrChange::{Create, Remove, Replace, Set};
+        match (self.find_index(name), change) {
+            (_, Set(value) | Create(value) | Replace(value))
+                if value.len() > MAX_XATTR_VALUE_BYTES =>
+            {
+                return Err(Errno::E2BIG);
+            }
+            (Ok(_), Create(_)) => return Err(Errno::EEXIST),
+            (Err(_), Replace(_) | Remove) => return Err(Errno::ENODATA),
+            (Ok(index), Remove) => drop(self.0.remove(index)),
+            (Ok(index), Set(value) | Replace(value)) => self.0[index].1 = value.clone().into(),
+            (Err(index), Set(value) | Create(value)) => {
+                self.0.insert(index, (name.to_vec().into(), value.clone().into()))
+            }
+        }
+        if self.get_byte_count() > MAX_XATTR_TOTAL_BYTES { Err(Errno::ENOSPC) } else { Ok(()) }
+    }
+}
+
+/// `access` is `ACCESS_READ` or `ACCESS_WRITE`.
+pub(crate) fn check_name_access(
+    caller: &Credentials,
+    node: &Node,
+    permissions: &Permissions,
+    name: &[u8],
+    access: u16,
+) -> Result<(), Errno> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES {
+        return Err(Errno::ERANGE);
+    }
+    let is_write = access == ACCESS_WRITE;
+    let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
+    let prefix =
+        prefixes.into_iter().find(|prefix| name.starts_with(prefix)).ok_or(Errno::EOPNOTSUPP)?;
+    let is_allowed = match (prefix, node) {
+        (USER_PREFIX, Node::File(file)) => file.kind == FileKind::Regular,
+        (USER_PREFIX, Node::Directory(_)) => !is_write || !is_owner_required(caller, permissions),
+        (SECURITY_PREFIX, _) => !is_write || caller.is_root(),
+        _ => caller.is_root(),
+    };
+    if !is_allowed {
+        return Err(if is_write { Errno::EPERM } else { Errno::ENODATA });
+    }
+    if prefix == USER_PREFIX {
+        permissions.check_access(caller, access)?;
+    }
+    if name == prefix || name.contains(&0) { Err(Errno::EINVAL) } else { Ok(()) }
+}

@@ -1,0 +1,76 @@
+//! Recovery as an acceptor. Every answer waits for the log, because it is a promise.
+
+use varve_proto::{ServerId, TransactionId};
+
+use crate::coverage::record_mark;
+use crate::engine::Phase;
+use crate::{Ballot, Effects, Engine, EngineMessage, EngineRecord, Outcome, Release};
+
+impl<P> Engine<P> {
+    pub(crate) fn handle_query(
+        &mut self,
+        sender: ServerId,
+        id: TransactionId,
+        ballot: Ballot,
+        is_witness: bool,
+        effects: &mut impl Effects,
+    ) {
+        if self.is_forgotten(id) {
+            return record_mark("covered_query");
+        }
+        if !is_witness && self.is_vote_open(id) {
+            record_mark("aborted_on_query");
+            self.log_refusal(id, effects);
+        }
+        let reply = self.find_objection(id, ballot).unwrap_or_else(|| {
+            if self.get_promised_ballot(id) < ballot {
+                record_mark(if is_witness { "witness_promised" } else { "participant_promised" });
+                self.log_record(EngineRecord::Promised { id, ballot }, effects);
+                self.defer_to_proposer(id, ballot);
+            }
+            let transaction = self.get_or_create_transaction(id);
+            let accepted = transaction.recovery.as_ref().and_then(|state| state.accepted);
+            EngineMessage::Promise {
+                id,
+                ballot,
+                accepted,
+                is_unacknowledged: transaction.is_created_here,
+            }
+        });
+        effects.send_engine_message(sender.into(), reply, Release::Durable);
+    }
+
+    pub(crate) fn handle_accept(
+        &mut self,
+        sender: ServerId,
+        id: TransactionId,
+        ballot: Ballot,
+        outcome: Outcome,
+        effects: &mut impl Effects,
+    ) {
+        if self.is_forgotten(id) {
+            return record_mark("covered_accept");
+        }
+        let reply = self.find_objection(id, ballot).unwrap_or_else(|| {
+            self.log_record(EngineRecord::Accepted { id, ballot, outcome }, effects);
+            EngineMessage::Accepted { id, ballot }
+        });
+        effects.send_engine_message(sender.into(), reply, Release::Durable);
+    }
+
+    fn get_promised_ballot(&mut self, id: TransactionId) -> Ballot {
+        let recovery =
+            self.get_transaction(id).and_then(|transaction| transaction.recovery.as_ref());
+        recovery.map_or_else(Ballot::default, |state| state.promised)
+    }
+
+    /// Returns the answer to `ballot` if the outcome is known or a higher ballot was promised.
+    fn find_objection(&mut self, id: TransactionId, ballot: Ballot) -> Option<EngineMessage> {
+        if let Phase::Decided(outcome) = self.get_transaction(id)?.phase {
+            record_mark("outcome_reported");
+            return Some(EngineMessage::Outcome { id, outcome });
+        }
+        let promised = self.get_promised_ballot(id);
+        (promised > ballot).then_some(EngineMessage::Rejected { id, promised })
+    }
+}

@@ -1,0 +1,197 @@
+//! The normal path: prepare, vote, outcome, confirmation.
+
+use varve_proto::{ServerId, ServerSet, TransactionId};
+
+use crate::coverage::record_mark;
+use crate::engine::Phase;
+use crate::{
+    Ballot, Decision, Effects, Engine, EngineMessage, EngineRecord, Header, Outcome, Release,
+};
+
+impl<P> Engine<P> {
+    /// Returns the ID that this server's next transaction takes.
+    #[inline]
+    pub fn get_next_id(&self) -> TransactionId {
+        TransactionId { coordinator: self.server, sequence: self.next_sequence }
+    }
+
+    /// Marks `id` as used by a logged record of this server.
+    #[inline]
+    pub fn consume_id(&mut self, id: TransactionId) {
+        self.next_sequence = self.next_sequence.max(id.sequence + 1);
+    }
+
+    /// Returns the header of the next transaction, or a participant that is down or whose window
+    /// is full.
+    #[inline]
+    pub fn create_header(&self, participants: ServerSet) -> Result<Header, ServerId> {
+        let id = self.get_next_id();
+        for peer in (participants - self.server.into()).iter() {
+            if !self.reachable.contains(peer)
+                || self.window_usage[peer.to_index()] >= self.settings.window_size
+            {
+                return Err(peer);
+            }
+        }
+        let mut witness = None;
+        if participants.len() == 2 {
+            let candidates = self.reachable - participants;
+            witness = candidates.iter().nth(id.sequence as usize % candidates.len().max(1));
+        }
+        Ok(Header { id, participants, witness })
+    }
+
+    /// Enters a transaction whose record is in the log. Replay calls this directly.
+    pub fn restore_prepared(&mut self, header: Header, payload: P) {
+        self.insert_prepared(header, payload, false);
+    }
+
+    /// Enters a transaction whose record the caller has just appended. A participant votes; on the
+    /// coordinator, the caller ships the record once it is durable.
+    #[inline]
+    pub fn add_prepared(&mut self, header: Header, payload: P, effects: &mut impl Effects) {
+        self.insert_prepared(header, payload, true);
+        self.schedule_tick();
+        let TransactionId { coordinator, sequence } = header.id;
+        if coordinator != self.server {
+            effects.send_engine_message(
+                coordinator.into(),
+                EngineMessage::Prepared { sequence },
+                Release::Durable,
+            );
+        }
+    }
+
+    #[inline]
+    fn insert_prepared(&mut self, header: Header, payload: P, is_live: bool) {
+        let is_coordinator = header.id.coordinator == self.server;
+        let mut deadline = self.now + self.settings.decision_timeout;
+        if is_coordinator {
+            self.consume_id(header.id);
+            self.occupy_windows(header.get_voters());
+        } else {
+            // The coordinator goes first, because only it can abort without a silent participant.
+            deadline = deadline + self.settings.retry_interval * (2 + u32::from(self.server.0 % 4));
+        }
+        let transaction = self.get_or_create_transaction(header.id);
+        transaction.phase = Phase::Prepared { header, payload };
+        if is_coordinator {
+            transaction.awaited = header.get_voters();
+        }
+        if is_live {
+            transaction.is_created_here = is_coordinator;
+            transaction.deadline = deadline;
+        }
+    }
+
+    pub(crate) fn occupy_windows(&mut self, peers: ServerSet) {
+        peers.iter().for_each(|peer| self.window_usage[peer.to_index()] += 1);
+    }
+
+    /// Returns whether this participant has yet to vote on `id`.
+    #[inline]
+    pub fn is_vote_open(&mut self, id: TransactionId) -> bool {
+        match self.get_transaction(id) {
+            Some(transaction) => matches!(transaction.phase, Phase::Unprepared),
+            None => !self.is_forgotten(id),
+        }
+    }
+
+    /// Logs a refusal. The caller reports it with [`Release::Durable`].
+    pub fn log_refusal(&mut self, id: TransactionId, effects: &mut impl Effects) {
+        self.log_record(EngineRecord::Outcome { id, outcome: Outcome::Abort }, effects);
+    }
+
+    pub(crate) fn handle_vote(
+        &mut self,
+        sender: ServerId,
+        sequence: u64,
+        effects: &mut impl Effects,
+    ) {
+        let id = TransactionId { coordinator: self.server, sequence };
+        let Some(transaction) = self.get_transaction(id) else { return };
+        if !matches!(transaction.phase, Phase::Prepared { .. }) {
+            return;
+        }
+        transaction.awaited.remove(sender);
+        if !transaction.awaited.is_empty() {
+            return;
+        }
+        if transaction.recovery.as_ref().is_some_and(|state| state.promised != Ballot::default()) {
+            record_mark("votes_complete_after_promise");
+            return;
+        }
+        self.learn_outcome(id, Outcome::Commit, effects);
+    }
+
+    /// Logs an outcome that no crash can undo. The coordinator passes it on to the participants.
+    pub fn learn_outcome(
+        &mut self,
+        id: TransactionId,
+        outcome: Outcome,
+        effects: &mut impl Effects,
+    ) {
+        let Some(unconfirmed) = self.set_outcome(id, outcome) else { return };
+        effects.append_engine_record(EngineRecord::Outcome { id, outcome });
+        if !unconfirmed.is_empty() {
+            let message = EngineMessage::Outcome { id, outcome };
+            effects.send_engine_message(unconfirmed & self.reachable, message, Release::Now);
+        }
+    }
+
+    /// Returns the peers that must confirm the outcome, or `None` if it was known.
+    #[inline]
+    pub(crate) fn set_outcome(&mut self, id: TransactionId, outcome: Outcome) -> Option<ServerSet> {
+        let (server, deadline) = (self.server, self.now + self.settings.decision_timeout);
+        let transaction = self.get_or_create_transaction(id);
+        if let Phase::Decided(known_outcome) = transaction.phase {
+            assert_eq!(known_outcome, outcome, "transaction {id} has two outcomes");
+            return None;
+        }
+        transaction.recovery = None;
+        let phase = std::mem::replace(&mut transaction.phase, Phase::Decided(outcome));
+        let Phase::Prepared { header, payload } = phase else { return Some(ServerSet::EMPTY) };
+        if id.coordinator == server {
+            transaction.awaited = header.get_voters();
+            transaction.deadline = deadline;
+        }
+        let unconfirmed = transaction.awaited;
+        self.decisions.push_back(Decision { outcome, payload });
+        Some(unconfirmed)
+    }
+
+    pub(crate) fn handle_outcome(
+        &mut self,
+        sender: ServerId,
+        id: TransactionId,
+        outcome: Outcome,
+        effects: &mut impl Effects,
+    ) {
+        if self.is_forgotten(id) {
+            record_mark("covered_outcome");
+        } else {
+            self.learn_outcome(id, outcome, effects);
+        }
+        if sender == id.coordinator && sender != self.server {
+            let message = EngineMessage::OutcomeLogged { sequence: id.sequence };
+            effects.send_engine_message(sender.into(), message, Release::DurableLazy);
+        }
+    }
+
+    pub(crate) fn handle_confirmation(&mut self, sender: ServerId, sequence: u64) {
+        let transactions = &mut self.tables[self.server.to_index()].transactions;
+        let Some(transaction) = transactions.get_mut(&sequence) else { return };
+        if !matches!(transaction.phase, Phase::Decided(_)) || !transaction.awaited.contains(sender)
+        {
+            return;
+        }
+        transaction.awaited.remove(sender);
+        self.window_usage[sender.to_index()] -= 1;
+        if transaction.awaited.is_empty() {
+            // Peers forget only after an announcement, which waits for this server's own outcome
+            // record to be durable.
+            transactions.remove(&sequence);
+            self.announcer.note_settled(sequence);
+        }
+    }
+}

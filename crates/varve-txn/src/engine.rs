@@ -1,0 +1,389 @@
+//! The transaction table of one server: its state, replay, timers and peer events.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
+
+use crate::coverage::record_mark;
+use crate::proposer::Proposer;
+use crate::settlement::{Announcer, Watermark};
+use crate::{Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, Release};
+
+/// Timeouts and bounds. They affect progress, never correctness.
+#[derive(Debug, Clone)]
+pub struct EngineSettings {
+    /// Period of announcements and of the scan for overdue transactions.
+    pub tick_interval: Duration,
+    /// Age at which a coordinator recovers a transaction although its peers seem reachable.
+    pub decision_timeout: Duration,
+    /// First delay between recovery attempts. It doubles up to `decision_timeout`.
+    pub retry_interval: Duration,
+    /// Transactions of this coordinator whose outcome one peer has not confirmed.
+    pub window_size: u32,
+}
+
+impl Default for EngineSettings {
+    fn default() -> Self {
+        Self {
+            tick_interval: Duration::from_millis(40),
+            decision_timeout: Duration::from_secs(1),
+            retry_interval: Duration::from_millis(100),
+            window_size: 16_384,
+        }
+    }
+}
+
+/// A prepared transaction whose outcome was just logged. The caller applies and unlocks it.
+#[derive(Debug)]
+pub struct Decision<P> {
+    pub outcome: Outcome,
+    pub payload: P,
+}
+
+#[derive(Debug, Default)]
+pub struct EngineStatus {
+    pub undecided_count: u64,
+    pub in_doubt_count: u64,
+    pub unsettled_count: u64,
+    pub awaited_peers: ServerSet,
+}
+
+pub(crate) enum Phase<P> {
+    /// Only Paxos state: on a witness, or on a participant that has not seen the record.
+    Unprepared,
+    Prepared {
+        header: Header,
+        payload: P,
+    },
+    Decided(Outcome),
+}
+
+/// State that exists only once recovery has touched a transaction.
+#[derive(Default)]
+pub(crate) struct Recovery {
+    pub(crate) promised: Ballot,
+    pub(crate) accepted: Option<(Ballot, Outcome)>,
+    pub(crate) proposer: Option<Proposer>,
+    pub(crate) highest_round: u64,
+    pub(crate) attempt_count: u32,
+}
+
+pub(crate) struct Transaction<P> {
+    pub(crate) phase: Phase<P>,
+    /// On the coordinator: peers whose vote, and later whose confirmation, is missing.
+    pub(crate) awaited: ServerSet,
+    /// This incarnation coordinates the transaction, so it knows whether it replied.
+    pub(crate) is_created_here: bool,
+    /// When to start or continue recovery, or to resend the outcome.
+    pub(crate) deadline: MonotonicTime,
+    pub(crate) recovery: Option<Box<Recovery>>,
+}
+
+impl<P> Transaction<P> {
+    pub(crate) fn new(phase: Phase<P>) -> Self {
+        let deadline = MonotonicTime::default();
+        Self { phase, awaited: ServerSet::EMPTY, is_created_here: false, deadline, recovery: None }
+    }
+}
+
+/// What this server knows of one coordinator's transactions.
+pub(crate) struct CoordinatorTable<P> {
+    pub(crate) transactions: BTreeMap<u64, Transaction<P>>,
+    pub(crate) watermark: Watermark,
+}
+
+/// Commit, recovery and forgetting on one server. `P` is the caller's prepared transaction.
+///
+/// After each call that takes `effects`, the caller drains [`Engine::pop_decision`] before it
+/// appends any other record, because replay applies a transaction at its outcome record.
+pub struct Engine<P> {
+    pub(crate) server: ServerId,
+    pub(crate) incarnation: u64,
+    pub(crate) settings: EngineSettings,
+    pub(crate) now: MonotonicTime,
+    pub(crate) random: fastrand::Rng,
+    pub(crate) next_sequence: u64,
+    pub(crate) tables: Vec<CoordinatorTable<P>>,
+    /// Includes this server.
+    pub(crate) reachable: ServerSet,
+    pub(crate) window_usage: [u32; MAX_SERVER_COUNT],
+    pub(crate) announcer: Announcer,
+    pub(crate) decisions: VecDeque<Decision<P>>,
+    next_tick: MonotonicTime,
+}
+
+impl<P> Engine<P> {
+    pub fn new(server: ServerId, settings: EngineSettings) -> Self {
+        let create_table =
+            |_| CoordinatorTable { transactions: BTreeMap::new(), watermark: Watermark::default() };
+        Self {
+            server,
+            incarnation: 0,
+            settings,
+            now: MonotonicTime::default(),
+            random: fastrand::Rng::with_seed(0),
+            next_sequence: 1,
+            tables: (0..MAX_SERVER_COUNT).map(create_table).collect(),
+            reachable: server.into(),
+            window_usage: [0; MAX_SERVER_COUNT],
+            announcer: Announcer::default(),
+            decisions: VecDeque::new(),
+            next_tick: MonotonicTime::default(),
+        }
+    }
+
+    /// Ends replay. Replayed transactions are overdue, so the next tick recovers them.
+    pub fn start_incarnation(&mut self, incarnation: u64) {
+        self.incarnation = incarnation;
+        self.random = fastrand::Rng::with_seed(incarnation);
+    }
+
+    #[inline]
+    pub fn set_time(&mut self, now: MonotonicTime) {
+        self.now = now;
+    }
+
+    #[inline]
+    pub fn pop_decision(&mut self) -> Option<Decision<P>> {
+        self.decisions.pop_front()
+    }
+
+    #[inline]
+    pub(crate) fn get_transaction(&mut self, id: TransactionId) -> Option<&mut Transaction<P>> {
+        self.tables.get_mut(id.coordinator.to_index())?.transactions.get_mut(&id.sequence)
+    }
+
+    pub(crate) fn get_or_create_transaction(&mut self, id: TransactionId) -> &mut Transaction<P> {
+        let transactions = &mut self.tables[id.coordinator.to_index()].transactions;
+        transactions.entry(id.sequence).or_insert_with(|| Transaction::new(Phase::Unprepared))
+    }
+
+    /// Returns whether `id` is settled and forgotten, which must never be read as "never seen".
+    #[inline]
+    pub(crate) fn is_forgotten(&self, id: TransactionId) -> bool {
+        let Some(table) = self.tables.get(id.coordinator.to_index()) else { return true };
+        // A coordinator logs a record before anyone else hears of it.
+        (id.coordinator == self.server || table.watermark.covers(id.sequence))
+            && !table.transactions.contains_key(&id.sequence)
+    }
+
+    fn iterate_transactions(&self) -> impl Iterator<Item = (TransactionId, &Transaction<P>)> {
+        self.tables.iter().enumerate().flat_map(|(index, table)| {
+            let coordinator = ServerId(index as u8);
+            let transactions = table.transactions.iter();
+            transactions
+                .map(move |(&sequence, entry)| (TransactionId { coordinator, sequence }, entry))
+        })
+    }
+
+    /// Returns the transactions that are prepared and have no outcome.
+    pub fn iterate_prepared(&self) -> impl Iterator<Item = &P> {
+        self.iterate_transactions().filter_map(|(_, transaction)| match &transaction.phase {
+            Phase::Prepared { payload, .. } => Some(payload),
+            _ => None,
+        })
+    }
+
+    /// Returns the payload of `id` if it is prepared and has no outcome.
+    pub fn get_prepared(&mut self, id: TransactionId) -> Option<&mut P> {
+        match &mut self.get_transaction(id)?.phase {
+            Phase::Prepared { payload, .. } => Some(payload),
+            _ => None,
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        sender: ServerId,
+        message: EngineMessage,
+        effects: &mut impl Effects,
+    ) {
+        match message {
+            EngineMessage::Prepared { sequence } => self.handle_vote(sender, sequence, effects),
+            EngineMessage::Outcome { id, outcome } => {
+                self.handle_outcome(sender, id, outcome, effects)
+            }
+            EngineMessage::OutcomeLogged { sequence } => self.handle_confirmation(sender, sequence),
+            EngineMessage::Settled(announcement) => {
+                self.handle_announcement(sender, announcement, effects)
+            }
+            EngineMessage::Query { id, ballot, is_witness } => {
+                self.handle_query(sender, id, ballot, is_witness, effects);
+            }
+            EngineMessage::Promise { id, ballot, accepted, is_unacknowledged } => {
+                self.handle_promise(sender, id, ballot, accepted, is_unacknowledged, effects);
+            }
+            EngineMessage::Accept { id, ballot, outcome } => {
+                self.handle_accept(sender, id, ballot, outcome, effects);
+            }
+            EngineMessage::Accepted { id, ballot } => {
+                self.handle_accepted(sender, id, ballot, effects)
+            }
+            EngineMessage::Rejected { id, promised } => self.handle_rejection(id, promised),
+        }
+    }
+
+    /// Changes the table as `record` says. Live operation and replay both pass through here.
+    pub fn apply_record(&mut self, record: &EngineRecord) {
+        match *record {
+            EngineRecord::Outcome { id, outcome } => {
+                self.set_outcome(id, outcome);
+            }
+            EngineRecord::Promised { id, ballot } => {
+                self.get_or_create_transaction(id).recovery.get_or_insert_default().promised =
+                    ballot;
+            }
+            EngineRecord::Accepted { id, ballot, outcome } => {
+                let recovery = self.get_or_create_transaction(id).recovery.get_or_insert_default();
+                recovery.promised = ballot;
+                recovery.accepted = Some((ballot, outcome));
+            }
+            EngineRecord::Settled { coordinator, ref announcement } => {
+                self.forget_settled(coordinator, announcement);
+            }
+            EngineRecord::Decided { id, outcome, unconfirmed } => {
+                let transaction = self.get_or_create_transaction(id);
+                transaction.phase = Phase::Decided(outcome);
+                transaction.awaited = unconfirmed;
+                self.occupy_windows(unconfirmed);
+            }
+            EngineRecord::NextSequence(sequence) => {
+                self.next_sequence = self.next_sequence.max(sequence)
+            }
+        }
+    }
+
+    pub(crate) fn log_record(&mut self, record: EngineRecord, effects: &mut impl Effects) {
+        self.apply_record(&record);
+        effects.append_engine_record(record);
+    }
+
+    /// Emits records that rebuild the table when they are replayed after those of
+    /// [`Engine::iterate_prepared`].
+    pub fn export_records(&self, mut emit: impl FnMut(EngineRecord)) {
+        emit(EngineRecord::NextSequence(self.next_sequence));
+        for (index, table) in self.tables.iter().enumerate() {
+            if let Some(announcement) = table.watermark.to_announcement() {
+                emit(EngineRecord::Settled { coordinator: ServerId(index as u8), announcement });
+            }
+        }
+        for (id, transaction) in self.iterate_transactions() {
+            if let Phase::Decided(outcome) = transaction.phase {
+                emit(EngineRecord::Decided { id, outcome, unconfirmed: transaction.awaited });
+            } else if let Some(recovery) = &transaction.recovery {
+                if let Some((ballot, outcome)) = recovery.accepted {
+                    emit(EngineRecord::Accepted { id, ballot, outcome });
+                }
+                emit(EngineRecord::Promised { id, ballot: recovery.promised });
+            }
+        }
+    }
+
+    /// Returns when [`Engine::handle_tick`] is due. An idle engine needs no tick.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        self.next_tick
+    }
+
+    /// Keeps ticks coming while the table has work.
+    #[inline]
+    pub(crate) fn schedule_tick(&mut self) {
+        if self.next_tick == MonotonicTime::NEVER {
+            self.next_tick = self.now + self.settings.tick_interval;
+        }
+    }
+
+    pub fn handle_tick(&mut self, effects: &mut impl Effects) {
+        if self.now < self.next_tick {
+            return;
+        }
+        self.announce_settled(effects);
+        self.next_tick = MonotonicTime::NEVER;
+        if self.iterate_transactions().next().is_some() || self.announcer.has_work() {
+            self.schedule_tick();
+        }
+        let now = self.now;
+        self.advance_transactions(effects, |_, transaction| transaction.deadline <= now);
+    }
+
+    /// Recovers the selected undecided transactions and resends the outcomes of decided ones.
+    fn advance_transactions(
+        &mut self,
+        effects: &mut impl Effects,
+        is_selected: impl Fn(TransactionId, &Transaction<P>) -> bool,
+    ) {
+        let selected = self.iterate_transactions().filter(|&(id, transaction)| {
+            let has_work = matches!(transaction.phase, Phase::Prepared { .. })
+                || !(transaction.awaited & self.reachable).is_empty();
+            has_work && is_selected(id, transaction)
+        });
+        for id in selected.map(|(id, _)| id).collect::<Vec<_>>() {
+            let (deadline, reachable) = (self.now + self.settings.decision_timeout, self.reachable);
+            let transaction = self.get_or_create_transaction(id);
+            if let Phase::Decided(outcome) = transaction.phase {
+                record_mark("outcome_resent");
+                transaction.deadline = deadline;
+                let message = EngineMessage::Outcome { id, outcome };
+                effects.send_engine_message(transaction.awaited & reachable, message, Release::Now);
+            } else {
+                self.continue_recovery(id, effects);
+            }
+        }
+    }
+
+    /// Resends whatever `peer` may have missed.
+    pub fn handle_peer_up(&mut self, peer: ServerId, effects: &mut impl Effects) {
+        self.reachable.insert(peer);
+        self.send_watermark(peer.into(), effects);
+        self.advance_transactions(effects, |id, transaction| match &transaction.phase {
+            Phase::Prepared { header, .. } => {
+                let is_proposing =
+                    transaction.recovery.as_ref().is_some_and(|state| state.proposer.is_some());
+                id.coordinator == peer
+                    || (is_proposing && header.get_queried_servers().contains(peer))
+            }
+            _ => transaction.awaited.contains(peer),
+        });
+    }
+
+    /// Starts recovery of the transactions that wait for `peer`. One server goes first for each,
+    /// so that proposers rarely compete; the others follow after a delay.
+    pub fn handle_peer_down(&mut self, peer: ServerId, effects: &mut impl Effects) {
+        self.reachable.remove(peer);
+        let (server, reachable) = (self.server, self.reachable);
+        for transaction in self.tables[peer.to_index()].transactions.values_mut() {
+            if let Phase::Prepared { header, .. } = &transaction.phase {
+                let order = (header.participants & reachable)
+                    .iter()
+                    .take_while(|&other| other != server)
+                    .count();
+                let delay = self.settings.retry_interval * order.min(4) as u32;
+                transaction.deadline = transaction.deadline.min(self.now + delay);
+            }
+        }
+        let now = self.now;
+        self.advance_transactions(effects, |_, transaction| {
+            matches!(transaction.phase, Phase::Prepared { .. })
+                && (transaction.awaited.contains(peer) || transaction.deadline <= now)
+        });
+    }
+
+    pub fn get_status(&self) -> EngineStatus {
+        let mut status = EngineStatus::default();
+        for (_, transaction) in self.iterate_transactions() {
+            status.unsettled_count += 1;
+            let Phase::Prepared { header, .. } = &transaction.phase else { continue };
+            status.undecided_count += 1;
+            if let Some(recovery) = &transaction.recovery {
+                status.in_doubt_count += 1;
+                let answered =
+                    recovery.proposer.as_ref().map_or(self.reachable, Proposer::get_responders);
+                status.awaited_peers =
+                    status.awaited_peers | (header.get_queried_servers() - answered);
+            }
+        }
+        status.awaited_peers.remove(self.server);
+        status
+    }
+}

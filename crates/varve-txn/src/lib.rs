@@ -1,0 +1,19 @@
+//! Locks, atomic commit and recovery. This crate knows nothing of files and performs no I/O.
+//!
+//! Every participant logs the whole transaction. It is committed once all of them have, unless
+//! recovery chose to abort it first. `docs/protocol.md` gives the rules.
+
+mod acceptor;
+mod commit;
+pub mod coverage;
+mod engine;
+mod lock;
+mod message;
+mod proposer;
+mod settlement;
+
+pub use engine::{Decision, Engine, EngineSettings, EngineStatus};
+pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, WaiterId};
+pub use message::{
+    Announcement, Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, Release,
+};

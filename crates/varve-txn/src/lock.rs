@@ -1,0 +1,227 @@
+//! Per-key locks. A caller takes all its keys on a server or none, so it never waits while it
+//! holds one of them. Waiters are not granted anything: they are woken, in order, to try again.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use varve_proto::{MonotonicTime, Timestamp, TransactionId};
+
+/// A hash of what is locked. A collision only causes a needless wait.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct LockKey(pub u64);
+
+/// The caller's name for a waiting task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WaiterId(pub u64);
+
+/// Of two modes that one transaction needs on a key, the greater one serves for both.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LockMode {
+    /// Checked but never held. Conflicts with `Exclusive` only.
+    Read,
+    /// For changes that commute with each other.
+    Commute,
+    /// Keeps all changes out, for a reader of several servers.
+    Shared,
+    Exclusive,
+}
+
+impl LockMode {
+    #[inline]
+    fn conflicts_with(self, held_mode: Self) -> bool {
+        held_mode == Self::Exclusive || (self != Self::Read && self != held_mode)
+    }
+}
+
+/// The keys that one operation needs on one server.
+#[derive(Debug, Clone, Default)]
+pub struct LockSet(SmallVec<[(LockKey, LockMode); 6]>);
+
+impl LockSet {
+    #[inline]
+    pub fn insert(&mut self, key: LockKey, mode: LockMode) {
+        match self.0.iter_mut().find(|(known_key, _)| *known_key == key) {
+            Some((_, known_mode)) => *known_mode = mode.max(*known_mode),
+            None => self.0.push((key, mode)),
+        }
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (LockKey, LockMode)> {
+        self.0.iter().copied()
+    }
+
+    #[inline]
+    fn iterate_held(&self) -> impl Iterator<Item = (LockKey, LockMode)> {
+        self.iter().filter(|&(_, mode)| mode != LockMode::Read)
+    }
+}
+
+impl<const N: usize> From<[(LockKey, LockMode); N]> for LockSet {
+    #[inline]
+    fn from(locks: [(LockKey, LockMode); N]) -> Self {
+        Self(SmallVec::from_slice(&locks))
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct LockHolder {
+    pub id: TransactionId,
+    /// The time of the operation's first attempt. Lower is older.
+    pub priority: Timestamp,
+    pub since: MonotonicTime,
+}
+
+/// Why a request cannot proceed.
+#[derive(Debug, Clone, Copy)]
+pub struct Conflict {
+    pub key: LockKey,
+    pub requested_mode: LockMode,
+    pub held_mode: LockMode,
+    /// The holder that has held the key longest.
+    pub first_holder: LockHolder,
+    /// If only a reservation is in the way, its end.
+    pub reserved_until: Option<MonotonicTime>,
+}
+
+struct Lock {
+    mode: LockMode,
+    /// In the order of acquisition, and never empty.
+    holders: SmallVec<[LockHolder; 1]>,
+    waiters: Vec<WaiterId>,
+    /// Until then no holder is added, so that a waiter for another mode is not starved.
+    reserved_until: MonotonicTime,
+}
+
+#[derive(Default)]
+pub struct LockTable {
+    locks: FxHashMap<LockKey, Lock>,
+}
+
+impl LockTable {
+    pub fn get_locked_key_count(&self) -> usize {
+        self.locks.len()
+    }
+
+    #[inline]
+    pub fn find_conflict(&self, locks: &LockSet, now: MonotonicTime) -> Option<Conflict> {
+        locks.iter().find_map(|(key, requested_mode)| {
+            let lock = self.locks.get(&key)?;
+            let is_held = requested_mode.conflicts_with(lock.mode);
+            let is_reserved = requested_mode != LockMode::Read && now < lock.reserved_until;
+            (is_held || is_reserved).then(|| Conflict {
+                key,
+                requested_mode,
+                held_mode: lock.mode,
+                first_holder: lock.holders[0],
+                reserved_until: (!is_held).then_some(lock.reserved_until),
+            })
+        })
+    }
+
+    /// Returns the holder that has held `key` longest.
+    pub fn get_first_holder(&self, key: LockKey) -> Option<LockHolder> {
+        self.locks.get(&key).map(|lock| lock.holders[0])
+    }
+
+    /// The wait-die test: returns whether `priority` is older than that of every holder of `key`.
+    pub fn is_older_than_holders(&self, key: LockKey, priority: Timestamp) -> bool {
+        self.locks
+            .get(&key)
+            .is_none_or(|lock| lock.holders.iter().all(|holder| priority < holder.priority))
+    }
+
+    /// Takes `locks`, for which `find_conflict` has found no conflict.
+    #[inline]
+    pub fn acquire_locks(&mut self, locks: &LockSet, holder: LockHolder) {
+        for (key, mode) in locks.iterate_held() {
+            let lock = self.locks.entry(key).or_insert_with(|| Lock {
+                mode,
+                holders: SmallVec::new(),
+                waiters: Vec::new(),
+                reserved_until: MonotonicTime::default(),
+            });
+            lock.holders.push(holder);
+        }
+    }
+
+    /// Releases `locks`, and adds the waiters of each key that became free to `woken`.
+    #[inline]
+    pub fn release_locks(
+        &mut self,
+        locks: &LockSet,
+        id: TransactionId,
+        woken: &mut VecDeque<WaiterId>,
+    ) {
+        for (key, _) in locks.iterate_held() {
+            let Entry::Occupied(mut entry) = self.locks.entry(key) else {
+                panic!("transaction {id} releases {key:?}, which is not locked");
+            };
+            let holders = &mut entry.get_mut().holders;
+            let index = holders.iter().position(|holder| holder.id == id);
+            holders.remove(index.expect("a lock is released by one of its holders"));
+            if holders.is_empty() {
+                woken.extend(entry.remove().waiters);
+            }
+        }
+    }
+
+    /// Queues `waiter` on the locked `key`, and keeps new holders out until `reserved_until`.
+    pub fn add_waiter(&mut self, key: LockKey, waiter: WaiterId, reserved_until: MonotonicTime) {
+        let lock = self.locks.get_mut(&key).expect("only a locked key has waiters");
+        lock.waiters.push(waiter);
+        lock.reserved_until = lock.reserved_until.max(reserved_until);
+    }
+
+    pub fn remove_waiter(&mut self, key: LockKey, waiter: WaiterId) {
+        if let Some(lock) = self.locks.get_mut(&key)
+            && let Ok(index) = lock.waiters.binary_search(&waiter)
+        {
+            lock.waiters.remove(index);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use varve_proto::ServerId;
+
+    use super::*;
+
+    const KEY: LockKey = LockKey(7);
+
+    fn create_holder(sequence: u64) -> LockHolder {
+        let id = TransactionId { coordinator: ServerId(0), sequence };
+        LockHolder { id, priority: Timestamp(sequence as i64), since: MonotonicTime(0) }
+    }
+
+    fn is_blocked(table: &LockTable, mode: LockMode, now: u64) -> bool {
+        table.find_conflict(&[(KEY, mode)].into(), MonotonicTime(now)).is_some()
+    }
+
+    #[test]
+    fn commuting_holders_share_a_key_until_a_waiter_reserves_it() {
+        let (mut table, mut woken) = (LockTable::default(), VecDeque::new());
+        let locks = LockSet::from([(KEY, LockMode::Commute)]);
+        table.acquire_locks(&locks, create_holder(1));
+        assert!(!is_blocked(&table, LockMode::Commute, 0));
+        table.acquire_locks(&locks, create_holder(2));
+        assert!(
+            is_blocked(&table, LockMode::Exclusive, 0) && is_blocked(&table, LockMode::Shared, 0)
+        );
+
+        table.add_waiter(KEY, WaiterId(9), MonotonicTime(10));
+        assert!(is_blocked(&table, LockMode::Commute, 9));
+        assert!(
+            !is_blocked(&table, LockMode::Commute, 10) && !is_blocked(&table, LockMode::Read, 9)
+        );
+
+        table.release_locks(&locks, create_holder(1).id, &mut woken);
+        assert!(woken.is_empty());
+        table.release_locks(&locks, create_holder(2).id, &mut woken);
+        assert_eq!(woken, [WaiterId(9)]);
+        assert_eq!(table.get_locked_key_count(), 0);
+    }
+}

@@ -1,0 +1,153 @@
+//! Messages and log records of the commit protocol.
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{ServerId, ServerSet, TransactionId};
+
+/// The part of a transaction record that the protocol reads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub id: TransactionId,
+    /// Includes the coordinator.
+    pub participants: ServerSet,
+    /// The third acceptor of a transaction with two participants.
+    pub witness: Option<ServerId>,
+}
+
+impl Header {
+    /// Returns the servers that recovery queries.
+    pub fn get_queried_servers(&self) -> ServerSet {
+        self.witness.map_or(self.participants, |witness| self.participants | witness.into())
+    }
+
+    /// Returns the participants other than the coordinator.
+    pub fn get_voters(&self) -> ServerSet {
+        self.participants - self.id.coordinator.into()
+    }
+
+    /// With two participants and no witness, the coordinator is the only acceptor.
+    pub(crate) fn is_quorum(&self, servers: ServerSet) -> bool {
+        let acceptors = self.get_queried_servers();
+        if acceptors.len() == 2 {
+            servers.contains(self.id.coordinator)
+        } else {
+            (servers & acceptors).len() * 2 > acceptors.len()
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Commit,
+    Abort,
+}
+
+/// A Paxos ballot. The incarnation keeps a restarted proposer from reusing one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub server: ServerId,
+    pub incarnation: u64,
+}
+
+/// States that a coordinator's transactions in `start..end` are settled, except `exceptions`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub start: u64,
+    pub end: u64,
+    /// Sorted.
+    pub exceptions: Vec<u64>,
+}
+
+/// A protocol message. A bare `sequence` belongs to the receiver, which is the coordinator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EngineMessage {
+    /// The *prepared* vote.
+    Prepared {
+        sequence: u64,
+    },
+    Outcome {
+        id: TransactionId,
+        outcome: Outcome,
+    },
+    /// The sender's log durably holds the outcome.
+    OutcomeLogged {
+        sequence: u64,
+    },
+    Settled(Announcement),
+    Query {
+        id: TransactionId,
+        ballot: Ballot,
+        is_witness: bool,
+    },
+    Promise {
+        id: TransactionId,
+        ballot: Ballot,
+        accepted: Option<(Ballot, Outcome)>,
+        /// The sender is the coordinator, and knows that it never reported a commit.
+        is_unacknowledged: bool,
+    },
+    Accept {
+        id: TransactionId,
+        ballot: Ballot,
+        outcome: Outcome,
+    },
+    Accepted {
+        id: TransactionId,
+        ballot: Ballot,
+    },
+    /// The sender has promised the higher ballot `promised`.
+    Rejected {
+        id: TransactionId,
+        promised: Ballot,
+    },
+}
+
+/// A log record of the protocol, other than the transaction record itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EngineRecord {
+    /// Without an earlier transaction record, an abort is a refusal.
+    Outcome {
+        id: TransactionId,
+        outcome: Outcome,
+    },
+    Promised {
+        id: TransactionId,
+        ballot: Ballot,
+    },
+    Accepted {
+        id: TransactionId,
+        ballot: Ballot,
+        outcome: Outcome,
+    },
+    Settled {
+        coordinator: ServerId,
+        announcement: Announcement,
+    },
+    /// In checkpoints only: a decided transaction, and the peers that have not confirmed it.
+    Decided {
+        id: TransactionId,
+        outcome: Outcome,
+        unconfirmed: ServerSet,
+    },
+    /// In checkpoints only: the lowest sequence number that this server has not used.
+    NextSequence(u64),
+}
+
+/// When a message may leave the server.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Release {
+    /// The message depends on nothing that a crash could undo.
+    Now,
+    /// When all records appended so far are durable.
+    Durable,
+    /// As `Durable`, but the message is no reason to start an fsync.
+    DurableLazy,
+}
+
+/// The engine's outputs.
+pub trait Effects {
+    fn append_engine_record(&mut self, record: EngineRecord);
+
+    /// `servers` may include this server. Delivery is not guaranteed.
+    fn send_engine_message(&mut self, servers: ServerSet, message: EngineMessage, release: Release);
+}

@@ -1,0 +1,187 @@
+//! Recovery as a proposer: compare the participants' logs, and fix the result with Paxos.
+
+use std::time::Duration;
+
+use varve_proto::{ServerId, ServerSet, TransactionId};
+
+use crate::coverage::record_mark;
+use crate::engine::{Phase, Recovery};
+use crate::{Ballot, Effects, Engine, EngineMessage, Header, Outcome, Release};
+
+/// One ballot of this server. It is volatile.
+pub(crate) struct Proposer {
+    ballot: Ballot,
+    /// Who has promised or, once `proposal` is set, accepted.
+    responders: ServerSet,
+    highest_accepted: Option<(Ballot, Outcome)>,
+    is_unacknowledged: bool,
+    proposal: Option<Outcome>,
+}
+
+impl Proposer {
+    pub(crate) fn get_responders(&self) -> ServerSet {
+        self.responders
+    }
+
+    fn choose_outcome(&self, header: &Header) -> Option<Outcome> {
+        if !header.is_quorum(self.responders) {
+            None
+        } else if let Some((_, outcome)) = self.highest_accepted {
+            record_mark("chose_accepted_value");
+            Some(outcome)
+        } else if self.responders.contains_all(header.get_voters()) {
+            // A participant promises only if it is prepared, and its record proves the coordinator's.
+            record_mark("chose_commit");
+            Some(Outcome::Commit)
+        } else if self.is_unacknowledged {
+            record_mark("chose_abort");
+            Some(Outcome::Abort)
+        } else {
+            record_mark("quorum_without_choice");
+            None
+        }
+    }
+}
+
+impl<P> Engine<P> {
+    fn get_recovery(&mut self, id: TransactionId) -> Option<(Header, &mut Recovery)> {
+        let transaction = self.get_transaction(id)?;
+        let Phase::Prepared { header, .. } = transaction.phase else { return None };
+        Some((header, transaction.recovery.get_or_insert_default()))
+    }
+
+    fn get_proposer(
+        &mut self,
+        id: TransactionId,
+        ballot: Ballot,
+    ) -> Option<(Header, &mut Proposer)> {
+        let (header, recovery) = self.get_recovery(id)?;
+        Some((header, recovery.proposer.as_mut().filter(|proposer| proposer.ballot == ballot)?))
+    }
+
+    /// Sets the next attempt after a randomized delay that doubles up to `limit`.
+    fn schedule_attempt(&mut self, id: TransactionId, limit: Duration) {
+        let Some((_, recovery)) = self.get_recovery(id) else { return };
+        let doubling_count = recovery.attempt_count.min(10);
+        let delay = (self.settings.retry_interval * (1 << doubling_count)).min(limit);
+        let deadline = self.now + delay.mul_f32(0.5 + self.random.f32());
+        self.get_or_create_transaction(id).deadline = deadline;
+    }
+
+    /// Starts a ballot, or repeats the messages of the current one.
+    pub(crate) fn continue_recovery(&mut self, id: TransactionId, effects: &mut impl Effects) {
+        self.schedule_attempt(id, self.settings.decision_timeout);
+        let (server, incarnation, reachable) = (self.server, self.incarnation, self.reachable);
+        let Some((header, recovery)) = self.get_recovery(id) else { return };
+        recovery.attempt_count += 1;
+        let proposer = recovery.proposer.get_or_insert_with(|| {
+            record_mark(if id.coordinator == server {
+                "coordinator_ballot"
+            } else {
+                "participant_ballot"
+            });
+            recovery.highest_round =
+                recovery.highest_round.max(recovery.promised.round).saturating_add(1);
+            Proposer {
+                ballot: Ballot { round: recovery.highest_round, server, incarnation },
+                responders: ServerSet::EMPTY,
+                highest_accepted: None,
+                is_unacknowledged: false,
+                proposal: None,
+            }
+        });
+        // Servers that have answered are asked again, because they may know the outcome by now.
+        let (ballot, servers) = (proposer.ballot, header.get_queried_servers() & reachable);
+        if let Some(outcome) = proposer.proposal {
+            let message = EngineMessage::Accept { id, ballot, outcome };
+            return effects.send_engine_message(servers, message, Release::Durable);
+        }
+        for (servers, is_witness) in
+            [(servers & header.participants, false), (servers - header.participants, true)]
+        {
+            effects.send_engine_message(
+                servers,
+                EngineMessage::Query { id, ballot, is_witness },
+                Release::Durable,
+            );
+        }
+    }
+
+    pub(crate) fn handle_promise(
+        &mut self,
+        sender: ServerId,
+        id: TransactionId,
+        ballot: Ballot,
+        accepted: Option<(Ballot, Outcome)>,
+        is_unacknowledged: bool,
+        effects: &mut impl Effects,
+    ) {
+        let reachable = self.reachable;
+        let Some((header, proposer)) = self.get_proposer(id, ballot) else { return };
+        if proposer.proposal.is_some() {
+            return;
+        }
+        proposer.responders.insert(sender);
+        proposer.is_unacknowledged |= is_unacknowledged;
+        if accepted.map(|(ballot, _)| ballot) > proposer.highest_accepted.map(|(ballot, _)| ballot)
+        {
+            proposer.highest_accepted = accepted;
+        }
+        let Some(outcome) = proposer.choose_outcome(&header) else { return };
+        proposer.proposal = Some(outcome);
+        proposer.responders = ServerSet::EMPTY;
+        let message = EngineMessage::Accept { id, ballot, outcome };
+        effects.send_engine_message(
+            header.get_queried_servers() & reachable,
+            message,
+            Release::Now,
+        );
+    }
+
+    pub(crate) fn handle_accepted(
+        &mut self,
+        sender: ServerId,
+        id: TransactionId,
+        ballot: Ballot,
+        effects: &mut impl Effects,
+    ) {
+        let Some((header, proposer)) = self.get_proposer(id, ballot) else { return };
+        let Some(outcome) = proposer.proposal else { return };
+        proposer.responders.insert(sender);
+        if !header.is_quorum(proposer.responders) {
+            return;
+        }
+        record_mark("ballot_succeeded");
+        self.learn_outcome(id, outcome, effects);
+        if id.coordinator != self.server {
+            let peers = (header.participants & self.reachable) - self.server.into();
+            effects.send_engine_message(
+                peers,
+                EngineMessage::Outcome { id, outcome },
+                Release::Now,
+            );
+        }
+    }
+
+    pub(crate) fn handle_rejection(&mut self, id: TransactionId, promised: Ballot) {
+        let Some((_, recovery)) = self.get_recovery(id) else { return };
+        if recovery.proposer.as_ref().is_some_and(|proposer| proposer.ballot < promised) {
+            record_mark("ballot_rejected");
+            self.defer_to_proposer(id, promised);
+        }
+    }
+
+    /// Gives another server's higher `ballot` time to finish. The delay must be able to exceed the
+    /// duration of a ballot on slow disks, or two proposers would preempt each other forever.
+    pub(crate) fn defer_to_proposer(&mut self, id: TransactionId, ballot: Ballot) {
+        if ballot.server == self.server && ballot.incarnation == self.incarnation {
+            return;
+        }
+        let Some((_, recovery)) = self.get_recovery(id) else { return };
+        recovery.highest_round = recovery.highest_round.max(ballot.round);
+        recovery.proposer.take_if(|proposer| proposer.ballot < ballot);
+        let factor = recovery.highest_round.clamp(1, 16) as u32;
+        recovery.attempt_count += 1;
+        self.schedule_attempt(id, self.settings.decision_timeout * factor / 2);
+    }
+}

@@ -1,0 +1,157 @@
+//! Forgetting. A transaction is settled when its outcome is durable on every participant.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use varve_proto::{MonotonicTime, ServerId, ServerSet};
+
+use crate::coverage::record_mark;
+use crate::engine::Phase;
+use crate::{Announcement, Effects, Engine, EngineMessage, EngineRecord, Release};
+
+/// The settled sequence numbers of one coordinator. The set only grows.
+#[derive(Default)]
+pub(crate) struct Watermark {
+    end: u64,
+    exceptions: BTreeSet<u64>,
+}
+
+impl Watermark {
+    #[inline]
+    pub(crate) fn covers(&self, sequence: u64) -> bool {
+        sequence < self.end && !self.exceptions.contains(&sequence)
+    }
+
+    /// `announcement.start` must not exceed `self.end`.
+    fn merge(&mut self, announcement: &Announcement) {
+        let Announcement { start, end, exceptions } = announcement;
+        let is_settled = |sequence: &u64| exceptions.binary_search(sequence).is_err();
+        self.exceptions.extract_if(start..end, is_settled).for_each(drop);
+        self.exceptions
+            .extend(exceptions.iter().filter(|sequence| (self.end..*end).contains(sequence)));
+        self.end = self.end.max(*end);
+    }
+
+    pub(crate) fn to_announcement(&self) -> Option<Announcement> {
+        let exceptions = self.exceptions.iter().copied().collect();
+        (self.end > 0).then_some(Announcement { start: 0, end: self.end, exceptions })
+    }
+}
+
+/// What the coordinator has settled and not yet announced.
+#[derive(Default)]
+pub(crate) struct Announcer {
+    /// The lowest and the highest such sequence number.
+    range: Option<(u64, u64)>,
+    /// The next sequence number at recent ticks. It tells which transactions are overdue.
+    history: VecDeque<(MonotonicTime, u64)>,
+    overdue_end: u64,
+}
+
+impl Announcer {
+    #[inline]
+    pub(crate) fn note_settled(&mut self, sequence: u64) {
+        let (lowest, highest) = self.range.unwrap_or((sequence, sequence));
+        self.range = Some((lowest.min(sequence), highest.max(sequence)));
+    }
+
+    pub(crate) fn has_work(&self) -> bool {
+        self.range.is_some()
+    }
+}
+
+impl<P> Engine<P> {
+    /// Announces what was settled since the last tick. The watermark stops at the first recent
+    /// unsettled transaction and passes overdue ones, so a dead peer holds nothing else back.
+    pub(crate) fn announce_settled(&mut self, effects: &mut impl Effects) {
+        let announcer = &mut self.announcer;
+        announcer.history.push_back((self.now, self.next_sequence));
+        let is_overdue = |(time, _): &mut (MonotonicTime, u64)| {
+            self.now - *time >= self.settings.decision_timeout / 2
+        };
+        while let Some((_, sequence)) = announcer.history.pop_front_if(is_overdue) {
+            announcer.overdue_end = sequence;
+        }
+        let Some((lowest, highest)) = announcer.range else { return };
+        let table = &self.tables[self.server.to_index()];
+        let start = lowest.min(table.watermark.end);
+        let first_recent =
+            table.transactions.range(announcer.overdue_end.max(table.watermark.end)..).next();
+        let end = first_recent.map_or(self.next_sequence, |(&sequence, _)| sequence);
+        if end <= lowest {
+            return;
+        }
+        announcer.range = (highest >= end).then_some((end, highest));
+        let exceptions: Vec<u64> =
+            table.transactions.range(start..end).map(|(&sequence, _)| sequence).collect();
+        if !exceptions.is_empty() {
+            record_mark("watermark_with_exceptions");
+        }
+        let announcement = Announcement { start, end, exceptions };
+        self.log_record(
+            EngineRecord::Settled { coordinator: self.server, announcement: announcement.clone() },
+            effects,
+        );
+        let peers = self.reachable - self.server.into();
+        effects.send_engine_message(
+            peers,
+            EngineMessage::Settled(announcement),
+            Release::DurableLazy,
+        );
+    }
+
+    /// Sends everything announced so far, for peers that may have missed a part.
+    pub(crate) fn send_watermark(&self, peers: ServerSet, effects: &mut impl Effects) {
+        if let Some(announcement) = self.tables[self.server.to_index()].watermark.to_announcement()
+        {
+            effects.send_engine_message(
+                peers,
+                EngineMessage::Settled(announcement),
+                Release::DurableLazy,
+            );
+        }
+    }
+
+    pub(crate) fn handle_announcement(
+        &mut self,
+        coordinator: ServerId,
+        announcement: Announcement,
+        effects: &mut impl Effects,
+    ) {
+        // After a gap, the whole watermark follows: its sender has seen this server come up.
+        let is_contiguous = announcement.start <= self.tables[coordinator.to_index()].watermark.end;
+        if is_contiguous && announcement.start < announcement.end {
+            self.log_record(EngineRecord::Settled { coordinator, announcement }, effects);
+        }
+    }
+
+    pub(crate) fn forget_settled(&mut self, coordinator: ServerId, announcement: &Announcement) {
+        let table = &mut self.tables[coordinator.to_index()];
+        table.watermark.merge(announcement);
+        let settled = table.transactions.extract_if(
+            announcement.start..announcement.end,
+            |&sequence, transaction| {
+                table.watermark.covers(sequence)
+                    && !matches!(transaction.phase, Phase::Prepared { .. })
+            },
+        );
+        for (_, transaction) in settled {
+            // Confirmations are not logged, so replay finds them missing.
+            transaction.awaited.iter().for_each(|peer| self.window_usage[peer.to_index()] -= 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn older_announcement_never_uncovers_a_sequence_number() {
+        let mut watermark = Watermark::default();
+        watermark.merge(&Announcement { start: 0, end: 10, exceptions: vec![3, 7] });
+        watermark.merge(&Announcement { start: 0, end: 6, exceptions: vec![2, 5] });
+        watermark.merge(&Announcement { start: 10, end: 13, exceptions: vec![11] });
+        let uncovered: Vec<u64> = (0..15).filter(|&sequence| !watermark.covers(sequence)).collect();
+        assert_eq!(uncovered, [7, 11, 13, 14]);
+    }
+}
