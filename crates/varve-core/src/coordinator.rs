@@ -1,0 +1,304 @@
+//! A change on its coordinator, from the request to the reply.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use varve_namespace::{
+    Action, Facts, Interruption, Objection, Plan, PlanContext, Step, ValidationContext, plan_change,
+};
+use varve_proto::codec::decode_value;
+use varve_proto::{
+    ChangeBody, ChangeOutput, ChangeReply, Errno, MonotonicTime, Refusal, RequestId, ServerId,
+    ServerMessage, ServerSet, Timestamp, TransactionId,
+};
+use varve_txn::coverage::record_mark;
+use varve_txn::{Header, LockSet, Outcome, Release};
+
+use crate::decision::Prepared;
+use crate::message::RefusalCause;
+use crate::placement::Placer;
+use crate::server::check_credentials;
+use crate::session::check_request_id;
+use crate::task::Task;
+use crate::{ConnectionId, ProtocolError, RequestRecord, Server, TransactionRecord};
+
+/// Copies of one request that wait for its answer. Older ones are forgotten beyond this count.
+const MAX_COPY_COUNT: usize = 1024;
+const FIRST_BACKOFF: Duration = Duration::from_micros(250);
+const MAX_BACKOFF: Duration = Duration::from_millis(50);
+
+pub(crate) struct ChangeTask {
+    id: RequestId,
+    digest: u64,
+    pub(crate) body: ChangeBody,
+    pub(crate) facts: Facts,
+    first_time: Timestamp,
+    pub(crate) deadline: MonotonicTime,
+    pub(crate) retry_count: u32,
+    /// The refusal that aborted the last attempt, and its sender.
+    refusal: Option<(ServerId, RefusalCause)>,
+}
+
+/// A request that has no answer yet.
+pub(crate) struct RunningRequest {
+    pub(crate) digest: u64,
+    /// The connection and tag of each copy.
+    pub(crate) copies: SmallVec<[(ConnectionId, u64); 1]>,
+}
+
+type Answer = Result<ChangeReply, Refusal>;
+
+fn create_response(tag: u64, answer: Answer) -> ServerMessage {
+    match answer {
+        Ok(reply) => ServerMessage::Changed { tag, reply },
+        Err(refusal) => ServerMessage::Refused { tag, refusal },
+    }
+}
+
+impl Server {
+    pub(crate) fn receive_change(
+        &mut self,
+        connection: ConnectionId,
+        tag: u64,
+        id: RequestId,
+        bytes: &[u8],
+    ) -> Result<(), ProtocolError> {
+        let body: ChangeBody = decode_value(bytes)?;
+        check_request_id(id)?;
+        check_credentials(&body.credentials)?;
+        if body.change.get_coordinator() != self.id {
+            return Err(ProtocolError::WrongServer(self.id));
+        }
+        if let Some((directory, name)) = body.change.get_released_entry() {
+            self.leases.release_entry(connection, directory.inode, name.get_hash());
+        }
+        let digest = xxhash_rust::xxh3::xxh3_64(bytes);
+        let answer = match self.running_requests.get_mut(&id) {
+            Some(running) if running.digest == digest => {
+                record_mark("duplicate_joined_running_request");
+                running
+                    .copies
+                    .retain(|(connection, _)| self.outbox.is_client_connected(*connection));
+                if running.copies.len() == MAX_COPY_COUNT {
+                    running.copies.remove(0);
+                }
+                running.copies.push((connection, tag));
+                return Ok(());
+            }
+            Some(_) => Some(Err(Refusal::ArgumentMismatch)),
+            None => self.sessions.find_answer(id, digest, self.now.monotonic),
+        };
+        if let Some(answer) = answer {
+            record_mark(if answer.is_ok() {
+                "duplicate_got_stored_reply"
+            } else {
+                "request_id_refused"
+            });
+            self.outbox.send_to_client(connection, &create_response(tag, answer), Release::Durable);
+            return Ok(());
+        }
+        self.running_requests
+            .insert(id, RunningRequest { digest, copies: [(connection, tag)].into() });
+        let (first_time, deadline) =
+            (self.now.wall, self.now.monotonic + self.settings.request_timeout);
+        let facts = Facts::default();
+        self.attempt_change(Box::new(ChangeTask {
+            id,
+            digest,
+            body,
+            facts,
+            first_time,
+            deadline,
+            retry_count: 0,
+            refusal: None,
+        }));
+        Ok(())
+    }
+
+    /// Answers every copy of the running request `id`.
+    #[inline]
+    pub(crate) fn answer_request(&mut self, id: RequestId, answer: Answer, release: Release) {
+        if let Ok(reply) = answer {
+            self.counters.change_count += 1;
+            self.counters.cross_server_change_count +=
+                u64::from(reply.result.is_ok() && reply.participant_count > 1);
+        }
+        for (connection, tag) in
+            self.running_requests.remove(&id).into_iter().flat_map(|running| running.copies)
+        {
+            self.outbox.send_to_client(connection, &create_response(tag, answer), release);
+        }
+    }
+
+    pub(crate) fn refuse_change(&mut self, task: &ChangeTask, server: ServerId) {
+        self.answer_request(task.id, Err(Refusal::Unavailable { server }), Release::Now);
+    }
+
+    pub(crate) fn resume_change(&mut self, task: Box<ChangeTask>) {
+        // The request may have been acknowledged, or its session closed, during the wait.
+        match self.sessions.find_answer(task.id, task.digest, self.now.monotonic) {
+            Some(answer) => self.answer_request(task.id, answer, Release::Durable),
+            None => self.attempt_change(task),
+        }
+    }
+
+    fn attempt_change(&mut self, task: Box<ChangeTask>) {
+        let context = PlanContext {
+            id: self.engine.get_next_id(),
+            time: self.now.wall,
+            validation: ValidationContext {
+                caller: &task.body.credentials,
+                is_full: self.membership.is_full(self.id),
+            },
+            facts: &task.facts,
+            placement: &mut Placer {
+                server: self.id,
+                membership: &self.membership,
+                random: &mut self.random,
+            },
+        };
+        let Plan { result, steps, locks } =
+            plan_change(&mut self.namespace, context, &task.body.change);
+        if let Some(conflict) = self.locks.find_conflict(&locks, self.now.monotonic) {
+            let deadline = task.deadline;
+            return match self.find_reason_to_give_up(&conflict, deadline) {
+                Some(server) => self.refuse_change(&task, server),
+                None => self.wait_for_lock(Task::Change(task), &conflict, deadline),
+            };
+        }
+        let result = match result {
+            Ok(output) => Ok(output),
+            Err(Interruption::Errno(errno)) => Err(errno),
+            Err(Interruption::Miss(key)) => return self.wait_for_load(Task::Change(task), key),
+            Err(Interruption::Unavailable(server)) => return self.refuse_change(&task, server),
+            Err(Interruption::RankTooLow { moved, rank }) => {
+                return self.start_repair(task, moved, rank);
+            }
+        };
+        let participants =
+            steps.iter().fold(ServerSet::from(self.id), |servers, step| servers | step.servers);
+        let header = match self.engine.create_header(participants) {
+            Ok(header) => header,
+            Err(server) => return self.refuse_change(&task, server),
+        };
+        let record = self.create_record(&task, header, steps, result);
+        if let Some(wait) =
+            self.leases.revoke_for_record(&record, self.id, self.now.monotonic, &mut self.outbox)
+        {
+            if self.now.monotonic >= task.deadline {
+                return self.refuse_change(&task, self.id);
+            }
+            let waiter = self.tasks.suspend_task(Task::Change(task), wait.deadline);
+            return self.leases.add_waiter(&wait, waiter);
+        }
+        if record.is_local() {
+            self.commit_local(&record, &locks);
+        } else {
+            self.outbox.append_transaction(&record);
+            self.hold_prepared(record, locks, Some(task));
+        }
+    }
+
+    #[inline]
+    fn create_record(
+        &self,
+        task: &ChangeTask,
+        header: Header,
+        steps: Vec<Step>,
+        result: Result<ChangeOutput, Errno>,
+    ) -> TransactionRecord {
+        TransactionRecord {
+            header,
+            time: self.now.wall,
+            age: self.now.wall.0.wrapping_sub(task.first_time.0),
+            request: Some(RequestRecord { id: task.id, digest: task.digest, result }),
+            caller: task.body.credentials.clone(),
+            steps,
+        }
+    }
+
+    /// Ends a change with `errno`, which is logged like a success so that a retry gets it too.
+    pub(crate) fn fail_change(&mut self, task: &ChangeTask, errno: Errno) {
+        let record = self.create_record(task, self.create_local_header(), Vec::new(), Err(errno));
+        self.commit_local(&record, &LockSet::default());
+    }
+
+    pub(crate) fn create_local_header(&self) -> Header {
+        Header { id: self.engine.get_next_id(), participants: self.id.into(), witness: None }
+    }
+
+    pub(crate) fn handle_refusal(
+        &mut self,
+        peer: ServerId,
+        id: TransactionId,
+        cause: RefusalCause,
+    ) {
+        let Some(prepared) = self.engine.get_prepared(id) else { return };
+        if let Some(task) = &mut prepared.task {
+            task.refusal = Some((peer, cause));
+        }
+        self.engine.learn_outcome(id, Outcome::Abort, &mut self.outbox);
+    }
+
+    /// Continues a change whose transaction was aborted. No other task has run since its unlock.
+    pub(crate) fn handle_abort(&mut self, prepared: Prepared) {
+        let Prepared { record, task, .. } = prepared;
+        let blamed =
+            (record.header.participants - self.membership.reachable).get_first().unwrap_or(self.id);
+        let Some(mut task) = task else {
+            // The arguments were lost in a restart. The client sends them again.
+            if let Some(request) = &record.request {
+                self.answer_request(
+                    request.id,
+                    Err(Refusal::Unavailable { server: blamed }),
+                    Release::Now,
+                );
+            }
+            return;
+        };
+        let (peer, step_index, objection) = match task.refusal.take() {
+            Some((peer, RefusalCause::Objection { step_index, objection }))
+                if step_index < record.steps.len() =>
+            {
+                (peer, step_index, objection)
+            }
+            Some((_, RefusalCause::Busy { server })) => return self.retry_change(task, server),
+            Some((peer, _)) => return self.retry_change(task, peer),
+            None => return self.retry_change(task, blamed),
+        };
+        if let Some(errno) =
+            task.facts.learn_objection(&record.steps, step_index, peer, self.id, objection)
+        {
+            return self.fail_change(&task, errno);
+        }
+        record_mark("replanned_after_objection");
+        match (objection, &record.steps[step_index].action) {
+            (Objection::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
+                self.start_repair(task, directory.inode, rank)
+            }
+            _ => self.retry_with_new_facts(task, peer),
+        }
+    }
+
+    /// Plans again at once, unless facts keep changing.
+    pub(crate) fn retry_with_new_facts(&mut self, mut task: Box<ChangeTask>, blamed: ServerId) {
+        if task.retry_count >= 3 {
+            return self.retry_change(task, blamed);
+        }
+        task.retry_count += 1;
+        self.resume_change(task);
+    }
+
+    /// Plans again after a randomized exponential backoff, or blames `blamed` at the deadline.
+    fn retry_change(&mut self, mut task: Box<ChangeTask>, blamed: ServerId) {
+        if self.now.monotonic >= task.deadline || !self.membership.reachable.contains(blamed) {
+            return self.refuse_change(&task, blamed);
+        }
+        let backoff = (FIRST_BACKOFF * (1 << task.retry_count.min(10))).min(MAX_BACKOFF);
+        task.retry_count += 1;
+        self.tasks.suspend_task(
+            Task::Change(task),
+            self.now.monotonic + backoff.mul_f32(0.5 + self.random.f32()),
+        );
+    }
+}

@@ -1,0 +1,44 @@
+//! Errors that end a connection, a start or the server.
+
+use varve_proto::codec::DecodeError;
+use varve_proto::{DISK_VERSION, LogPosition, ServerId};
+
+/// A frame that breaks the protocol. The driver closes its connection; nothing stored is affected.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProtocolError {
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("a request for another server reached metadata server {0}")]
+    WrongServer(ServerId),
+    #[error("{name} is {value}, above the limit of {limit}")]
+    LimitExceeded { name: &'static str, value: usize, limit: usize },
+    #[error("invalid message: {0}")]
+    Invalid(&'static str),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the store has no checkpoint: it is empty or was never formatted")]
+    MissingCheckpoint,
+    #[error("the store has format version {0}, but this program reads version {DISK_VERSION}")]
+    UnknownVersion(u32),
+    #[error("the checkpoint or the update log is damaged: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("cannot read the store: {0}")]
+    Store(#[from] std::io::Error),
+}
+
+/// Evidence that this server's disk has lost acknowledged changes. The server must stop.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FatalError {
+    #[error(
+        "this disk is empty, foreign or an old copy: metadata server {peer} has seen incarnation \
+         {incarnation:#x} of this server, which the disk does not record"
+    )]
+    UnknownIncarnation { peer: ServerId, incarnation: u64 },
+    #[error(
+        "this disk is an old copy: metadata server {peer} has seen log position {}, but that \
+         incarnation ends at position {} on the disk", .seen.0, .end.0
+    )]
+    LogTooShort { peer: ServerId, seen: LogPosition, end: LogPosition },
+}

@@ -1,0 +1,43 @@
+//! The metadata server as a deterministic state machine: events in, effects out.
+//!
+//! It has no I/O, clock, thread or unseeded randomness, so the real runtime and the simulator
+//! drive the same code. A driver restores a [`Server`] with [`Replay`], and then repeats: set the
+//! time, hand over frames and completions, and take the log batch, frames and store requests.
+
+mod checkpoint;
+mod coordinator;
+mod decision;
+mod error;
+mod gather;
+mod incarnation;
+mod lease;
+mod listing;
+mod membership;
+mod message;
+mod outbox;
+mod participant;
+mod placement;
+mod query;
+mod rank_repair;
+mod record;
+mod replay;
+mod server;
+mod session;
+mod settings;
+mod store;
+mod stripe_read;
+mod task;
+mod watch;
+
+pub use checkpoint::{Checkpoint, ServerState, create_initial_writes};
+pub use error::{FatalError, ProtocolError, StartError};
+pub use incarnation::DiskMark;
+pub use message::PeerMessage;
+pub use outbox::{ConnectionId, Destination};
+pub use record::{LogRecord, RequestRecord, TransactionRecord};
+pub use replay::Replay;
+pub use server::{Now, Server};
+pub use settings::{Config, Settings};
+pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
+pub use varve_namespace::{CacheLimits, ScanVisitor, StoreReader, WriteBatch};
+pub use varve_txn::EngineSettings;

@@ -1,0 +1,80 @@
+//! Messages between metadata servers. All kinds share one frame per peer.
+
+use serde::{Deserialize, Serialize};
+use varve_namespace::{Objection, Position, RankRequest};
+use varve_proto::{Attributes, Errno, InodeId, ListingId, Node, ServerId};
+use varve_txn::EngineMessage;
+
+use crate::TransactionRecord;
+use crate::membership::Heartbeat;
+use crate::stripe_read::{StripeRequest, StripeResponse};
+
+/// Why a participant did not prepare a transaction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RefusalCause {
+    Objection {
+        step_index: usize,
+        objection: Objection,
+    },
+    /// A key is locked or the participant is overloaded, because of `server`.
+    Busy {
+        server: ServerId,
+    },
+    /// Clients hold leases, which the participant has begun to revoke.
+    Revoking,
+}
+
+/// Why a read has no result.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadFailure {
+    Errno(Errno),
+    Unavailable(ServerId),
+}
+
+/// A `tag` names the task that waits for the response.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Must stay the first variant: see `TransactionRecord::append_tagged`.
+    Prepare(TransactionRecord),
+    Engine(EngineMessage),
+    /// The *aborted* vote on a transaction of the receiver.
+    Refusal {
+        sequence: u64,
+        cause: RefusalCause,
+    },
+    /// The first message on a connection, repeated periodically.
+    Heartbeat(Heartbeat),
+    AttributesRequest {
+        tag: u64,
+        node: Node,
+    },
+    AttributesResponse {
+        tag: u64,
+        result: Result<Attributes, ReadFailure>,
+    },
+    StripeRequest {
+        tag: u64,
+        request: StripeRequest,
+    },
+    StripeResponse {
+        tag: u64,
+        response: StripeResponse,
+    },
+    /// Ends a freeze whose reader has given up.
+    Thaw {
+        directory: InodeId,
+    },
+    /// Releases snapshots that no client will learn of.
+    CloseListing {
+        listing: ListingId,
+        reader_count: u32,
+    },
+    RankRequest {
+        tag: u64,
+        request: RankRequest,
+    },
+    RankResponse {
+        tag: u64,
+        position: Option<Position>,
+    },
+}

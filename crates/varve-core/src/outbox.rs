@@ -1,0 +1,350 @@
+//! Everything that leaves the server: log records and messages.
+//!
+//! The output rule is enforced here: a message waits until the log is durable through every
+//! record that it depends on.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use varve_proto::codec::append_encoded;
+use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{LogPosition, MonotonicTime, ServerId, ServerMessage, ServerSet};
+use varve_txn::{Effects, EngineMessage, EngineRecord, Release};
+
+use crate::{LogRecord, PeerMessage, Settings, TransactionRecord};
+
+/// A client's connection. The number is not reused while the server runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Destination {
+    Peer(ServerId),
+    Client(ConnectionId),
+}
+
+#[derive(Clone, Copy)]
+enum Recipients {
+    Peers(ServerSet),
+    /// Peers, for a transaction record.
+    Voters(ServerSet),
+    Client(ConnectionId),
+}
+
+struct HeldMessage {
+    position: LogPosition,
+    recipients: Recipients,
+    byte_count: usize,
+}
+
+/// The unsent messages of one connection.
+#[derive(Default)]
+struct Queue {
+    /// Frames that have reached their size.
+    full_frames: VecDeque<Vec<u8>>,
+    frame: Vec<u8>,
+    prepare_count: u64,
+    is_reported: bool,
+}
+
+/// The connections' queues, which hold only messages that may leave.
+struct Queues {
+    server: ServerId,
+    frame_bytes: usize,
+    /// `None` while the peer is not connected. This server's own queue is its loopback.
+    peers: Vec<Option<Queue>>,
+    clients: FxHashMap<ConnectionId, Queue>,
+    ready: Vec<Destination>,
+}
+
+impl Queues {
+    #[inline]
+    fn get_queue(&mut self, destination: Destination) -> Option<&mut Queue> {
+        match destination {
+            Destination::Peer(peer) => self.peers.get_mut(peer.to_index())?.as_mut(),
+            Destination::Client(connection) => self.clients.get_mut(&connection),
+        }
+    }
+
+    #[inline]
+    fn push_message(&mut self, destination: Destination, write: impl FnOnce(&mut Queue)) {
+        let (frame_bytes, is_loopback) =
+            (self.frame_bytes, destination == Destination::Peer(self.server));
+        let Some(queue) = self.get_queue(destination) else { return };
+        write(queue);
+        if is_loopback {
+            return;
+        }
+        if queue.frame.len() >= frame_bytes {
+            queue.full_frames.push_back(std::mem::take(&mut queue.frame));
+        }
+        if !std::mem::replace(&mut queue.is_reported, true) {
+            self.ready.push(destination);
+        }
+    }
+
+    #[inline]
+    fn push_bytes(&mut self, recipients: Recipients, bytes: &[u8]) {
+        match recipients {
+            Recipients::Client(connection) => {
+                self.push_message(Destination::Client(connection), |queue| {
+                    queue.frame.extend_from_slice(bytes)
+                });
+            }
+            Recipients::Peers(peers) | Recipients::Voters(peers) => {
+                for peer in peers.iter() {
+                    self.push_message(Destination::Peer(peer), |queue| {
+                        queue.frame.extend_from_slice(bytes);
+                        queue.prepare_count +=
+                            u64::from(matches!(recipients, Recipients::Voters(_)));
+                    });
+                }
+            }
+        }
+    }
+}
+
+pub(crate) struct Outbox {
+    queues: Queues,
+    /// The records after `taken`.
+    batch: Vec<u8>,
+    taken: LogPosition,
+    durable: LogPosition,
+    /// Something waits for the log to be durable through this position.
+    awaited: LogPosition,
+    now: MonotonicTime,
+    lazy_flush_delay: Duration,
+    batch_start_time: MonotonicTime,
+    /// In the order of their positions.
+    held: VecDeque<HeldMessage>,
+    held_bytes: Vec<u8>,
+    pub(crate) update_request_count: u64,
+    pub(crate) shipped_record_count: u64,
+}
+
+impl Outbox {
+    pub(crate) fn new(server: ServerId, position: LogPosition, settings: &Settings) -> Self {
+        let peers = (0..MAX_SERVER_COUNT)
+            .map(|index| (index == server.to_index()).then(Queue::default))
+            .collect();
+        Self {
+            queues: Queues {
+                server,
+                frame_bytes: settings.frame_bytes,
+                peers,
+                clients: FxHashMap::default(),
+                ready: Vec::new(),
+            },
+            batch: Vec::new(),
+            taken: position,
+            durable: position,
+            awaited: position,
+            now: MonotonicTime::default(),
+            lazy_flush_delay: settings.lazy_flush_delay,
+            batch_start_time: MonotonicTime::default(),
+            held: VecDeque::new(),
+            held_bytes: Vec::new(),
+            update_request_count: 0,
+            shipped_record_count: 0,
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: MonotonicTime) {
+        self.now = now;
+        if self.batch.is_empty() {
+            self.batch_start_time = now;
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_end_position(&self) -> LogPosition {
+        LogPosition(self.taken.0 + self.batch.len() as u64)
+    }
+
+    pub(crate) fn get_durable_position(&self) -> LogPosition {
+        self.durable
+    }
+
+    /// Advances past replayed records, which are durable.
+    pub(crate) fn skip_replayed(&mut self, byte_count: usize) {
+        self.taken.0 += byte_count as u64;
+        self.durable = self.taken;
+    }
+
+    #[inline]
+    pub(crate) fn append_record(&mut self, record: &LogRecord) {
+        append_encoded(record, &mut self.batch);
+    }
+
+    #[inline]
+    pub(crate) fn append_encoded_record(&mut self, bytes: &[u8]) {
+        self.batch.extend_from_slice(bytes);
+    }
+
+    /// Appends this coordinator's record, and ships it to the other participants once it is
+    /// durable. A record in any participant's log thus proves that the coordinator has it.
+    #[inline]
+    pub(crate) fn append_transaction(&mut self, record: &TransactionRecord) {
+        let start = self.batch.len();
+        record.append_tagged(&mut self.batch);
+        if !record.is_local() {
+            self.held_bytes.extend_from_slice(&self.batch[start..]);
+            self.hold_message(
+                Recipients::Voters(record.header.get_voters()),
+                self.batch.len() - start,
+                Release::Durable,
+            );
+        }
+    }
+
+    /// Makes the records appended so far due for a flush.
+    pub(crate) fn request_flush(&mut self) {
+        self.awaited = self.get_end_position();
+    }
+
+    #[inline]
+    fn hold_message(&mut self, recipients: Recipients, byte_count: usize, release: Release) {
+        self.held.push_back(HeldMessage {
+            position: self.get_end_position(),
+            recipients,
+            byte_count,
+        });
+        if release == Release::Durable {
+            self.request_flush();
+        }
+    }
+
+    #[inline]
+    fn send_message(&mut self, recipients: Recipients, message: &impl Serialize, release: Release) {
+        let start = self.held_bytes.len();
+        append_encoded(message, &mut self.held_bytes);
+        if release == Release::Now || self.durable == self.get_end_position() {
+            self.queues.push_bytes(recipients, &self.held_bytes[start..]);
+            self.held_bytes.truncate(start);
+        } else {
+            self.hold_message(recipients, self.held_bytes.len() - start, release);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn send_to_peers(
+        &mut self,
+        peers: impl Into<ServerSet>,
+        message: &PeerMessage,
+        release: Release,
+    ) {
+        self.send_message(Recipients::Peers(peers.into()), message, release);
+    }
+
+    #[inline]
+    pub(crate) fn send_to_client(
+        &mut self,
+        connection: ConnectionId,
+        message: &ServerMessage,
+        release: Release,
+    ) {
+        self.send_message(Recipients::Client(connection), message, release);
+    }
+
+    pub(crate) fn send_encoded_to_client(&mut self, connection: ConnectionId, bytes: &[u8]) {
+        self.queues.push_bytes(Recipients::Client(connection), bytes);
+    }
+
+    /// Returns when a message may leave that depends on the log through `position`.
+    #[inline]
+    pub(crate) fn get_release(&self, position: LogPosition) -> Release {
+        if position <= self.durable { Release::Now } else { Release::Durable }
+    }
+
+    pub(crate) fn set_durable_position(&mut self, position: LogPosition) {
+        assert!(position <= self.taken, "position {position:?} was never handed to the log");
+        self.durable = self.durable.max(position);
+        let mut start = 0;
+        while let Some(message) = self.held.pop_front_if(|message| message.position <= position) {
+            self.queues
+                .push_bytes(message.recipients, &self.held_bytes[start..][..message.byte_count]);
+            start += message.byte_count;
+        }
+        self.held_bytes.drain(..start);
+    }
+
+    /// Returns when the pending records must be written.
+    pub(crate) fn get_flush_deadline(&self) -> MonotonicTime {
+        if self.batch.is_empty() {
+            MonotonicTime::NEVER
+        } else if self.awaited > self.taken {
+            MonotonicTime::default()
+        } else {
+            self.batch_start_time + self.lazy_flush_delay
+        }
+    }
+
+    pub(crate) fn take_log_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
+        self.taken = self.get_end_position();
+        self.batch_start_time = self.now;
+        batch.clear();
+        std::mem::swap(&mut self.batch, batch);
+        self.taken
+    }
+
+    /// Opens or closes a connection, and discards what is queued for it.
+    pub(crate) fn set_connected(&mut self, destination: Destination, is_connected: bool) {
+        match destination {
+            Destination::Peer(peer) => {
+                self.queues.peers[peer.to_index()] = is_connected.then(Queue::default)
+            }
+            Destination::Client(connection) if is_connected => {
+                drop(self.queues.clients.insert(connection, Queue::default()))
+            }
+            Destination::Client(connection) => drop(self.queues.clients.remove(&connection)),
+        }
+    }
+
+    pub(crate) fn is_client_connected(&self, connection: ConnectionId) -> bool {
+        self.queues.clients.contains_key(&connection)
+    }
+
+    pub(crate) fn take_ready_destinations(&mut self, destinations: &mut Vec<Destination>) {
+        destinations.append(&mut self.queues.ready);
+    }
+
+    pub(crate) fn take_frame(&mut self, destination: Destination, output: &mut Vec<u8>) -> bool {
+        let Some(queue) = self.queues.get_queue(destination) else { return false };
+        let start = output.len();
+        match queue.full_frames.pop_front() {
+            Some(frame) => output.extend_from_slice(&frame),
+            None => output.append(&mut queue.frame),
+        }
+        queue.is_reported = !queue.frame.is_empty() || !queue.full_frames.is_empty();
+        let prepare_count = std::mem::take(&mut queue.prepare_count);
+        self.update_request_count += u64::from(prepare_count > 0);
+        self.shipped_record_count += prepare_count;
+        output.len() > start
+    }
+
+    /// Returns the messages that this server has sent to itself.
+    #[inline]
+    pub(crate) fn take_loopback(&mut self) -> Option<Vec<u8>> {
+        let queue = self.queues.peers[self.queues.server.to_index()].as_mut()?;
+        (!queue.frame.is_empty()).then(|| std::mem::take(&mut queue.frame))
+    }
+}
+
+impl Effects for Outbox {
+    #[inline]
+    fn append_engine_record(&mut self, record: EngineRecord) {
+        self.append_record(&LogRecord::Engine(record));
+    }
+
+    #[inline]
+    fn send_engine_message(
+        &mut self,
+        servers: ServerSet,
+        message: EngineMessage,
+        release: Release,
+    ) {
+        self.send_to_peers(servers, &PeerMessage::Engine(message), release);
+    }
+}

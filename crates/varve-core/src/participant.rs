@@ -1,0 +1,145 @@
+//! A transaction on a participant other than its coordinator, from the record to the vote.
+
+use varve_namespace::{Action, StoreKey, ValidationContext};
+use varve_proto::{MonotonicTime, ServerId};
+use varve_txn::coverage::record_mark;
+use varve_txn::{Conflict, LockMode, LockSet, Release};
+
+use crate::message::RefusalCause;
+use crate::task::Task;
+use crate::{PeerMessage, ProtocolError, Server, TransactionRecord};
+
+pub(crate) struct PrepareTask {
+    record: TransactionRecord,
+    arrival_time: MonotonicTime,
+}
+
+/// Why a record cannot be prepared now.
+enum Obstacle {
+    Lock(Conflict, MonotonicTime),
+    Load(StoreKey),
+    Refusal(RefusalCause),
+}
+
+impl Server {
+    /// `bytes` is the encoding of `record`, as a log record.
+    #[inline]
+    pub(crate) fn receive_prepare(
+        &mut self,
+        peer: ServerId,
+        record: TransactionRecord,
+        bytes: &[u8],
+    ) -> Result<(), ProtocolError> {
+        let header = record.header;
+        if header.id.coordinator != peer
+            || !header.get_voters().contains(self.id)
+            || !header.participants.contains(peer)
+        {
+            return Err(ProtocolError::Invalid(
+                "a transaction record does not name its sender and its receiver",
+            ));
+        }
+        self.attempt_prepare(PrepareTask { record, arrival_time: self.now.monotonic }, Some(bytes));
+        Ok(())
+    }
+
+    pub(crate) fn resume_prepare(&mut self, task: PrepareTask) {
+        self.attempt_prepare(task, None);
+    }
+
+    #[inline]
+    fn attempt_prepare(&mut self, task: PrepareTask, bytes: Option<&[u8]>) {
+        let id = task.record.header.id;
+        if !self.engine.is_vote_open(id) {
+            return record_mark("late_prepare_ignored");
+        }
+        let locks = task.record.collect_locks(self.id);
+        match self.check_record(&task, &locks) {
+            Ok(()) => {
+                match bytes {
+                    Some(bytes) => self.outbox.append_encoded_record(bytes),
+                    None => self
+                        .outbox
+                        .append_record(&crate::LogRecord::Transaction(task.record.clone())),
+                }
+                self.counters.prepare_count += 1;
+                self.hold_prepared(task.record, locks, None);
+            }
+            Err(Obstacle::Lock(conflict, deadline)) => {
+                self.wait_for_lock(Task::Prepare(Box::new(task)), &conflict, deadline)
+            }
+            Err(Obstacle::Load(key)) => self.wait_for_load(Task::Prepare(Box::new(task)), key),
+            Err(Obstacle::Refusal(cause)) => {
+                self.engine.log_refusal(id, &mut self.outbox);
+                self.outbox.send_to_peers(
+                    id.coordinator,
+                    &PeerMessage::Refusal { sequence: id.sequence, cause },
+                    Release::Durable,
+                );
+            }
+        }
+    }
+
+    #[inline]
+    fn check_record(&mut self, task: &PrepareTask, locks: &LockSet) -> Result<(), Obstacle> {
+        if let Some(conflict) = self.locks.find_conflict(locks, self.now.monotonic) {
+            let deadline = self.get_lock_deadline(task, &conflict);
+            let Some(server) = self.find_reason_to_give_up(&conflict, deadline) else {
+                return Err(Obstacle::Lock(conflict, deadline));
+            };
+            record_mark("refused_for_lock");
+            return Err(Obstacle::Refusal(RefusalCause::Busy { server }));
+        }
+        if self.is_checkpoint_behind(4) {
+            record_mark("refused_for_overload");
+            return Err(Obstacle::Refusal(RefusalCause::Busy { server: self.id }));
+        }
+        let context = ValidationContext {
+            caller: &task.record.caller,
+            is_full: self.membership.is_full(self.id),
+        };
+        for (step_index, step) in task.record.iterate_steps(self.id) {
+            if let Some(objection) =
+                self.namespace.validate_step(step, context).map_err(Obstacle::Load)?
+            {
+                return Err(Obstacle::Refusal(RefusalCause::Objection { step_index, objection }));
+            }
+        }
+        if self
+            .leases
+            .revoke_for_record(&task.record, self.id, self.now.monotonic, &mut self.outbox)
+            .is_some()
+        {
+            record_mark("refused_for_revocation");
+            return Err(Obstacle::Refusal(RefusalCause::Revoking));
+        }
+        Ok(())
+    }
+
+    /// Wait-die. The transaction holds locks on other servers, so only the older of two may wait
+    /// long. The younger still waits briefly: most often the holder is already committed, and its
+    /// outcome is on the way.
+    fn get_lock_deadline(&self, task: &PrepareTask, conflict: &Conflict) -> MonotonicTime {
+        let is_directory_closed =
+            conflict.held_mode == LockMode::Shared || conflict.reserved_until.is_some();
+        let timeout = if is_directory_closed && has_two_entries_in_one_directory(&task.record) {
+            // Whoever closed this stripe waits for the other one, which this transaction holds.
+            return task.arrival_time;
+        } else if is_directory_closed
+            || self.locks.is_older_than_holders(conflict.key, task.record.get_priority())
+        {
+            self.settings.prepare_timeout
+        } else {
+            self.get_drain_timeout() / 4
+        };
+        task.arrival_time + timeout
+    }
+}
+
+fn has_two_entries_in_one_directory(record: &TransactionRecord) -> bool {
+    let mut directories = record.steps.iter().filter_map(|step| match &step.action {
+        Action::SetEntry { directory, .. } => Some(directory.inode),
+        _ => None,
+    });
+    directories.next().is_some_and(|first| directories.any(|directory| directory == first))
+}

@@ -1,0 +1,81 @@
+//! The choice of servers for a new directory.
+
+use varve_namespace::{Interruption, Placement};
+use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
+use varve_proto::{DirectoryHandle, Errno, LayoutKind, ServerId, ServerSet};
+
+use crate::membership::Membership;
+
+/// Request rates below this count as equal.
+const IDLE_REQUEST_RATE: u64 = 10_000;
+
+pub(crate) struct Placer<'a> {
+    pub(crate) server: ServerId,
+    pub(crate) membership: &'a Membership,
+    pub(crate) random: &'a mut fastrand::Rng,
+}
+
+impl Placer<'_> {
+    /// Higher is better.
+    fn get_score(&self, server: ServerId) -> u64 {
+        let usage = self.membership.get_usage(server);
+        usage.free_bytes / usage.request_rate.saturating_add(IDLE_REQUEST_RATE)
+    }
+
+    fn pick_random_server(&mut self, servers: ServerSet) -> ServerId {
+        servers
+            .iter()
+            .nth(self.random.usize(..servers.len()))
+            .expect("the index is below the count")
+    }
+
+    /// Returns `preferred`, or another of `candidates` that is clearly better. Comparing with one
+    /// random server, rather than taking the best, keeps coordinators from all choosing the same.
+    fn pick_server(&mut self, preferred: ServerId, candidates: ServerSet) -> ServerId {
+        let other = self.pick_random_server(candidates);
+        if self.get_score(other) / 3 > self.get_score(preferred) / 2 { other } else { preferred }
+    }
+}
+
+impl Placement for Placer<'_> {
+    #[inline]
+    fn get_all_servers(&self) -> ServerSet {
+        self.membership.all_servers
+    }
+
+    fn choose_servers(
+        &mut self,
+        stripe_count: i16,
+        parent: &DirectoryHandle,
+    ) -> Result<ServerSet, Interruption> {
+        let Membership { all_servers, reachable, .. } = *self.membership;
+        let mut candidates: ServerSet =
+            reachable.iter().filter(|&server| !self.membership.is_full(server)).collect();
+        let count = usize::try_from(stripe_count)
+            .unwrap_or(candidates.len().clamp(1, MAX_AUTOMATIC_STRIPE_COUNT));
+        if count > candidates.len() {
+            let unreachable = (all_servers - reachable)
+                .get_first()
+                .filter(|_| !self.membership.is_full(self.server));
+            return Err(unreachable.map_or(Errno::ENOSPC.into(), Interruption::Unavailable));
+        } else if count == candidates.len() {
+            return Ok(candidates);
+        }
+        let mut servers = ServerSet::EMPTY;
+        // The coordinator takes part in any case. In a striped parent, the name's hash has already
+        // chosen it at random; under any other, staying here would put a whole tree on one server.
+        if candidates.contains(self.server) {
+            if count > 1 {
+                servers.insert(self.server);
+            } else if parent.get_layout_kind() == LayoutKind::Striped {
+                servers.insert(self.pick_server(self.server, candidates));
+            }
+        }
+        while servers.len() < count {
+            candidates = candidates - servers;
+            let server = self.pick_random_server(candidates);
+            servers.insert(self.pick_server(server, candidates));
+        }
+        Ok(servers)
+    }
+}

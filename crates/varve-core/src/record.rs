@@ -1,0 +1,97 @@
+//! The records of the update log.
+
+use serde::{Deserialize, Serialize};
+use varve_namespace::{Action, Step};
+use varve_proto::codec::append_encoded;
+use varve_proto::{
+    ChangeOutput, ChangeReply, Credentials, Errno, RequestId, ServerId, SessionId, Timestamp,
+};
+use varve_txn::{EngineRecord, Header, LockSet};
+
+use crate::DiskMark;
+
+/// The request that a transaction answers. It commits with the transaction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestRecord {
+    pub id: RequestId,
+    /// Hash of the arguments.
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+    pub result: Result<ChangeOutput, Errno>,
+}
+
+/// One attempt at one operation, with every participant's steps. All of them log it whole.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionRecord {
+    pub header: Header,
+    /// The time that the updates store.
+    pub time: Timestamp,
+    /// Nanoseconds from the operation's first attempt to `time`.
+    pub age: i64,
+    /// `None` for work that no client asked for.
+    pub request: Option<RequestRecord>,
+    pub caller: Credentials,
+    pub steps: Vec<Step>,
+}
+
+impl TransactionRecord {
+    /// A one-server transaction is committed by its own record.
+    pub fn is_local(&self) -> bool {
+        self.header.participants.len() == 1
+    }
+
+    /// Returns the wait-die priority.
+    pub(crate) fn get_priority(&self) -> Timestamp {
+        Timestamp(self.time.0.wrapping_sub(self.age))
+    }
+
+    /// Returns the steps that `server` validates, with their indices.
+    pub(crate) fn iterate_steps(&self, server: ServerId) -> impl Iterator<Item = (usize, &Step)> {
+        self.steps.iter().enumerate().filter(move |(_, step)| step.servers.contains(server))
+    }
+
+    /// Returns the actions that `server` applies at commit. A failed request has none.
+    pub fn iterate_updates(&self, server: ServerId) -> impl Iterator<Item = &Action> {
+        let is_success = self.request.as_ref().is_none_or(|request| request.result.is_ok());
+        self.iterate_steps(server).filter(move |_| is_success).map(|(_, step)| &step.action)
+    }
+
+    pub(crate) fn collect_locks(&self, server: ServerId) -> LockSet {
+        let mut locks = LockSet::default();
+        self.iterate_steps(server).for_each(|(_, step)| step.action.add_locks(&mut locks));
+        locks
+    }
+
+    pub(crate) fn get_reply(&self) -> Option<(&RequestRecord, ChangeReply)> {
+        let participant_count = self.header.participants.len() as u8;
+        self.request
+            .as_ref()
+            .map(|request| (request, ChangeReply { result: request.result, participant_count }))
+    }
+
+    /// Appends bytes that decode both as `LogRecord::Transaction` and as `PeerMessage::Prepare`,
+    /// so that one encoding serves the coordinator's log, the wire and the participants' logs.
+    pub(crate) fn append_tagged(&self, output: &mut Vec<u8>) {
+        output.push(0);
+        append_encoded(self, output);
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogRecord {
+    /// Must stay the first variant: see `TransactionRecord::append_tagged`.
+    Transaction(TransactionRecord),
+    Engine(EngineRecord),
+    /// A server process began here.
+    Started {
+        incarnation: u64,
+    },
+    /// The latest durable state that `peer` is known to have had.
+    PeerSeen {
+        peer: ServerId,
+        mark: DiskMark,
+    },
+    SessionOpened(SessionId),
+    SessionExpired(SessionId),
+    Acknowledged(RequestId),
+}

@@ -1,0 +1,83 @@
+//! Configuration of one server.
+
+use std::time::Duration;
+
+use varve_namespace::CacheLimits;
+use varve_proto::ServerId;
+use varve_txn::EngineSettings;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub server: ServerId,
+    pub server_count: usize,
+    pub settings: Settings,
+}
+
+/// Timeouts and bounds. They affect speed and progress, never correctness.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    pub engine: EngineSettings,
+    pub cache: CacheLimits,
+    pub heartbeat_interval: Duration,
+    /// Silence after which a peer counts as down.
+    pub peer_timeout: Duration,
+    /// How long a starting server waits for silent peers to report an old disk.
+    pub start_timeout: Duration,
+    /// How long a request waits for locks, leases and peers before it is refused as retryable.
+    pub request_timeout: Duration,
+    /// How long a participant lets the older of two conflicting transactions wait.
+    pub prepare_timeout: Duration,
+    /// Least time for which a reader of a busy directory may keep its writers out.
+    pub freeze_timeout: Duration,
+    /// How long records that no reply waits for may stay unwritten.
+    pub lazy_flush_delay: Duration,
+    /// Log bytes between checkpoints. Restart replays at most about twice this.
+    pub checkpoint_log_bytes: u64,
+    /// Estimated bytes of the active cache generation at which a checkpoint starts.
+    pub checkpoint_cache_bytes: usize,
+    /// Longest time between checkpoints while the log grows.
+    pub checkpoint_interval: Duration,
+    /// A frame ends at the first message boundary after this many bytes.
+    pub frame_bytes: usize,
+    /// Entries in one page of a listing.
+    pub page_entry_count: usize,
+    /// Snapshots of large stripes that may be open.
+    pub listing_count: usize,
+    /// Idle time after which such a snapshot is dropped.
+    pub listing_timeout: Duration,
+    /// Sessions beyond this count expire, least recently used first.
+    pub session_count: usize,
+    /// Idle time, while the server is serving, after which a session expires.
+    pub session_timeout: Duration,
+    /// Entries on which clients hold leases. Beyond it, lookups get none.
+    pub grant_count: usize,
+    /// Below this much free space, growth is refused with `ENOSPC`.
+    pub reserve_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            engine: EngineSettings::default(),
+            cache: CacheLimits { frozen_bytes: 512 << 20, frozen_generation_count: 3 },
+            heartbeat_interval: Duration::from_millis(100),
+            peer_timeout: Duration::from_millis(600),
+            start_timeout: Duration::from_millis(250),
+            request_timeout: Duration::from_secs(2),
+            prepare_timeout: Duration::from_millis(500),
+            freeze_timeout: Duration::from_millis(20),
+            lazy_flush_delay: Duration::from_millis(5),
+            checkpoint_log_bytes: 48 << 20,
+            checkpoint_cache_bytes: 160 << 20,
+            checkpoint_interval: Duration::from_secs(20),
+            frame_bytes: 256 << 10,
+            page_entry_count: 1024,
+            listing_count: 4096,
+            listing_timeout: Duration::from_secs(60),
+            session_count: 100_000,
+            session_timeout: Duration::from_secs(3600),
+            grant_count: 250_000,
+            reserve_bytes: 512 << 20,
+        }
+    }
+}

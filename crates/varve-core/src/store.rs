@@ -1,0 +1,106 @@
+//! Work on the store, which the driver does on other threads.
+
+use std::io;
+use std::sync::Arc;
+
+use varve_namespace::{LoadedValue, StoreKey, StoreReader, StripeSnapshot};
+use varve_proto::codec::encode_value;
+use varve_proto::{ListingCursor, QueryOutput, ServerMessage};
+
+use crate::{Checkpoint, ConnectionId, Server};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SnapshotId(pub u64);
+
+pub enum StoreRequest {
+    Read(KeyRead),
+    /// At most one is outstanding.
+    Checkpoint(Checkpoint),
+    /// The driver takes the snapshot before it handles the next request.
+    OpenSnapshot(SnapshotId),
+    /// The snapshot may be closed while this is in progress.
+    ReadPage(PageRead),
+    CloseSnapshot(SnapshotId),
+    /// Memory that takes long to free.
+    Release(Box<dyn Send>),
+}
+
+/// A completed [`StoreRequest`], for [`Server::handle_store_result`].
+pub struct StoreResult(pub(crate) Completion);
+
+pub(crate) enum Completion {
+    Read { key: StoreKey, generation_number: u64, value: LoadedValue },
+    Page { connection: ConnectionId, message: Vec<u8> },
+    Checkpoint,
+}
+
+/// A read of one key from the store's current state.
+pub struct KeyRead {
+    key: StoreKey,
+    encoded_key: Vec<u8>,
+    generation_number: u64,
+}
+
+impl KeyRead {
+    pub(crate) fn new(key: StoreKey, generation_number: u64) -> Self {
+        Self { encoded_key: key.encode(), key, generation_number }
+    }
+
+    pub fn get_key(&self) -> &[u8] {
+        &self.encoded_key
+    }
+
+    /// Fails if `value` is damaged.
+    pub fn complete(self, value: Option<&[u8]>) -> io::Result<StoreResult> {
+        let value = LoadedValue::decode(&self.key, value)?;
+        Ok(StoreResult(Completion::Read {
+            key: self.key,
+            generation_number: self.generation_number,
+            value,
+        }))
+    }
+}
+
+/// A read of one page of a listing.
+pub struct PageRead {
+    pub(crate) connection: ConnectionId,
+    pub(crate) tag: u64,
+    pub(crate) snapshot: SnapshotId,
+    pub(crate) stripe: Arc<StripeSnapshot>,
+    pub(crate) cursor: ListingCursor,
+    pub(crate) entry_count: usize,
+}
+
+impl PageRead {
+    pub fn get_snapshot(&self) -> SnapshotId {
+        self.snapshot
+    }
+
+    pub fn execute(self, snapshot: &dyn StoreReader) -> io::Result<StoreResult> {
+        let (entries, is_last) = self.stripe.read_page(snapshot, &self.cursor, self.entry_count)?;
+        let message = ServerMessage::Answered {
+            tag: self.tag,
+            result: Ok(QueryOutput::Page { entries, is_last }),
+        };
+        Ok(StoreResult(Completion::Page {
+            connection: self.connection,
+            message: encode_value(&message),
+        }))
+    }
+}
+
+impl Server {
+    pub fn handle_store_result(&mut self, result: StoreResult) {
+        match result.0 {
+            Completion::Read { key, generation_number, value } => {
+                self.namespace.insert_loaded(value, generation_number);
+                self.tasks.woken.extend(self.tasks.loads.remove(&key).into_iter().flatten());
+                self.run_ready_work();
+            }
+            Completion::Page { connection, message } => {
+                self.outbox.send_encoded_to_client(connection, &message)
+            }
+            Completion::Checkpoint => self.finish_checkpoint(),
+        }
+    }
+}
