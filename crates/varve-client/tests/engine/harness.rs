@@ -1,0 +1,286 @@
+//! A driver whose servers answer only what a test tells them to.
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
+use varve_client::proto::codec::{decode_next, decode_value, encode_value};
+use varve_client::proto::*;
+use varve_client::{Client, ClientOptions};
+
+pub(crate) const SERVER_COUNT: usize = 4;
+pub(crate) const PUBLIC: Permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
+
+pub(crate) fn create_name(text: &str) -> Name {
+    Name::new(text).unwrap()
+}
+
+pub(crate) fn create_inode(sequence: u64, server: u8) -> InodeId {
+    InodeId::new(TransactionId { coordinator: ServerId(0), sequence }, ServerId(server))
+}
+
+/// Returns a single directory on `server`.
+pub(crate) fn create_directory(sequence: u64, server: u8) -> DirectoryHandle {
+    let inode = create_inode(sequence, server);
+    DirectoryHandle { inode, servers: ServerId(server).into(), initial_rank: 0 }
+}
+
+pub(crate) fn create_attributes(node: Node) -> Attributes {
+    let time = Timestamp(0);
+    Attributes {
+        node,
+        permissions: PUBLIC,
+        link_count: 1,
+        size: 0,
+        device: 0,
+        default_stripe_count: 0,
+        access_time: time,
+        modify_time: time,
+        change_time: time,
+    }
+}
+
+/// Returns a change that `server` coordinates.
+pub(crate) fn create_unlink(server: u8) -> Change {
+    Change::Unlink { parent: create_directory(1, server), name: create_name("file") }
+}
+
+#[derive(Default)]
+pub(crate) struct WakeFlag(AtomicBool);
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// A future that is polled only after a wake-up, so that a lost wake-up fails the test.
+pub(crate) struct Task<'a, T> {
+    future: Pin<Box<dyn Future<Output = T> + Send + 'a>>,
+    flag: Arc<WakeFlag>,
+    output: Option<T>,
+}
+
+impl<'a, T> Task<'a, T> {
+    pub(crate) fn start_task(future: impl Future<Output = T> + Send + 'a) -> Self {
+        let mut task =
+            Self { future: Box::pin(future), flag: Arc::new(WakeFlag(true.into())), output: None };
+        task.is_finished();
+        task
+    }
+
+    pub(crate) fn is_finished(&mut self) -> bool {
+        if self.output.is_none() && self.flag.0.swap(false, Relaxed) {
+            let waker = Waker::from(self.flag.clone());
+            if let Poll::Ready(output) = self.future.as_mut().poll(&mut Context::from_waker(&waker))
+            {
+                self.output = Some(output);
+            }
+        }
+        self.output.is_some()
+    }
+
+    #[track_caller]
+    pub(crate) fn take_output(mut self) -> T {
+        assert!(self.is_finished(), "the call has not finished");
+        self.output.unwrap()
+    }
+}
+
+/// A message that a server received.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) enum Received {
+    Change { tag: u64, id: RequestId, body: ChangeBody },
+    Query { tag: u64, query: Query },
+    Other(ClientMessage<'static>),
+}
+
+pub(crate) struct Harness {
+    pub(crate) client: Client,
+    pub(crate) engine: Arc<Engine>,
+    time: Arc<AtomicU64>,
+    pub(crate) connections: BTreeMap<u8, (ConnectionId, Arc<WakeFlag>)>,
+    inboxes: BTreeMap<u8, Vec<Received>>,
+    /// Servers that refuse connections.
+    pub(crate) down: ServerSet,
+    /// Servers that accept connections but answer nothing, not even renewals.
+    pub(crate) silent: ServerSet,
+    pub(crate) session_count: u64,
+    pub(crate) renewal_count: u64,
+}
+
+impl Harness {
+    pub(crate) fn new() -> Self {
+        Self::with_options(ClientOptions::default())
+    }
+
+    pub(crate) fn with_options(options: ClientOptions) -> Self {
+        Self::with_config(EngineConfig { options, ..EngineConfig::new(SERVER_COUNT, 1) })
+    }
+
+    pub(crate) fn with_config(config: EngineConfig) -> Self {
+        let time = Arc::new(AtomicU64::new(1 << 40));
+        let clock = time.clone();
+        let engine = Engine::new(config, move || MonotonicTime(clock.load(Relaxed)));
+        Self {
+            client: Client::from_engine(engine.clone()),
+            engine,
+            time,
+            connections: BTreeMap::new(),
+            inboxes: BTreeMap::new(),
+            down: ServerSet::EMPTY,
+            silent: ServerSet::EMPTY,
+            session_count: 0,
+            renewal_count: 0,
+        }
+    }
+
+    pub(crate) fn start_change(&self, change: Change) -> Task<'static, ChangeResult> {
+        let client = self.client.clone();
+        Task::start_task(async move { client.change(change).await })
+    }
+
+    /// Handles events and frames until the engine has none.
+    pub(crate) fn run_driver(&mut self) {
+        loop {
+            while let Some(event) = self.engine.pop_event() {
+                self.handle_event(event);
+            }
+            let mut connections = self.connections.values();
+            let Some(&(connection, _)) = connections.find(|(_, flag)| flag.0.swap(false, Relaxed))
+            else {
+                return;
+            };
+            let mut frame = Vec::new();
+            while self.engine.take_frame(connection, &mut frame) {}
+            let mut input = &frame[..];
+            while !input.is_empty() {
+                self.handle_message(connection.server.0, decode_next(&mut input).unwrap());
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: DriverEvent) {
+        match event {
+            DriverEvent::Connect(id) if self.down.contains(id.server) => {
+                self.engine.handle_disconnected(id, Disconnection::Failed("refused".into()));
+            }
+            DriverEvent::Connect(id) => {
+                let flag = Arc::new(WakeFlag::default());
+                self.engine.handle_connected(id, flag.clone().into());
+                self.connections.insert(id.server.0, (id, flag));
+            }
+            DriverEvent::Disconnect(id) => drop(self.connections.remove(&id.server.0)),
+            DriverEvent::Stop => assert!(self.connections.is_empty()),
+        }
+    }
+
+    fn handle_message(&mut self, server: u8, message: ClientMessage<'_>) {
+        use ClientMessage::*;
+        let is_answering = !self.silent.contains(ServerId(server));
+        let received = match message {
+            OpenSession { tag } if is_answering => {
+                self.session_count += 1;
+                let session = SessionId(self.session_count);
+                return self.send_reply(server, &ServerMessage::SessionOpened { tag, session });
+            }
+            RenewLease { tag } if is_answering => {
+                self.renewal_count += 1;
+                return self.send_reply(server, &ServerMessage::LeaseRenewed { tag });
+            }
+            Change { tag, id, body } => {
+                Received::Change { tag, id, body: decode_value(body).unwrap() }
+            }
+            Query { tag, query, .. } => Received::Query { tag, query },
+            other => Received::Other(decode_value(encode_value(&other).leak()).unwrap()),
+        };
+        self.inboxes.entry(server).or_default().push(received);
+    }
+
+    pub(crate) fn send_reply(&self, server: u8, message: &ServerMessage) {
+        self.engine.handle_frame(self.connections[&server].0, &encode_value(message)).unwrap();
+    }
+
+    pub(crate) fn send_done(&self, server: u8, tag: u64) {
+        let reply = ChangeReply { result: Ok(ChangeOutput::Done), participant_count: 2 };
+        self.send_reply(server, &ServerMessage::Changed { tag, reply });
+    }
+
+    pub(crate) fn send_output(&self, server: u8, tag: u64, output: QueryOutput) {
+        self.send_reply(server, &ServerMessage::Answered { tag, result: Ok(output) });
+    }
+
+    pub(crate) fn send_unavailable(&self, server: u8, tag: u64, blocker: u8) {
+        let refusal = Refusal::Unavailable { server: ServerId(blocker) };
+        self.send_reply(server, &ServerMessage::Refused { tag, refusal });
+    }
+
+    pub(crate) fn break_connection(&mut self, server: u8) {
+        let (connection, _) = self.connections.remove(&server).unwrap();
+        self.engine.handle_disconnected(connection, Disconnection::Failed("reset".into()));
+    }
+
+    /// Returns what `server` has received since the last call.
+    pub(crate) fn take_messages(&mut self, server: u8) -> Vec<Received> {
+        self.run_driver();
+        self.inboxes.remove(&server).unwrap_or_default()
+    }
+
+    #[track_caller]
+    pub(crate) fn expect_change(&mut self, server: u8) -> (u64, RequestId) {
+        match &self.take_messages(server)[..] {
+            &[Received::Change { tag, id, .. }] => (tag, id),
+            messages => panic!("expected one change, got {messages:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub(crate) fn expect_query(&mut self, server: u8) -> (u64, Query) {
+        match &self.take_messages(server)[..] {
+            [Received::Query { tag, query }] => (*tag, query.clone()),
+            messages => panic!("expected one query, got {messages:?}"),
+        }
+    }
+
+    /// Moves the clock without a tick, as if the process had been paused.
+    pub(crate) fn skip_time(&self, duration: Duration) {
+        self.time.fetch_add(duration.as_nanos() as u64, Relaxed);
+    }
+
+    /// Moves the clock, with a tick at each of the engine's deadlines.
+    pub(crate) fn advance_milliseconds(&mut self, millisecond_count: u64) {
+        let end = self.engine.get_time() + Duration::from_millis(millisecond_count);
+        self.run_driver();
+        while self.engine.get_next_deadline() <= end {
+            self.time.fetch_max(self.engine.get_next_deadline().0, Relaxed);
+            self.engine.handle_tick();
+            self.run_driver();
+        }
+        self.time.store(end.0, Relaxed);
+    }
+
+    /// Runs `future` to its end, with `answer` as every server's reply to each query and change.
+    pub(crate) fn run_with_servers<T>(
+        &mut self,
+        future: impl Future<Output = T> + Send,
+        mut answer: impl FnMut(Received) -> Option<ServerMessage>,
+    ) -> T {
+        let mut task = Task::start_task(future);
+        while !task.is_finished() {
+            self.run_driver();
+            let inboxes = std::mem::take(&mut self.inboxes);
+            assert!(!inboxes.is_empty() || task.is_finished(), "the call waits for no message");
+            for (server, messages) in inboxes {
+                let replies = messages.into_iter().filter_map(&mut answer);
+                replies.for_each(|reply| self.send_reply(server, &reply));
+            }
+        }
+        task.take_output()
+    }
+}
+
+pub(crate) type ChangeResult = Result<varve_client::Changed, varve_client::Error>;

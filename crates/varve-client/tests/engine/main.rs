@@ -1,0 +1,8 @@
+//! The engine against scripted servers, on a manual clock.
+
+mod failures;
+mod harness;
+mod leases;
+mod listings;
+mod paths;
+mod requests;
