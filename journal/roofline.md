@@ -1,0 +1,52 @@
+# Roofline of the climate workload
+
+Written before the first run, from the hardware figures that we were given and from counting messages. It is an
+estimate; `server-speed.md` has the profiles that followed.
+
+## One job
+
+A job with n = 8 results on 16 servers, with one lookup per change:
+
+| Operation | Count | Participants each | Cross-server |
+|---|---|---|---|
+| striped mkdir, rmdir | 2 | 16 | 2 |
+| create | 8 | 1 | 0 |
+| rename to the final name | 8 | 1.94 | 7.5 |
+| rename into the archive | 1 | 2 | 0.94 |
+| link into the index | 8 | 1.94 | 7.5 |
+| unlink, both names | 16 | 1.94 | 15 |
+| All changes | 43 | 104 records appended | 33 |
+| stat (three quarters fetch a remote inode) | 43 | 1.7 | |
+| lookup of a link's source, of the run directory | 10 | 1 | |
+| readdir (two rounds over 16 stripes) | 1 | 32 | |
+
+So 600,000 cross-server operations per second are 18,200 jobs, 1.77 million client requests, 1.9 million appended
+records and 2.1 million server-side reads per second. A peer sends four messages per remote participant (record, vote,
+outcome, confirmation): 61 remote participants and 62 remote reads make 370 peer messages per job.
+
+## One 32-core machine
+
+| Cost | Unit cost | Per job | Cores at 18,200 jobs/s |
+|---|---|---|---|
+| Participant: decode, lock, validate, append, apply, forget | 1.5 µs (about 12 hash table operations, 3 of them cache misses) | 156 µs | 2.8 |
+| Server-side read | 0.6 µs | 70 µs | 1.3 |
+| Client library and load generator | 2 µs per request | 194 µs | 3.5 |
+| TLS, checksum and copies | 1 ns per byte, 45 kB | 45 µs | 0.8 |
+| Store: 4.5 µs per key written, 2 µs per Bloom miss | 0 to 75 writes, 9 misses | 18 to 355 µs | 0.3 to 6.5 |
+| Sockets: 9 µs per frame (write and read) | 2,048 client and 240 peer directions | | 20.6 at one frame per ms; 5.1 at one per 4 ms |
+| fdatasync: 60 µs of CPU, at most 1,000/s per server | | | 1 |
+
+Frames dominate. With 64 clients, a client connection carries 1.7 requests per millisecond, so unpaced it costs more to
+send a request than to execute it. With client frames every 4 ms and peer frames every 1 ms the sum is 17 to 23 cores,
+which puts the roofline at 830,000 to 1,130,000 cross-server operations per second. A change takes two client frames,
+two peer frames and two fsyncs in sequence, so that pacing gives about 9 ms on average, within the 20 ms limit.
+
+The disk takes 1.9 million records of about 150 bytes: 290 MB/s in 16 streams, against a measured 550 MB/s at 64 KiB
+per fsync.
+
+## Sixteen 4-core machines
+
+At 1,000,000 per second each server handles 1,900 jobs' worth per second: 0.43 cores in the state machine, and 16 kB
+per job each way, or 30 MB/s of the 130 available. Packets are scarcer: a machine manages about 41,000 request and reply
+pairs per second, so 79 connections must average less than 520 frames per second each, one per 2 ms. With a 1.3 ms round
+trip the latency is about 8 ms. The roofline is then the state machine's thread, near 1.5 million per second.
