@@ -94,7 +94,8 @@ pub fn format_log<S: Storage>(
     segment_count: u32,
 ) -> Result<(), LogError> {
     header.validate_geometry()?;
-    if !storage.list_files().add_context("list", ".")?.is_empty() {
+    // The root of a fresh ext4 volume contains `lost+found`.
+    if storage.list_files().add_context("list", ".")?.iter().any(|name| name != "lost+found") {
         return Err(LogError::NotEmpty);
     }
     for number in 0..segment_count {

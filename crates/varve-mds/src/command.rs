@@ -1,0 +1,58 @@
+//! `varve mds`: one metadata server in the foreground.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use varve_net::ClusterConfig;
+use varve_proto::ServerId;
+
+use crate::inbox::Event;
+use crate::server::{DEFAULT_STORE_CACHE_MIB, ServerHandle, ServerOptions};
+
+#[derive(Debug, clap::Args)]
+pub struct MdsArgs {
+    /// The cluster file
+    #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+    /// Index of this server among the cluster file's metadata servers, from 0
+    #[arg(long, value_name = "INDEX")]
+    server: u8,
+    /// The server's directory, formatted by `varve format`
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Memory for the store's blocks, indexes and Bloom filters; at least 4 MiB per million files
+    #[arg(long, value_name = "MIB", default_value_t = DEFAULT_STORE_CACHE_MIB)]
+    #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
+    store_cache_mib: u32,
+    /// Let holders of the server credentials inject disk and network faults; for tests only
+    #[arg(long, env = "VARVE_ENABLE_FAULT_INJECTION")]
+    enable_fault_injection: bool,
+}
+
+/// Runs a server until SIGTERM or SIGINT, or until an error stops it.
+pub fn run_server(args: MdsArgs) -> Result<()> {
+    let config = ClusterConfig::load_file(&args.config)?;
+    let options = ServerOptions {
+        store_cache_bytes: (args.store_cache_mib as usize) << 20,
+        is_fault_injection_enabled: args.enable_fault_injection,
+        ..ServerOptions::new(config, ServerId(args.server), args.directory)
+    };
+    // The usual soft limit of 1,024 is below one descriptor per client node.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+
+    tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let server = ServerHandle::start(options)?;
+        let inbox = server.inbox.clone();
+        tokio::spawn(async move {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            tracing::info!("stopping");
+            inbox.push_event(Event::Stop);
+        });
+        tokio::task::spawn_blocking(|| server.wait_until_stopped()).await?
+    })
+}

@@ -1,0 +1,203 @@
+//! Everything on the network that is not a request: handshakes, reconnection, administration and
+//! metrics. It runs on its own threads, so thousands of handshakes do not delay the event loop.
+
+mod admin;
+mod exporter;
+mod peers;
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use varve_net::{ClusterConfig, Connection, Purpose, Role, ServerIdentity, TlsCredentials};
+use varve_proto::ServerId;
+
+use self::peers::PeerLink;
+use crate::directory::{ServerDirectory, get_server_address};
+use crate::event_loop::TlsSocket;
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::server::ServerOptions;
+use crate::store::Store;
+
+const THREAD_COUNT: usize = 4;
+/// All clients reconnect at once after a restart. The kernel caps this at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 8192;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A client that acknowledges no packet for this long is disconnected.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// State that the control tasks share.
+struct Control {
+    config: ClusterConfig,
+    server: ServerId,
+    credentials: TlsCredentials,
+    is_fault_injection_enabled: bool,
+    /// By server index.
+    links: Vec<PeerLink>,
+    inbox: Arc<Inbox>,
+    metrics: Arc<Metrics>,
+    /// Set once the store is open.
+    store: OnceLock<Weak<Store>>,
+    last_warning_time: Mutex<Option<Instant>>,
+}
+
+/// Dropping it closes the listeners and ends all tasks.
+pub(crate) struct ControlThreads {
+    _runtime: Runtime,
+    control: Arc<Control>,
+}
+
+impl ControlThreads {
+    /// Binds the server's addresses and starts connecting to its peers. Connections wait in the
+    /// inbox until the event loop runs, so handshakes overlap with log replay.
+    pub(crate) fn start(
+        options: &ServerOptions,
+        directory: &ServerDirectory,
+        inbox: Arc<Inbox>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self> {
+        let config = &options.config;
+        let volumes = [directory.store_directory.clone(), directory.log_directory.clone()];
+        inbox.push_event(measure_disk_space(&volumes)?);
+        let control = Arc::new(Control {
+            config: config.clone(),
+            server: options.server,
+            credentials: config.load_credentials(Role::Server)?,
+            is_fault_injection_enabled: options.is_fault_injection_enabled,
+            links: config.metadata_servers.iter().map(|_| PeerLink::default()).collect(),
+            inbox,
+            metrics,
+            store: OnceLock::new(),
+            last_warning_time: Mutex::new(None),
+        });
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(THREAD_COUNT)
+            .thread_name("control")
+            .enable_all()
+            .build()?;
+        let _context = runtime.enter();
+        let listener = bind_listener(get_server_address(config, options.server)?)?;
+        if let Some(address) = &config.metadata_servers[options.server.to_index()].metrics_address {
+            let listener = bind_listener(address)?;
+            tokio::spawn(control.clone().accept_connections(listener, Control::serve_metrics));
+        }
+        control.start_peer_tasks();
+        tokio::spawn(control.clone().accept_connections(listener, Control::serve_connection));
+        tokio::spawn(poll_disk_space(volumes, control.inbox.clone()));
+        Ok(Self { _runtime: runtime, control })
+    }
+
+    pub(crate) fn set_store(&self, store: &Arc<Store>) {
+        self.control.store.get_or_init(|| Arc::downgrade(store));
+    }
+}
+
+impl Control {
+    fn get_store(&self) -> Option<Arc<Store>> {
+        self.store.get()?.upgrade()
+    }
+
+    /// Keeps a misconfigured fleet of clients from flooding the log.
+    fn is_warning_due(&self) -> bool {
+        let mut last_time = self.last_warning_time.lock();
+        let is_due = last_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL);
+        if is_due {
+            *last_time = Some(Instant::now());
+        }
+        is_due
+    }
+
+    async fn accept_connections<F: Future<Output = Result<()>> + Send + 'static>(
+        self: Arc<Self>,
+        listener: TcpListener,
+        serve_socket: fn(Arc<Self>, TcpStream) -> F,
+    ) {
+        loop {
+            match listener.accept().await {
+                Ok((socket, address)) => {
+                    let control = self.clone();
+                    tokio::spawn(async move {
+                        if let Err(cause) = serve_socket(control.clone(), socket).await {
+                            control.metrics.refused_connections.inc();
+                            if control.is_warning_due() {
+                                tracing::warn!(%address, %cause, "connection refused");
+                            }
+                        }
+                    });
+                }
+                Err(cause) => {
+                    if self.is_warning_due() {
+                        tracing::error!(%cause, "cannot accept a connection");
+                    }
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+        set_connection_timeout(&socket, CLIENT_TIMEOUT)?;
+        let identity = ServerIdentity::new(&self.config, self.server);
+        let (connection, purpose) =
+            match Connection::accept_connection(socket, &self.credentials, &identity).await {
+                // The other end gave up, or only probed the port.
+                Err(error) if !error.is_misconfiguration() => return Ok(()),
+                result => result?,
+            };
+        match purpose {
+            Purpose::Peer(peer) => self.accept_peer(peer, connection).await?,
+            Purpose::Admin => self.serve_administrator(connection).await,
+            _ => self
+                .inbox
+                .push_event(Event::ClientConnected(TlsSocket::from_connection(connection)?)),
+        }
+        Ok(())
+    }
+}
+
+fn bind_listener(address: &str) -> Result<TcpListener> {
+    let bind = || {
+        let resolved = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(resolved)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Makes the kernel close `socket` once the other machine has not responded for `timeout`.
+fn set_connection_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, timeout / 3)?;
+    sockopt::set_tcp_keepintvl(socket, timeout / 3)?;
+    Ok(sockopt::set_tcp_user_timeout(socket, timeout.as_millis() as u32)?)
+}
+
+/// Reports the volume with the least free space.
+fn measure_disk_space(volumes: &[PathBuf; 2]) -> Result<Event> {
+    let measure_volume = |path| {
+        let volume =
+            rustix::fs::statvfs(path).with_context(|| format!("cannot statvfs {path:?}"))?;
+        anyhow::Ok((volume.f_bavail * volume.f_frsize, volume.f_blocks * volume.f_frsize))
+    };
+    let (free_bytes, total_bytes) = measure_volume(&volumes[0])?.min(measure_volume(&volumes[1])?);
+    Ok(Event::DiskSpace { free_bytes, total_bytes })
+}
+
+async fn poll_disk_space(volumes: [PathBuf; 2], inbox: Arc<Inbox>) {
+    loop {
+        tokio::time::sleep(DISK_SPACE_INTERVAL).await;
+        inbox.push_event(measure_disk_space(&volumes).unwrap_or_else(Event::Failed));
+    }
+}

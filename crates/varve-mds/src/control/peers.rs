@@ -1,0 +1,152 @@
+//! Keeps one connection to each peer.
+//!
+//! Only the server with the higher index dials, so two connections never compete. While the other
+//! one has no connection, it sends a *connection request*: a handshake that it closes at once,
+//! upon which the first dials without waiting for its retry timer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{sleep, timeout};
+use varve_net::{ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity};
+use varve_proto::ServerId;
+
+use super::{Control, set_connection_timeout};
+use crate::event_loop::TlsSocket;
+use crate::inbox::Event;
+
+/// A peer that acknowledges no packet for this long is disconnected. Otherwise TCP's exponential
+/// backoff would prolong a partition after it has healed.
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// A request that arrives this soon after a connection was established crossed that connection.
+const REQUEST_OVERLAP: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(super) struct PeerLink {
+    /// Signalled by a connection request from a peer with a lower index.
+    request: Notify,
+    /// Count of open connections from a peer with a higher index.
+    connection_count: watch::Sender<usize>,
+}
+
+impl Control {
+    pub(super) fn start_peer_tasks(self: &Arc<Self>) {
+        for peer in (0..self.links.len()).map(|index| ServerId(index as u8)) {
+            if peer < self.server {
+                tokio::spawn(self.clone().maintain_connection(peer));
+            } else if peer > self.server {
+                tokio::spawn(self.clone().request_connections(peer));
+            }
+        }
+    }
+
+    pub(super) async fn accept_peer(&self, peer: ServerId, connection: Connection) -> Result<()> {
+        let link = self.links.get(peer.to_index());
+        let link =
+            link.with_context(|| format!("the cluster file has no metadata server {peer}"))?;
+        if peer < self.server {
+            link.request.notify_one();
+        } else {
+            let lifetime = self.transfer_connection(peer, connection)?;
+            link.connection_count.send_modify(|count| *count += 1);
+            let _ = lifetime.await;
+            link.connection_count.send_modify(|count| *count -= 1);
+        }
+        Ok(())
+    }
+
+    /// Passes `connection` to the event loop. The result completes when the connection ends.
+    fn transfer_connection(
+        &self,
+        peer: ServerId,
+        connection: Connection,
+    ) -> io::Result<oneshot::Receiver<()>> {
+        set_connection_timeout(connection.stream.get_ref().0, PEER_TIMEOUT)?;
+        let socket = TlsSocket::from_connection(connection)?;
+        let (lifetime, receiver) = oneshot::channel();
+        self.inbox.push_event(Event::PeerConnected { peer, socket, lifetime });
+        Ok(receiver)
+    }
+
+    async fn maintain_connection(self: Arc<Self>, peer: ServerId) {
+        let request = &self.links[peer.to_index()].request;
+        let mut last_cause = String::new();
+        loop {
+            let retry_timer = sleep(DIAL_INTERVAL);
+            let socket = tokio::select! {
+                socket = self.connect_socket(peer) => socket,
+                // The peer is up now, but the pending SYN may have been lost.
+                () = request.notified() => self.connect_socket(peer).await,
+            };
+            let connection = self.perform_handshake(peer, socket).await;
+            match connection.and_then(|connection| Ok(self.transfer_connection(peer, connection)?))
+            {
+                Ok(lifetime) => {
+                    last_cause.clear();
+                    let connect_time = Instant::now();
+                    // A later request means that the peer lost the connection without closing it.
+                    let wait_for_request = async {
+                        while connect_time.elapsed() < REQUEST_OVERLAP {
+                            request.notified().await;
+                        }
+                    };
+                    tokio::select! { _ = lifetime => {}, () = wait_for_request => {} }
+                }
+                Err(error) => report_failure(peer, &error, &mut last_cause),
+            }
+            tokio::select! { () = retry_timer => {}, () = request.notified() => {} }
+        }
+    }
+
+    async fn request_connections(self: Arc<Self>, peer: ServerId) {
+        let mut connection_count = self.links[peer.to_index()].connection_count.subscribe();
+        let mut last_cause = String::new();
+        loop {
+            let send_request =
+                async { self.perform_handshake(peer, self.connect_socket(peer).await).await };
+            tokio::select! {
+                biased;
+                _ = connection_count.wait_for(|&count| count > 0) => last_cause.clear(),
+                result = send_request => if let Err(error) = result {
+                    report_failure(peer, &error, &mut last_cause);
+                },
+            }
+            drop(connection_count.wait_for(|&count| count == 0).await);
+            sleep(REQUEST_INTERVAL).await;
+        }
+    }
+
+    async fn connect_socket(&self, peer: ServerId) -> io::Result<TcpStream> {
+        let address = &self.config.metadata_servers[peer.to_index()].address;
+        let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        set_connection_timeout(&socket, PEER_TIMEOUT)?;
+        Ok(socket)
+    }
+
+    async fn perform_handshake(
+        &self,
+        peer: ServerId,
+        socket: io::Result<TcpStream>,
+    ) -> Result<Connection, ConnectError> {
+        let expected = ServerIdentity::new(&self.config, peer);
+        let hello = Hello { expected, purpose: Purpose::Peer(self.server) };
+        let handshake = Connection::start_connection(socket?, &self.credentials, hello);
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+    }
+}
+
+/// Logs a configuration error once. A peer that is merely down shows in the status and metrics.
+fn report_failure(peer: ServerId, error: &ConnectError, last_cause: &mut String) {
+    let cause = error.to_string();
+    if error.is_misconfiguration() && cause != *last_cause {
+        tracing::error!(%peer, %cause, "cannot connect to peer");
+        *last_cause = cause;
+    }
+}

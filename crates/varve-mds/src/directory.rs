@@ -1,0 +1,198 @@
+//! A server's directory: explicit formatting, its identity file, and exclusive use.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use varve_log::{DirectoryStorage, LogHeader, format_log, read_log_header};
+use varve_net::{ClusterConfig, ClusterId};
+use varve_proto::{DISK_VERSION, ServerId};
+
+use crate::store::Store;
+use crate::system::{generate_random_number, read_clocks};
+
+const IDENTITY_FILE_NAME: &str = "identity.toml";
+pub(crate) const SEGMENT_BYTES: u32 = 8 << 20;
+const INITIAL_SEGMENT_COUNT: u32 = 2;
+const BLOCK_BYTES: u32 = 4096;
+/// A killed server holds its lock until the kernel has torn the process down.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Identity {
+    disk_version: u32,
+    cluster_id: ClusterId,
+    server: u8,
+    initial_server_count: usize,
+    /// Ties the log to the store, because they may be on different volumes.
+    log_id: i64,
+}
+
+/// The part of the identity file that every version has.
+#[derive(Deserialize)]
+struct VersionedIdentity {
+    disk_version: u32,
+}
+
+/// Returns the directory of the update log of the server whose directory is `directory`.
+pub fn get_log_directory(directory: &Path) -> PathBuf {
+    directory.join("log")
+}
+
+fn get_store_directory(directory: &Path) -> PathBuf {
+    directory.join("store")
+}
+
+/// Formats the empty or missing `directory` for metadata server `server`. With `log_directory`,
+/// which must also be empty or missing, the update log is placed there.
+pub fn format_server(
+    config: &ClusterConfig,
+    server: ServerId,
+    directory: &Path,
+    log_directory: Option<&Path>,
+) -> Result<()> {
+    format_directories(config, server, directory, log_directory)
+        .with_context(|| format!("cannot format {directory:?} for metadata server {server}"))
+}
+
+fn format_directories(
+    config: &ClusterConfig,
+    server: ServerId,
+    directory: &Path,
+    log_directory: Option<&Path>,
+) -> Result<()> {
+    get_server_address(config, server)?;
+    create_empty_directory(directory)?;
+    let _lock = lock_directory(directory)?;
+    let log_path = get_log_directory(directory);
+    create_empty_directory(log_directory.unwrap_or(&log_path))?;
+    if let Some(log_directory) = log_directory {
+        let target = log_directory.canonicalize()?;
+        ensure!(target != directory.canonicalize()?, "the log directory must be another directory");
+        symlink(target, &log_path)?;
+    }
+    let log_id = generate_random_number()?;
+    let header = LogHeader { log_id, segment_bytes: SEGMENT_BYTES, block_bytes: BLOCK_BYTES };
+    format_log(&DirectoryStorage::new(log_path), &header, INITIAL_SEGMENT_COUNT)?;
+
+    let ClusterConfig { cluster_id, initial_server_count, .. } = *config;
+    let writes =
+        varve_core::create_initial_writes(server, initial_server_count, read_clocks().wall);
+    Store::create(&get_store_directory(directory))?.write_atomically(writes.iter())?;
+    sync_directory(directory)?;
+
+    // The identity file comes last, so an interrupted format never yields a usable server.
+    let identity = Identity {
+        disk_version: DISK_VERSION,
+        cluster_id,
+        server: server.0,
+        initial_server_count,
+        log_id: log_id.cast_signed(),
+    };
+    let mut file = File::create_new(directory.join(IDENTITY_FILE_NAME))?;
+    file.write_all(toml::to_string(&identity)?.as_bytes())?;
+    file.sync_all()?;
+    sync_directory(directory)
+}
+
+pub(crate) fn get_server_address(config: &ClusterConfig, server: ServerId) -> Result<&str> {
+    let last_index = config.metadata_servers.len() - 1;
+    let entry = config.get_server(server.into()).with_context(|| {
+        format!("the cluster file lists metadata servers 0 to {last_index}, not {server}")
+    })?;
+    Ok(&entry.address)
+}
+
+fn create_empty_directory(path: &Path) -> Result<()> {
+    // The files reveal all names, regardless of their permissions in the namespace.
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    result.with_context(|| format!("cannot create {path:?}"))?;
+    for entry in fs::read_dir(path)? {
+        let name = entry?.file_name();
+        ensure!(name == "lost+found", "{path:?} is not empty: it contains {name:?}");
+    }
+    sync_directory(&path.join(".."))
+}
+
+fn sync_directory(path: &Path) -> Result<()> {
+    File::open(path)
+        .and_then(|file| file.sync_all())
+        .with_context(|| format!("cannot fsync {path:?}"))
+}
+
+fn lock_directory(path: &Path) -> Result<File> {
+    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(2));
+            }
+            Err(TryLockError::WouldBlock) => bail!("{path:?} is in use by another server"),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {path:?}: {error}"),
+        }
+    }
+}
+
+fn read_identity(directory: &Path) -> Result<Identity> {
+    let path = directory.join(IDENTITY_FILE_NAME);
+    let text = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => bail!(
+            "{directory:?} is empty or not formatted: it has no {IDENTITY_FILE_NAME}. Check that \
+             the server's volume is mounted; only a new server needs `varve format`"
+        ),
+        result => result.with_context(|| format!("cannot read {path:?}"))?,
+    };
+    let describe_damage = || format!("{path:?} is damaged");
+    let VersionedIdentity { disk_version } = toml::from_str(&text).with_context(describe_damage)?;
+    ensure!(
+        disk_version == DISK_VERSION,
+        "{directory:?} has disk version {disk_version}, but this program supports {DISK_VERSION}"
+    );
+    toml::from_str(&text).with_context(describe_damage)
+}
+
+/// A directory that belongs to the expected server, locked until this value is dropped.
+pub(crate) struct ServerDirectory {
+    pub store_directory: PathBuf,
+    pub log_directory: PathBuf,
+    _locks: [File; 2],
+}
+
+impl ServerDirectory {
+    /// Changes nothing on the disk.
+    pub(crate) fn open(config: &ClusterConfig, server: ServerId, directory: &Path) -> Result<Self> {
+        let identity = read_identity(directory)?;
+        ensure!(
+            identity.cluster_id == config.cluster_id,
+            "{directory:?} belongs to cluster {}, but the cluster file describes cluster {}",
+            identity.cluster_id,
+            config.cluster_id
+        );
+        ensure!(
+            identity.server == server.0,
+            "{directory:?} belongs to metadata server {}, not {server}",
+            identity.server
+        );
+        ensure!(
+            identity.initial_server_count == config.initial_server_count,
+            "{directory:?} was formatted with initial_server_count {}, but the cluster file has {}",
+            identity.initial_server_count,
+            config.initial_server_count
+        );
+        let log_directory = get_log_directory(directory);
+        let locks = [lock_directory(directory)?, lock_directory(&log_directory)?];
+        let header = read_log_header(&DirectoryStorage::new(&log_directory))
+            .with_context(|| format!("cannot use {log_directory:?}"))?;
+        ensure!(
+            header.log_id == identity.log_id.cast_unsigned(),
+            "{log_directory:?} holds the update log of another server"
+        );
+        Ok(Self { store_directory: get_store_directory(directory), log_directory, _locks: locks })
+    }
+}

@@ -1,0 +1,375 @@
+//! Moves frames between the established sockets and the state machine.
+//!
+//! Memory per connection is bounded: no frame is taken for a blocked socket, and a client is not
+//! read while its output is blocked or while it has a frame that the state machine has not taken.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+
+use mio::{Interest, Registry, Token};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use tokio::sync::oneshot;
+use varve_core::{Destination, Server};
+use varve_net::{Faults, append_frame_with};
+use varve_proto::{MonotonicTime, ServerId};
+
+use super::TlsSocket;
+use super::delay_queue::DelayQueue;
+
+/// Bytes read per connection and iteration. They bound how long one sender can delay the others.
+const CLIENT_READ_BYTES: usize = 64 << 10;
+const PEER_READ_BYTES: usize = 512 << 10;
+/// Once this many bytes are encoded for a socket, they are written before more are taken.
+const WRITE_BYTES: usize = 256 << 10;
+
+struct Connection {
+    socket: Box<TlsSocket>,
+    destination: Destination,
+    /// The kernel may hold input. Events are edge-triggered, so only a read clears this.
+    is_readable: bool,
+    /// A short read does not prove that no end of stream follows.
+    is_hung_up: bool,
+    is_input_queued: bool,
+    is_output_blocked: bool,
+    incoming_frames: DelayQueue,
+    outgoing_frames: DelayQueue,
+    _lifetime: Option<oneshot::Sender<()>>,
+}
+
+impl Connection {
+    fn apply_faults(&mut self, faults: &Faults) {
+        self.incoming_frames.set_delay(faults.incoming_delay, self.destination);
+        self.outgoing_frames.set_delay(faults.outgoing_delay, self.destination);
+    }
+
+    fn has_frame(&self) -> bool {
+        self.socket.decoder.has_frame() != Ok(false)
+    }
+
+    fn is_peer(&self) -> bool {
+        matches!(self.destination, Destination::Peer(_))
+    }
+}
+
+/// The queues hold keys of `slots`. A key may be stale, which at worst costs a needless check.
+pub(super) struct Connections {
+    registry: Registry,
+    slots: Slab<Connection>,
+    keys: FxHashMap<Destination, usize>,
+    peer_input_queue: VecDeque<usize>,
+    client_input_queue: VecDeque<usize>,
+    output_queue: Vec<usize>,
+    destinations: Vec<Destination>,
+    /// Peer connections that have, or had, an injected delay.
+    delayed_keys: Vec<usize>,
+    faults: Faults,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    system_call_count: u32,
+}
+
+impl Connections {
+    pub(super) fn new(registry: Registry) -> Self {
+        Self {
+            registry,
+            slots: Slab::new(),
+            keys: FxHashMap::default(),
+            peer_input_queue: VecDeque::new(),
+            client_input_queue: VecDeque::new(),
+            output_queue: Vec::new(),
+            destinations: Vec::new(),
+            delayed_keys: Vec::new(),
+            faults: Faults::default(),
+            read_buffer: vec![0; PEER_READ_BYTES],
+            write_buffer: Vec::new(),
+            system_call_count: 0,
+        }
+    }
+
+    pub(super) fn add_client(&mut self, server: &mut Server, socket: Box<TlsSocket>) {
+        let destination = Destination::Client(server.connect_client());
+        self.add_connection(server, destination, socket, None);
+    }
+
+    pub(super) fn add_peer(
+        &mut self,
+        server: &mut Server,
+        peer: ServerId,
+        socket: Box<TlsSocket>,
+        lifetime: oneshot::Sender<()>,
+    ) {
+        if !self.faults.disconnected_peers.contains(peer) {
+            self.close_peer(server, peer, "a new connection replaces it");
+            server.connect_peer(peer);
+            self.add_connection(server, Destination::Peer(peer), socket, Some(lifetime));
+            self.apply_link_delays();
+        }
+    }
+
+    fn add_connection(
+        &mut self,
+        server: &mut Server,
+        destination: Destination,
+        socket: Box<TlsSocket>,
+        lifetime: Option<oneshot::Sender<()>>,
+    ) {
+        let key = self.slots.insert(Connection {
+            socket,
+            destination,
+            is_readable: true,
+            is_hung_up: false,
+            is_input_queued: false,
+            is_output_blocked: false,
+            incoming_frames: DelayQueue::default(),
+            outgoing_frames: DelayQueue::default(),
+            _lifetime: lifetime,
+        });
+        self.keys.insert(destination, key);
+        self.queue_input(key);
+        let stream = &mut self.slots[key].socket.stream;
+        let interests = Interest::READABLE | Interest::WRITABLE;
+        if let Err(error) = self.registry.register(stream, Token(key), interests) {
+            self.close_connection(server, key, &error);
+        }
+    }
+
+    fn close_peer(&mut self, server: &mut Server, peer: ServerId, cause: &str) {
+        if let Some(&key) = self.keys.get(&Destination::Peer(peer)) {
+            self.close_connection(server, key, &io::Error::other(cause));
+        }
+    }
+
+    fn close_connection(&mut self, server: &mut Server, key: usize, cause: &io::Error) {
+        let Connection { destination, socket, .. } = self.slots.remove(key);
+        self.keys.remove(&destination);
+        match destination {
+            Destination::Peer(peer) => {
+                tracing::warn!(%peer, %cause, "peer connection closed");
+                self.peer_input_queue.retain(|&queued| queued != key);
+                server.disconnect_peer(peer);
+            }
+            Destination::Client(connection) => {
+                if cause.kind() == ErrorKind::InvalidData {
+                    let address = socket.stream.peer_addr().ok().map(tracing::field::display);
+                    tracing::warn!(address, %cause, "client connection closed");
+                }
+                self.client_input_queue.retain(|&queued| queued != key);
+                server.disconnect_client(connection);
+            }
+        }
+    }
+
+    pub(super) fn set_faults(&mut self, server: &mut Server, faults: Faults) {
+        self.faults = faults;
+        for peer in faults.disconnected_peers.iter() {
+            self.close_peer(server, peer, "injected fault");
+        }
+        self.apply_link_delays();
+    }
+
+    fn apply_link_delays(&mut self) {
+        self.delayed_keys.clear();
+        for (key, connection) in &mut self.slots {
+            connection.apply_faults(&self.faults);
+            if connection.incoming_frames.is_active() || connection.outgoing_frames.is_active() {
+                self.delayed_keys.push(key);
+            }
+        }
+    }
+
+    pub(super) fn get_client_count(&self) -> usize {
+        self.slots.iter().filter(|(_, connection)| !connection.is_peer()).count()
+    }
+
+    /// Returns the count of socket reads and writes since the last call.
+    pub(super) fn take_system_call_count(&mut self) -> u32 {
+        std::mem::take(&mut self.system_call_count)
+    }
+
+    /// Returns when there is work to do without a further socket event.
+    pub(super) fn get_next_deadline(&self, is_accepting_clients: bool) -> MonotonicTime {
+        if !self.peer_input_queue.is_empty()
+            || is_accepting_clients && !self.client_input_queue.is_empty()
+        {
+            return MonotonicTime(0);
+        }
+        let delayed = self.delayed_keys.iter().filter_map(|&key| self.slots.get(key));
+        let queues = delayed.flat_map(|slot| [&slot.incoming_frames, &slot.outgoing_frames]);
+        queues.map(DelayQueue::get_next_deadline).min().unwrap_or(MonotonicTime::NEVER)
+    }
+
+    pub(super) fn handle_socket_event(&mut self, event: &mio::event::Event) {
+        let key = event.token().0;
+        let Some(connection) = self.slots.get_mut(key) else { return };
+        connection.is_hung_up |= event.is_read_closed() || event.is_error();
+        connection.is_readable |= event.is_readable() || connection.is_hung_up;
+        if connection.is_output_blocked && (event.is_writable() || connection.is_hung_up) {
+            self.output_queue.push(key);
+        }
+        self.queue_input(key);
+    }
+
+    /// Queues the connection if it has input that may be processed.
+    fn queue_input(&mut self, key: usize) {
+        let Some(connection) = self.slots.get_mut(key) else { return };
+        if connection.is_input_queued || !(connection.is_readable || connection.has_frame()) {
+            return;
+        }
+        // Peers are always read: two servers that both wait for output would deadlock.
+        if connection.is_peer() {
+            self.peer_input_queue.push_back(key);
+        } else if connection.is_output_blocked {
+            return;
+        } else {
+            self.client_input_queue.push_back(key);
+        }
+        connection.is_input_queued = true;
+    }
+
+    /// Reads each queued socket once.
+    pub(super) fn read_sockets(&mut self, server: &mut Server, is_accepting_clients: bool) {
+        let client_count = if is_accepting_clients { self.client_input_queue.len() } else { 0 };
+        let mut failures = Vec::new();
+        for &key in
+            self.peer_input_queue.iter().chain(self.client_input_queue.range(..client_count))
+        {
+            let connection = &mut self.slots[key];
+            if !connection.is_readable || connection.has_frame() {
+                continue;
+            }
+            let limit = if connection.is_peer() { PEER_READ_BYTES } else { CLIENT_READ_BYTES };
+            self.system_call_count += 1;
+            match connection.socket.read_once(&mut self.read_buffer[..limit]) {
+                Ok(byte_count) => {
+                    connection.is_readable =
+                        byte_count == limit || byte_count > 0 && connection.is_hung_up;
+                }
+                Err(error) => failures.push((key, error)),
+            }
+        }
+        for (key, error) in failures {
+            self.close_connection(server, key, &error);
+        }
+    }
+
+    pub(super) fn deliver_peer_frames(&mut self, server: &mut Server, now: MonotonicTime) {
+        for _ in 0..self.peer_input_queue.len() {
+            let Some(key) = self.peer_input_queue.pop_front() else { break };
+            self.slots[key].is_input_queued = false;
+            self.deliver_frames(server, key, now);
+        }
+        for index in 0..self.delayed_keys.len() {
+            let key = self.delayed_keys[index];
+            if self.slots.get(key).is_some_and(Connection::is_peer) {
+                self.deliver_frames(server, key, now);
+                self.output_queue.push(key);
+            }
+        }
+    }
+
+    /// Serves clients in turn, so that backpressure delays all of them equally.
+    pub(super) fn deliver_client_frames(&mut self, server: &mut Server, now: MonotonicTime) {
+        for _ in 0..self.client_input_queue.len() {
+            let is_accepting = server.is_accepting_client_frames();
+            let Some(key) = self.client_input_queue.pop_front_if(|_| is_accepting) else { break };
+            self.slots[key].is_input_queued = false;
+            self.deliver_frames(server, key, now);
+        }
+    }
+
+    fn deliver_frames(&mut self, server: &mut Server, key: usize, now: MonotonicTime) {
+        match pass_frames(&mut self.slots[key], server, now) {
+            Ok(()) => self.queue_input(key),
+            Err(error) => self.close_connection(server, key, &error),
+        }
+    }
+
+    /// Sends all frames that the state machine has ready, peers first.
+    pub(super) fn write_sockets(&mut self, server: &mut Server, now: MonotonicTime) {
+        loop {
+            server.take_ready_destinations(&mut self.destinations);
+            self.destinations
+                .sort_by_key(|destination| matches!(destination, Destination::Client(_)));
+            let ready_keys = self.destinations.drain(..).filter_map(|ready| self.keys.get(&ready));
+            // A blocked socket is queued when it becomes writable.
+            self.output_queue.extend(ready_keys.filter(|&&key| !self.slots[key].is_output_blocked));
+            if self.output_queue.is_empty() {
+                return;
+            }
+            for index in 0..self.output_queue.len() {
+                let key = self.output_queue[index];
+                match self.write_socket(server, key, now) {
+                    Ok(()) => self.queue_input(key),
+                    // Closing a connection can make other destinations ready.
+                    Err(error) => self.close_connection(server, key, &error),
+                }
+            }
+            self.output_queue.clear();
+        }
+    }
+
+    fn write_socket(
+        &mut self,
+        server: &mut Server,
+        key: usize,
+        now: MonotonicTime,
+    ) -> io::Result<()> {
+        let Some(connection) = self.slots.get_mut(key) else { return Ok(()) };
+        let frames = &mut self.write_buffer;
+        let mut has_more_frames = true;
+        connection.is_output_blocked = !connection.socket.flush_output()?;
+        while has_more_frames && !connection.is_output_blocked {
+            frames.clear();
+            while has_more_frames && frames.len() < WRITE_BYTES {
+                append_frame_with(frames, |payload| {
+                    has_more_frames = server.take_frame(connection.destination, payload);
+                });
+            }
+            if connection.outgoing_frames.is_active() && !frames.is_empty() {
+                connection.outgoing_frames.push_frame(now, frames);
+            } else if !frames.is_empty() {
+                connection.socket.queue_output(frames)?;
+                self.system_call_count += 1;
+            }
+            connection.is_output_blocked = !connection.socket.flush_output()?;
+        }
+        while let Some(frames) = connection.outgoing_frames.pop_due_frame(now) {
+            connection.socket.queue_output(&frames)?;
+            connection.is_output_blocked = !connection.socket.flush_output()?;
+        }
+        Ok(())
+    }
+}
+
+/// Hands the connection's complete frames to the state machine, for as long as it accepts them.
+fn pass_frames(
+    connection: &mut Connection,
+    server: &mut Server,
+    now: MonotonicTime,
+) -> io::Result<()> {
+    let convert_error = |error| io::Error::new(ErrorKind::InvalidData, error);
+    let decoder = &mut connection.socket.decoder;
+    match connection.destination {
+        Destination::Client(client) => {
+            while server.is_accepting_client_frames()
+                && let Some(frame) = decoder.pop_frame()?
+            {
+                server.handle_client_frame(client, frame).map_err(convert_error)?;
+            }
+        }
+        Destination::Peer(peer) => {
+            while let Some(frame) = decoder.pop_frame()? {
+                if connection.incoming_frames.is_active() {
+                    connection.incoming_frames.push_frame(now, frame);
+                } else {
+                    server.handle_peer_frame(peer, frame).map_err(convert_error)?;
+                }
+            }
+            while let Some(frame) = connection.incoming_frames.pop_due_frame(now) {
+                server.handle_peer_frame(peer, &frame).map_err(convert_error)?;
+            }
+        }
+    }
+    Ok(())
+}

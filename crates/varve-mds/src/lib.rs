@@ -1,0 +1,25 @@
+//! The runtime of a metadata server: it gives `varve-core`'s state machine a disk and a network.
+//!
+//! | Thread | Job |
+//! |---|---|
+//! | `event-loop` | The state machine and all established peer and client sockets |
+//! | `log` | Group commit of the update log; `log-prepare` pre-writes its segments |
+//! | `checkpoint`, `read`, `page` | Store writes, point reads and directory scans |
+//! | `control` | Handshakes, reconnection, administration, metrics and free space |
+//!
+//! Threads exchange batches, never single operations: one wake-up costs more than one operation.
+
+mod command;
+mod control;
+mod directory;
+mod event_loop;
+mod inbox;
+mod log_thread;
+mod metrics;
+mod server;
+mod store;
+mod system;
+
+pub use command::{MdsArgs, run_server};
+pub use directory::{format_server, get_log_directory};
+pub use server::{ServerHandle, ServerOptions};

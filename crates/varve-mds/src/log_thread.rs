@@ -1,0 +1,157 @@
+//! The thread that appends to the update log, one batch at a time.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
+use varve_log::{DirectoryStorage, LogError, LogWriter, Segment, SegmentPlan};
+use varve_net::Faults;
+use varve_proto::LogPosition;
+
+use crate::directory::SEGMENT_BYTES;
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::system::ThreadGroup;
+
+/// Below this much free log space, another segment is prepared in the background.
+const SPARE_BYTES: usize = SEGMENT_BYTES as usize;
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+type PreparedSegment = Result<Segment<DirectoryStorage>, LogError>;
+
+pub(crate) enum LogCommand {
+    Append(Vec<u8>),
+    Release(LogPosition),
+    SetFaults(Faults),
+}
+
+/// Dropping it ends the thread.
+pub(crate) struct LogThread {
+    commands: Sender<LogCommand>,
+    _threads: ThreadGroup,
+}
+
+impl LogThread {
+    pub(crate) fn start(
+        log: LogWriter<DirectoryStorage>,
+        inbox: Arc<Inbox>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self> {
+        let (commands, command_receiver) = unbounded();
+        let (plans, plan_receiver) = unbounded::<SegmentPlan<DirectoryStorage>>();
+        let (segment_sender, segments) = unbounded();
+        let mut threads = ThreadGroup::default();
+        threads.spawn_thread("log-prepare", move || {
+            for plan in plan_receiver {
+                let segment = plan.prepare_segment();
+                if matches!(segment, Err(LogError::Full)) {
+                    std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+                }
+                let _ = segment_sender.send(segment);
+            }
+        })?;
+        let mut appender = Appender {
+            log,
+            commands: command_receiver,
+            plans,
+            segments,
+            is_preparing: false,
+            faults: Faults::default(),
+            inbox,
+            metrics,
+        };
+        threads.spawn_thread("log", move || {
+            if let Err(error) = appender.run_commands() {
+                appender.inbox.push_event(Event::Failed(error.context("the update log failed")));
+            }
+        })?;
+        Ok(Self { commands, _threads: threads })
+    }
+
+    pub(crate) fn send_command(&self, command: LogCommand) {
+        // If the thread has ended, it has reported the cause.
+        let _ = self.commands.send(command);
+    }
+}
+
+struct Appender {
+    log: LogWriter<DirectoryStorage>,
+    commands: Receiver<LogCommand>,
+    plans: Sender<SegmentPlan<DirectoryStorage>>,
+    segments: Receiver<PreparedSegment>,
+    is_preparing: bool,
+    faults: Faults,
+    inbox: Arc<Inbox>,
+    metrics: Arc<Metrics>,
+}
+
+impl Appender {
+    fn run_commands(&mut self) -> Result<()> {
+        // A batch for which the log has no space yet.
+        let mut pending_batch = None;
+        let mut is_full = false;
+        loop {
+            let timeout = if is_full { FULL_DISK_RETRY_INTERVAL } else { Duration::MAX };
+            match self.commands.recv_timeout(timeout) {
+                Ok(LogCommand::Append(batch)) => pending_batch = Some(batch),
+                Ok(LogCommand::Release(position)) => self.log.release_segments(position),
+                Ok(LogCommand::SetFaults(faults)) => self.faults = faults,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            if let Some(batch) = pending_batch.take() {
+                pending_batch = self.append_batch(batch)?;
+                if pending_batch.is_some() && !is_full {
+                    tracing::error!("the update log's disk is full; changes wait for free space");
+                }
+                is_full = pending_batch.is_some();
+                self.maintain_spare_segments()?;
+            }
+        }
+    }
+
+    /// Returns the batch if the log has no space for it.
+    fn append_batch(&mut self, batch: Vec<u8>) -> Result<Option<Vec<u8>>> {
+        let start_time = Instant::now();
+        if !self.faults.fsync_delay.is_zero() {
+            std::thread::sleep(self.faults.fsync_delay);
+        }
+        if self.faults.is_fsync_failing {
+            return Err(anyhow!("fsync failed (injected fault)"));
+        }
+        if self.is_preparing && self.log.get_free_payload_bytes() < batch.len() {
+            self.add_segment(self.segments.recv()?)?;
+        }
+        let position = match self.log.append_batch(&batch) {
+            Err(LogError::Full) => return Ok(Some(batch)),
+            result => result?,
+        };
+        let batch_bytes = batch.len();
+        self.inbox.push_event(Event::LogDurable { position, buffer: batch });
+        self.metrics.log_sync_seconds.observe(start_time.elapsed().as_secs_f64());
+        self.metrics.log_batch_bytes.observe(batch_bytes as f64);
+        Ok(None)
+    }
+
+    fn maintain_spare_segments(&mut self) -> Result<()> {
+        if let Ok(segment) = self.segments.try_recv() {
+            self.add_segment(segment)?;
+        }
+        if !self.is_preparing && self.log.get_free_payload_bytes() < SPARE_BYTES {
+            self.is_preparing = self.plans.send(self.log.plan_segment()).is_ok();
+        }
+        self.metrics.log_allocated_bytes.set(self.log.get_allocated_bytes() as i64);
+        Ok(())
+    }
+
+    fn add_segment(&mut self, segment: PreparedSegment) -> Result<()> {
+        self.is_preparing = false;
+        match segment {
+            // The log proceeds in its existing segments.
+            Err(LogError::Full) => {}
+            result => self.log.add_segment(result?),
+        }
+        Ok(())
+    }
+}

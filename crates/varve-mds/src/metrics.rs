@@ -1,0 +1,134 @@
+//! Prometheus metrics. The runtime records them once per batch; the rest is read at each scrape.
+
+use std::fmt;
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use varve_proto::{ServerCounters, ServerId};
+
+use crate::inbox::Report;
+use crate::store::Store;
+
+pub(crate) struct Metrics {
+    server: ServerId,
+    pub log_sync_seconds: Histogram,
+    pub log_batch_bytes: Histogram,
+    pub log_allocated_bytes: Gauge,
+    pub checkpoint_seconds: Histogram,
+    pub iteration_seconds: Histogram,
+    pub refused_connections: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn new(server: ServerId) -> Self {
+        Self {
+            server,
+            log_sync_seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 15)),
+            log_batch_bytes: Histogram::new(exponential_buckets(256.0, 4.0, 9)),
+            log_allocated_bytes: Gauge::default(),
+            checkpoint_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 11)),
+            iteration_seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 13)),
+            refused_connections: Counter::default(),
+        }
+    }
+
+    /// Returns all metrics in the OpenMetrics text format.
+    pub(crate) fn encode_text(
+        &self,
+        report: Report,
+        store: Option<&Store>,
+    ) -> Result<String, fmt::Error> {
+        let labels = [("server".into(), self.server.to_string().into())];
+        let mut registry = Registry::with_prefix_and_labels("varve_mds", labels.into_iter());
+        self.register_runtime(&mut registry);
+        register_gauges(&mut registry, &report, store);
+        register_counters(&mut registry, &report.status.counters);
+        let mut text = String::new();
+        encode(&mut text, &registry)?;
+        Ok(text)
+    }
+
+    fn register_runtime(&self, registry: &mut Registry) {
+        for (name, help, histogram) in [
+            ("log_sync_seconds", "Time to write and fsync one log batch", &self.log_sync_seconds),
+            ("log_batch_bytes", "Size of log batches", &self.log_batch_bytes),
+            ("checkpoint_seconds", "Time to write one checkpoint", &self.checkpoint_seconds),
+            ("iteration_seconds", "Busy time per event loop iteration", &self.iteration_seconds),
+        ] {
+            registry.register(name, help, histogram.clone());
+        }
+        let help = "Size of the update log's segments";
+        registry.register("log_allocated_bytes", help, self.log_allocated_bytes.clone());
+        let help = "Connections refused for their credentials, version or cluster ID";
+        registry.register("refused_connections", help, self.refused_connections.clone());
+    }
+}
+
+fn register_gauges(registry: &mut Registry, report: &Report, store: Option<&Store>) {
+    let status = &report.status;
+    for (name, help, value) in [
+        ("serving", "1 once the server answers requests", u64::from(report.is_serving)),
+        ("uptime_seconds", "Time since the server started", status.uptime_milliseconds / 1000),
+        ("files", "Files whose home is this server", status.file_count),
+        ("directories", "Directories whose home is this server", status.directory_count),
+        ("free_bytes", "Free space of the fuller volume", status.free_bytes),
+        ("capacity_bytes", "Size of the fuller volume", status.total_bytes),
+        ("undecided_transactions", "Prepared, without an outcome", status.undecided_count),
+        ("in_doubt_transactions", "Undecided, and in recovery", status.in_doubt_count),
+        ("unsettled_transactions", "Not yet durable on all participants", status.unsettled_count),
+        ("locked_keys", "Keys that transactions have locked", status.locked_key_count),
+        ("sessions", "Client sessions", status.session_count),
+        ("client_connections", "Open client connections", report.client_connection_count as u64),
+        ("store_bytes", "Size of the store's files", store.map_or(0, Store::get_file_bytes)),
+        (
+            "store_unmerged_files",
+            "Checkpoint files that await compaction",
+            store.map_or(0, Store::get_unmerged_file_count),
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, peers) in [
+        ("unreachable_peer", "1 for each peer that is down or silent", &status.unreachable_peers),
+        (
+            "awaited_peer",
+            "1 for each peer that in-doubt transactions wait for",
+            &status.awaited_peers,
+        ),
+    ] {
+        let family = Family::<[(&str, String); 1], Gauge>::default();
+        for peer in peers {
+            family.get_or_create(&[("peer", peer.to_string())]).set(1);
+        }
+        registry.register(name, help, family);
+    }
+}
+
+fn register_counters(registry: &mut Registry, counters: &ServerCounters) {
+    for (name, help, value) in [
+        ("changes", "Changes that this server coordinated and answered", counters.change_count),
+        (
+            "cross_server_changes",
+            "Successful changes with two or more participants",
+            counters.cross_server_change_count,
+        ),
+        ("queries", "Reads", counters.query_count),
+        ("prepares", "Records prepared for other coordinators", counters.prepare_count),
+        ("aborts", "Aborted transactions", counters.abort_count),
+        ("lock_waits", "Waits for a locked key", counters.lock_wait_count),
+        ("store_reads", "Cache misses", counters.store_read_count),
+        ("revocations", "Lease revocations", counters.revocation_count),
+        (
+            "update_requests",
+            "Frames that carried prepares to a peer",
+            counters.update_request_count,
+        ),
+        ("shipped_records", "Prepares in those frames", counters.shipped_record_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}

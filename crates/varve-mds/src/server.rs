@@ -1,0 +1,152 @@
+//! Starts and stops a server.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow};
+use varve_core::{Config, Replay, Server, Settings};
+use varve_log::{DirectoryStorage, LogWriter};
+use varve_net::ClusterConfig;
+use varve_proto::ServerId;
+
+use crate::control::ControlThreads;
+use crate::directory::{ServerDirectory, get_server_address};
+use crate::event_loop::EventLoop;
+use crate::inbox::{Event, Inbox};
+use crate::log_thread::LogThread;
+use crate::metrics::Metrics;
+use crate::store::{Store, StoreWorkers};
+use crate::system::{generate_random_number, read_clocks, spawn_thread};
+
+pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
+
+/// What a server needs to start.
+#[derive(Debug, Clone)]
+pub struct ServerOptions {
+    pub config: ClusterConfig,
+    pub server: ServerId,
+    /// A directory that [`format_server`](crate::format_server) has formatted.
+    pub directory: PathBuf,
+    pub settings: Settings,
+    /// Bound on RocksDB's cache of blocks, indexes and Bloom filters.
+    pub store_cache_bytes: usize,
+    /// Whether administrators may send `AdminRequest::SetFaults`.
+    pub is_fault_injection_enabled: bool,
+}
+
+impl ServerOptions {
+    /// Returns the default options.
+    pub fn new(config: ClusterConfig, server: ServerId, directory: impl Into<PathBuf>) -> Self {
+        Self {
+            config,
+            server,
+            directory: directory.into(),
+            settings: Settings::default(),
+            store_cache_bytes: (DEFAULT_STORE_CACHE_MIB as usize) << 20,
+            is_fault_injection_enabled: false,
+        }
+    }
+}
+
+/// A server that runs on threads of this process. Dropping the handle stops it.
+pub struct ServerHandle {
+    pub(crate) inbox: Arc<Inbox>,
+    thread: Option<JoinHandle<Result<()>>>,
+}
+
+impl ServerHandle {
+    /// Replays the log, and returns once the server runs. It answers clients as soon as its peers
+    /// have confirmed that its disk is current, or have been silent for a short timeout.
+    pub fn start(options: ServerOptions) -> Result<Self> {
+        let server = options.server;
+        let (start_sender, start_receiver) = std::sync::mpsc::channel();
+        let thread = spawn_thread("event-loop", move || {
+            let on_started = |inbox| drop(start_sender.send(inbox));
+            run_threads(&options, on_started).with_context(|| format!("metadata server {server}"))
+        })?;
+        match start_receiver.recv() {
+            Ok(inbox) => Ok(Self { inbox, thread: Some(thread) }),
+            Err(_) => Err(join_thread(thread).expect_err("only an error prevents the start")),
+        }
+    }
+
+    /// Lets transactions in flight finish, and stops. Returns the error that had stopped the
+    /// server earlier, if any.
+    pub fn stop(self) -> Result<()> {
+        self.inbox.push_event(Event::Stop);
+        self.wait_until_stopped()
+    }
+
+    /// Waits until the server stops, and returns the cause if that was an error.
+    pub fn wait_until_stopped(mut self) -> Result<()> {
+        self.thread.take().map_or(Ok(()), join_thread)
+    }
+}
+
+impl Drop for ServerHandle {
+    fn drop(&mut self) {
+        if let Some(thread) = self.thread.take() {
+            self.inbox.push_event(Event::Stop);
+            let _ = join_thread(thread);
+        }
+    }
+}
+
+fn join_thread(thread: JoinHandle<Result<()>>) -> Result<()> {
+    thread.join().map_err(|_| anyhow!("the event loop panicked"))?
+}
+
+/// The body of the event loop's thread. The directory's lock is released last.
+fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> Result<()> {
+    get_server_address(&options.config, options.server)?;
+    let directory = ServerDirectory::open(&options.config, options.server, &options.directory)?;
+    let poll = mio::Poll::new()?;
+    let inbox = Arc::new(Inbox::new(&poll)?);
+    let metrics = Arc::new(Metrics::new(options.server));
+    let control = ControlThreads::start(options, &directory, inbox.clone(), metrics.clone())?;
+
+    let store = Arc::new(Store::open(&directory.store_directory, options.store_cache_bytes)?);
+    control.set_store(&store);
+    let (server, log) = recover_state(options, &directory, &store)?;
+    let log = LogThread::start(log, inbox.clone(), metrics.clone())?;
+    let store = StoreWorkers::start(store, inbox.clone(), metrics.clone())?;
+    let mut event_loop = EventLoop::new(server, poll, inbox.clone(), log, store, metrics)?;
+    on_started(inbox.clone());
+
+    let result = event_loop.run_until_stopped();
+    inbox.close_queue();
+    // Closes the listener before the slower teardown of the store and the cache.
+    drop(control);
+    result
+}
+
+fn recover_state(
+    options: &ServerOptions,
+    directory: &ServerDirectory,
+    store: &Store,
+) -> Result<(Server, LogWriter<DirectoryStorage>)> {
+    let start_time = Instant::now();
+    let config = Config {
+        server: options.server,
+        server_count: options.config.metadata_servers.len(),
+        settings: options.settings.clone(),
+    };
+    let mut replay =
+        Replay::load_checkpoint(config, store).context("cannot load the checkpoint")?;
+    let checkpoint = replay.get_position();
+    let storage = DirectoryStorage::new(&directory.log_directory);
+    let log = LogWriter::open(storage, checkpoint, |records| {
+        anyhow::Ok(replay.apply_records(records, store)?)
+    })
+    .with_context(|| format!("cannot replay the update log {:?}", directory.log_directory))?;
+    let server = replay.start_server(read_clocks(), generate_random_number()?, store)?;
+    tracing::info!(
+        server = %options.server,
+        replayed_bytes = log.get_position().0 - checkpoint.0,
+        milliseconds = start_time.elapsed().as_millis(),
+        "replayed the update log"
+    );
+    Ok((server, log))
+}

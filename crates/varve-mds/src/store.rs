@@ -1,0 +1,216 @@
+//! The store: RocksDB, written only by ingesting one sorted file per checkpoint.
+//!
+//! Ingestion is atomic and durable, so RocksDB needs neither its WAL nor a memtable.
+
+mod options;
+mod workers;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rocksdb::properties::{TOTAL_SST_FILES_SIZE, num_files_at_level};
+use rocksdb::{
+    DB, DBPinnableSlice, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options,
+    ReadOptions, SstFileWriter,
+};
+use varve_core::{ScanVisitor, StoreReader};
+
+pub(crate) use workers::StoreWorkers;
+
+/// The file that a checkpoint is written to. RocksDB ignores this name.
+const STAGING_FILE_NAME: &str = "checkpoint.staging";
+
+pub(crate) struct Store {
+    database: DB,
+    options: Options,
+    staging_path: PathBuf,
+}
+
+impl Store {
+    pub(crate) fn create(directory: &Path) -> Result<Self> {
+        let mut options = options::create_options(1 << 20)?;
+        options.create_if_missing(true);
+        options.set_error_if_exists(true);
+        Self::from_options(directory, options)
+    }
+
+    pub(crate) fn open(directory: &Path, cache_bytes: usize) -> Result<Self> {
+        Self::from_options(directory, options::create_options(cache_bytes)?)
+    }
+
+    fn from_options(directory: &Path, options: Options) -> Result<Self> {
+        let families = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
+        let database = DB::open_cf_with_opts(&options, directory, families)
+            .with_context(|| format!("cannot open the store {directory:?}"))?;
+        Ok(Self { database, options, staging_path: directory.join(STAGING_FILE_NAME) })
+    }
+
+    /// Applies `writes`, which have sorted and unique keys, atomically and durably.
+    pub(crate) fn write_atomically<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> io::Result<()> {
+        // After a crash, the staging file may be a second link to a live table file.
+        match std::fs::remove_file(&self.staging_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result?,
+        }
+        let mut writer = SstFileWriter::create(&self.options);
+        writer.open(&self.staging_path).map_err(convert_error)?;
+        for (key, value) in writes {
+            match value {
+                Some(value) => writer.put(key, value),
+                None => writer.delete(key),
+            }
+            .map_err(convert_error)?;
+        }
+        writer.finish().map_err(convert_error)?;
+        let mut ingest_options = IngestExternalFileOptions::default();
+        ingest_options.set_move_files(true);
+        let paths = vec![&self.staging_path];
+        self.database.ingest_external_file_opts(&ingest_options, paths).map_err(convert_error)
+    }
+
+    /// Looks up all `keys` together, which shares the work per table file among them.
+    pub(crate) fn get_values<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a [u8]>,
+    ) -> Vec<io::Result<Option<DBPinnableSlice<'_>>>> {
+        let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("opened with it");
+        let values = self.database.batched_multi_get_cf(family, keys, false);
+        values.into_iter().map(|value| value.map_err(convert_error)).collect()
+    }
+
+    /// Returns the count of checkpoint files that compaction has not merged yet.
+    pub(crate) fn get_unmerged_file_count(&self) -> u64 {
+        self.database.property_int_value(num_files_at_level(0)).ok().flatten().unwrap_or(0)
+    }
+
+    pub(crate) fn get_file_bytes(&self) -> u64 {
+        self.database.property_int_value(TOTAL_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
+    }
+
+    fn read_value(&self, key: &[u8], options: &ReadOptions) -> io::Result<Option<Vec<u8>>> {
+        self.database.get_opt(key, options).map_err(convert_error)
+    }
+
+    fn read_range(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        mut options: ReadOptions,
+        visit: &mut ScanVisitor,
+    ) -> io::Result<()> {
+        // The bound keeps the iterator out of the tombstones that follow the range.
+        options.set_iterate_upper_bound(end);
+        let mut iterator = self.database.raw_iterator_opt(options);
+        iterator.seek(start);
+        while iterator.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+            iterator.next();
+        }
+        iterator.status().map_err(convert_error)
+    }
+}
+
+impl StoreReader for Store {
+    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.read_value(key, &ReadOptions::default())
+    }
+
+    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
+        self.read_range(start, end, ReadOptions::default(), visit)
+    }
+}
+
+/// The contents of the store at one instant.
+pub(crate) struct Snapshot {
+    /// Borrows from `store`, so it must be declared, and dropped, first.
+    snapshot: rocksdb::Snapshot<'static>,
+    store: Arc<Store>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(store: Arc<Store>) -> Self {
+        // SAFETY: the `Arc` keeps the database alive and at one address until `snapshot` has been
+        // dropped, and the reference never leaves this type.
+        let database: &'static DB = unsafe { &*std::ptr::from_ref(&store.database) };
+        Self { snapshot: database.snapshot(), store }
+    }
+
+    fn create_read_options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(&self.snapshot);
+        options
+    }
+}
+
+impl StoreReader for Snapshot {
+    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.store.read_value(key, &self.create_read_options())
+    }
+
+    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
+        self.store.read_range(start, end, self.create_read_options(), visit)
+    }
+}
+
+/// RocksDB reports ENOSPC and EDQUOT only in the text of its errors.
+fn convert_error(error: rocksdb::Error) -> io::Error {
+    let is_full =
+        ["No space left", "quota exceeded"].iter().any(|text| error.as_ref().contains(text));
+    io::Error::new(if is_full { io::ErrorKind::StorageFull } else { io::ErrorKind::Other }, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+
+    use super::*;
+
+    fn write_pairs(store: &Store, pairs: &[(&str, Option<&str>)]) {
+        let writes = pairs.iter().map(|(key, value)| (key.as_bytes(), value.map(str::as_bytes)));
+        store.write_atomically(writes).unwrap();
+    }
+
+    fn scan_text(store: &dyn StoreReader, start: &str, end: &str) -> String {
+        let mut text = Vec::new();
+        let mut visit = |key: &[u8], value: &[u8]| {
+            text.extend([key, value].concat());
+            ControlFlow::Continue(())
+        };
+        store.scan_range(start.as_bytes(), end.as_bytes(), &mut visit).unwrap();
+        String::from_utf8(text).unwrap()
+    }
+
+    #[test]
+    fn snapshot_is_unaffected_by_later_checkpoints_and_compaction() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Arc::new(Store::create(directory.path()).unwrap());
+        write_pairs(&store, &[("a", Some("1")), ("b", Some("2")), ("c", Some("3"))]);
+        let snapshot = Snapshot::new(store.clone());
+        write_pairs(&store, &[("a", None), ("b", Some("4"))]);
+        write_pairs(&store, &[("d", Some("5"))]);
+        store.database.compact_range(None::<&[u8]>, None::<&[u8]>);
+        assert_eq!(scan_text(&snapshot, "a", "z"), "a1b2c3");
+        assert_eq!(snapshot.get_value(b"d").unwrap(), None);
+        assert_eq!(scan_text(&*store, "a", "d"), "b4c3");
+        let values = store.get_values([&b"d"[..], b"a", b"b"].into_iter());
+        let values: Vec<_> =
+            values.iter().map(|value| value.as_ref().unwrap().as_deref()).collect();
+        assert_eq!(values, [Some(&b"5"[..]), None, Some(b"4")]);
+    }
+
+    #[test]
+    fn staging_file_left_by_a_crash_does_not_overwrite_a_table_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::create(directory.path()).unwrap();
+        write_pairs(&store, &[("a", Some("1"))]);
+        let table = store.database.live_files().unwrap().remove(0).name;
+        std::fs::hard_link(directory.path().join(&table[1..]), &store.staging_path).unwrap();
+        write_pairs(&store, &[("b", Some("2"))]);
+        drop(store);
+        assert_eq!(scan_text(&Store::open(directory.path(), 1 << 20).unwrap(), "a", "z"), "a1b2");
+    }
+}

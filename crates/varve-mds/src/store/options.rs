@@ -1,0 +1,56 @@
+//! RocksDB's settings. `journal/store.md` has the measurements behind them.
+
+use anyhow::{Result, anyhow};
+use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options};
+
+use crate::system::spawn_thread;
+
+const COMPACTION_THREAD_COUNT: i32 = 2;
+/// Compaction yields to request processing, but keeps a share of a saturated CPU.
+const COMPACTION_NICE_VALUE: i32 = 5;
+
+pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
+    start_compaction_threads()?;
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
+    table.set_bloom_filter(10.0, false);
+    // Filters and indexes count against the cache, which bounds memory, and load on first use,
+    // which makes the time to open the store independent of its size.
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&table);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options.set_level_compaction_dynamic_level_bytes(true);
+    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_target_file_size_base(32 << 20);
+    options.set_max_bytes_for_level_base(64 << 20);
+    // One job is reserved for memtable flushes, which never happen.
+    options.set_max_background_jobs(COMPACTION_THREAD_COUNT + 1);
+    // A run of tombstones slows the listing of a purged directory until compaction removes it.
+    options.add_compact_on_deletion_collector_factory(32 << 10, 24 << 10, 0.0);
+    // Without it, the final fsync of a table file would delay the update log's on the same disk.
+    options.set_bytes_per_sync(1 << 20);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_skip_stats_update_on_db_open(true);
+    // Opening the store reads the whole manifest, to which each checkpoint appends.
+    options.set_max_manifest_file_size(4 << 20);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(4);
+    options.set_max_log_file_size(4 << 20);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    Ok(options)
+}
+
+/// Fills the process-wide pool from a thread with a raised nice value, which its threads inherit.
+/// RocksDB's own switch selects `SCHED_IDLE`, under which compaction starves at full load.
+fn start_compaction_threads() -> Result<()> {
+    let thread = spawn_thread("compaction", || {
+        rustix::process::nice(COMPACTION_NICE_VALUE)?;
+        Env::new()?.set_low_priority_background_threads(COMPACTION_THREAD_COUNT);
+        Ok(())
+    })?;
+    thread.join().map_err(|_| anyhow!("cannot start the compaction threads"))?
+}

@@ -1,0 +1,174 @@
+//! The threads that execute the state machine's store requests.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
+use rustc_hash::FxHashMap;
+use varve_core::{Checkpoint, KeyRead, PageRead, SnapshotId, StoreRequest};
+
+use super::{Snapshot, Store};
+use crate::inbox::{Event, Inbox};
+use crate::metrics::Metrics;
+use crate::system::ThreadGroup;
+
+/// Enough to keep a flash disk's queue filled when reads miss the page cache.
+const READ_THREAD_COUNT: usize = 8;
+const PAGE_THREAD_COUNT: usize = 4;
+/// Keys per hand-over. A reader fetches their blocks one after another.
+const READ_BATCH_SIZE: usize = 64;
+/// Each unmerged file costs every read a filter probe. Above this count a checkpoint waits, and
+/// the state machine in turn slows its clients.
+const MAX_UNMERGED_FILE_COUNT: u64 = 24;
+/// Bounds that wait, so that a compaction error surfaces as the checkpoint's error.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+enum PageJob {
+    Read(PageRead, Arc<Snapshot>),
+    Drop(Box<dyn Send>),
+}
+
+/// Dropping it ends the threads.
+pub(crate) struct StoreWorkers {
+    store: Arc<Store>,
+    snapshots: FxHashMap<SnapshotId, Arc<Snapshot>>,
+    pending_reads: Vec<KeyRead>,
+    reads: Sender<Vec<KeyRead>>,
+    pages: Sender<PageJob>,
+    checkpoints: Sender<Checkpoint>,
+    _threads: ThreadGroup,
+}
+
+#[derive(Clone)]
+struct Worker {
+    store: Arc<Store>,
+    inbox: Arc<Inbox>,
+    metrics: Arc<Metrics>,
+}
+
+impl StoreWorkers {
+    pub(crate) fn start(
+        store: Arc<Store>,
+        inbox: Arc<Inbox>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self> {
+        let worker = Worker { store: store.clone(), inbox, metrics };
+        let mut threads = ThreadGroup::default();
+        let reads =
+            worker.start_pool(&mut threads, "read", READ_THREAD_COUNT, Worker::read_keys)?;
+        let pages =
+            worker.start_pool(&mut threads, "page", PAGE_THREAD_COUNT, Worker::read_pages)?;
+        let checkpoints =
+            worker.start_pool(&mut threads, "checkpoint", 1, Worker::write_checkpoints)?;
+        let (snapshots, pending_reads) = Default::default();
+        Ok(Self { store, snapshots, pending_reads, reads, pages, checkpoints, _threads: threads })
+    }
+
+    /// Point reads start at the next [`Self::flush_reads`]. A send fails only after a worker has
+    /// reported a fatal error.
+    pub(crate) fn submit_request(&mut self, request: StoreRequest) {
+        match request {
+            StoreRequest::Read(read) => {
+                self.pending_reads.push(read);
+                if self.pending_reads.len() == READ_BATCH_SIZE {
+                    self.flush_reads();
+                }
+            }
+            StoreRequest::Checkpoint(checkpoint) => drop(self.checkpoints.send(checkpoint)),
+            StoreRequest::OpenSnapshot(id) => {
+                self.snapshots.insert(id, Arc::new(Snapshot::new(self.store.clone())));
+            }
+            StoreRequest::ReadPage(page) => {
+                let snapshot = self.snapshots[&page.get_snapshot()].clone();
+                drop(self.pages.send(PageJob::Read(page, snapshot)));
+            }
+            StoreRequest::CloseSnapshot(id) => drop(self.snapshots.remove(&id)),
+            StoreRequest::Release(memory) => drop(self.pages.send(PageJob::Drop(memory))),
+        }
+    }
+
+    pub(crate) fn flush_reads(&mut self) {
+        if !self.pending_reads.is_empty() {
+            drop(self.reads.send(std::mem::take(&mut self.pending_reads)));
+        }
+    }
+}
+
+impl Worker {
+    fn start_pool<Job: Send + 'static>(
+        &self,
+        threads: &mut ThreadGroup,
+        name: &str,
+        thread_count: usize,
+        run_jobs: fn(&Self, &Receiver<Job>) -> Result<()>,
+    ) -> io::Result<Sender<Job>> {
+        let (sender, receiver) = unbounded();
+        for _ in 0..thread_count {
+            let (worker, receiver) = (self.clone(), receiver.clone());
+            threads.spawn_thread(name, move || {
+                if let Err(error) = run_jobs(&worker, &receiver) {
+                    worker.inbox.push_event(Event::Failed(error));
+                }
+            })?;
+        }
+        Ok(sender)
+    }
+
+    fn read_keys(&self, batches: &Receiver<Vec<KeyRead>>) -> Result<()> {
+        for reads in batches {
+            let values = self.store.get_values(reads.iter().map(KeyRead::get_key));
+            let results = (reads.into_iter().zip(values))
+                .map(|(read, value)| read.complete(value?.as_deref()))
+                .collect::<io::Result<_>>();
+            self.inbox.push_event(Event::StoreResults(results.context("cannot read the store")?));
+        }
+        Ok(())
+    }
+
+    fn read_pages(&self, jobs: &Receiver<PageJob>) -> Result<()> {
+        for job in jobs {
+            match job {
+                PageJob::Read(page, snapshot) => {
+                    let result = page.execute(&*snapshot).context("cannot scan the store")?;
+                    self.inbox.push_event(Event::StoreResults(vec![result]));
+                }
+                PageJob::Drop(memory) => drop(memory),
+            }
+        }
+        Ok(())
+    }
+
+    fn write_checkpoints(&self, checkpoints: &Receiver<Checkpoint>) -> Result<()> {
+        // The next checkpoint is requested only after this one, so the channel can only close.
+        let wait_unless_stopping =
+            || matches!(checkpoints.recv_timeout(RETRY_INTERVAL), Err(RecvTimeoutError::Timeout));
+        for checkpoint in checkpoints {
+            let start_time = Instant::now();
+            while self.store.get_unmerged_file_count() > MAX_UNMERGED_FILE_COUNT
+                && start_time.elapsed() < COMPACTION_TIMEOUT
+                && wait_unless_stopping()
+            {}
+            let writes = checkpoint.encode_writes();
+            let mut is_full = false;
+            while let Err(error) = self.store.write_atomically(writes.iter()) {
+                if error.kind() != io::ErrorKind::StorageFull {
+                    return Err(error).context("cannot write a checkpoint");
+                }
+                if !std::mem::replace(&mut is_full, true) {
+                    tracing::error!(%error, "the store's disk is full; the checkpoint waits");
+                }
+                if !wait_unless_stopping() {
+                    return Ok(());
+                }
+            }
+            let position = checkpoint.get_position();
+            let result = checkpoint.complete();
+            self.inbox.push_event(Event::CheckpointWritten { position, result });
+            self.metrics.checkpoint_seconds.observe(start_time.elapsed().as_secs_f64());
+        }
+        Ok(())
+    }
+}

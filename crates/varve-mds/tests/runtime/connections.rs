@@ -1,0 +1,73 @@
+//! Clients that are numerous, slow or malformed.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use varve_net::{ConnectError, HelloRefusal, Purpose, Role, write_bytes};
+use varve_proto::codec::decode_next;
+use varve_proto::{Change, Errno, Node, Query, ServerId, ServerMessage, XattrChange};
+
+use crate::harness::{Cluster, TIMEOUT, encode_query};
+
+#[tokio::test]
+async fn malformed_frames_close_only_their_connection() {
+    let cluster = Cluster::start(1).await;
+    let mut healthy = cluster.connect_client(0).await;
+    for bytes in [&[3, 0, 0, 0, 0xff, 0xff, 0xff][..], &[0xff; 4]] {
+        let mut connection = cluster.connect_client(0).await.connection;
+        write_bytes(&mut connection.stream, bytes).await.unwrap();
+        assert!(timeout(TIMEOUT, connection.read_required_frame()).await.unwrap().is_err());
+    }
+    assert_eq!(healthy.look_up(cluster.config.get_root(), "name").await, Err(Errno::ENOENT));
+}
+
+#[tokio::test]
+async fn client_credentials_open_neither_peer_nor_admin_connections() {
+    let cluster = Cluster::start(2).await;
+    for purpose in [Purpose::Peer(ServerId(1)), Purpose::Admin] {
+        let error = cluster.connect(0, Role::Client, purpose).await.unwrap_err();
+        assert!(matches!(error, ConnectError::Refused(HelloRefusal::ServerCredentialsRequired(_))));
+    }
+}
+
+#[tokio::test]
+async fn hundreds_of_clients_are_served() {
+    let cluster = Cluster::start(1).await;
+    let mut clients = Vec::new();
+    for _ in 0..300 {
+        clients.push(cluster.connect_client(0).await);
+    }
+    for client in &mut clients {
+        assert_eq!(client.look_up(cluster.config.get_root(), "name").await, Err(Errno::ENOENT));
+    }
+}
+
+#[tokio::test]
+async fn client_that_stops_reading_is_throttled_and_loses_no_reply() {
+    let cluster = Cluster::start(1).await;
+    let mut healthy = cluster.connect_client(0).await;
+    let node =
+        Node::Directory(healthy.make_directory(cluster.create_mkdir("directory", &[0])).await);
+    let (name, change) = (b"user.value".to_vec(), XattrChange::Set(vec![7; 200]));
+    healthy.run_change(Change::ChangeXattr { node, name: name.clone(), change }).await.unwrap();
+
+    const QUERIES_PER_FRAME: usize = 100;
+    let frame = encode_query(Query::GetXattr { node, name }).repeat(QUERIES_PER_FRAME);
+    let mut paused = cluster.connect_client(0).await.connection;
+    let mut sent_count = 0;
+    while timeout(Duration::from_secs(1), paused.write_frame(&frame)).await.is_ok() {
+        sent_count += QUERIES_PER_FRAME;
+        assert!(sent_count < 5_000_000, "the server buffers replies without bound");
+    }
+    assert_eq!(healthy.look_up(cluster.config.get_root(), "directory").await, Ok(node));
+
+    let mut reply_count = 0;
+    while reply_count < sent_count {
+        let mut frame = timeout(TIMEOUT, paused.read_required_frame()).await.unwrap().unwrap();
+        while !frame.is_empty() {
+            let reply = decode_next(&mut frame).unwrap();
+            assert!(matches!(reply, ServerMessage::Answered { result: Ok(_), .. }), "{reply:?}");
+            reply_count += 1;
+        }
+    }
+}

@@ -1,0 +1,52 @@
+# Example alert rules for Varve's metadata servers. docs/monitoring.md describes the metrics.
+groups:
+  - name: varve
+    rules:
+      - alert: VarveServerDown
+        expr: up{job="varve"} == 0 or varve_mds_serving == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Metadata server {{ $labels.instance }} does not serve"
+      - alert: VarvePeerUnreachable
+        expr: count by (peer) (varve_mds_unreachable_peer) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} servers cannot reach metadata server {{ $labels.peer }}"
+      - alert: VarveTransactionsInDoubt
+        expr: varve_mds_in_doubt_transactions > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Server {{ $labels.server }} has {{ $value }} transactions in doubt; `varve status` names the peers that they wait for"
+      - alert: VarveSlowDisk
+        expr: histogram_quantile(0.99, rate(varve_mds_log_sync_seconds_bucket[5m])) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 fsync time of server {{ $labels.server }} is {{ $value | humanizeDuration }}"
+      - alert: VarveSlowOperations
+        expr: histogram_quantile(0.99, sum by (server, le) (rate(varve_mds_operation_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of server {{ $labels.server }} is {{ $value | humanizeDuration }}"
+      - alert: VarveLowSpace
+        expr: varve_mds_free_bytes / varve_mds_capacity_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} has {{ $value | humanizePercentage }} free space"
+      - alert: VarveCompactionBehind
+        expr: varve_mds_store_unmerged_files > 20
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Compaction on server {{ $labels.server }} does not keep up with its checkpoints"
+      - alert: VarveRefusedConnections
+        expr: rate(varve_mds_refused_connections_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} refuses connections; its log names an address and the cause"
