@@ -26,6 +26,8 @@ enum Command {
     Init(setup::InitArgs),
     /// Format the directory of one server
     Format(setup::FormatArgs),
+    /// Run one metadata server in the foreground
+    Mds(varve_mds::MdsArgs),
     /// Run one data server in the foreground
     Data(varve_data::DataArgs),
     /// Print a shell's completion script
@@ -39,6 +41,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Init(args) => setup::run_init(args),
         Command::Format(args) => setup::run_format(args),
+        Command::Mds(args) => varve_mds::run_server(args),
         Command::Data(args) => varve_data::run_data_server(args),
         Command::Completions(args) => manual::run_completions(args, Command::command()),
         Command::Manual(args) => manual::run_manual(args, Command::command()),

@@ -78,6 +78,12 @@ pub(crate) fn run_format(args: FormatArgs) -> anyhow::Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
     match (args.server, args.data_server) {
         (None, Some(index)) => varve_data::format_data_server(&config, index, &args.directory),
-        _ => anyhow::bail!("this build has no metadata server"),
+        (Some(index), None) => varve_mds::format_server(
+            &config,
+            varve_proto::ServerId(index),
+            &args.directory,
+            args.log_directory.as_deref(),
+        ),
+        _ => unreachable!("clap requires exactly one index"),
     }
 }
