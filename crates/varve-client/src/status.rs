@@ -38,14 +38,22 @@ impl Client {
     /// Asks all metadata servers at once, and returns their results in index order. A server fails
     /// when one connection attempt does, or after two seconds of silence.
     pub async fn get_cluster_status(&self) -> Vec<Result<ServerStatus, Error>> {
-        let now = self.get_engine().get_time();
-        let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
         let probe_server = |server| {
+            let now = self.get_engine().get_time();
+            let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
             self.run_call(Work::Probe(server), deadline, |answer| {
                 extract_status(answer.into_output()?)
             })
         };
-        join_all(ServerSet::from_count(self.get_server_count()).iter().map(probe_server)).await
+        let mut results = Vec::new();
+        // The answers may reveal servers that were added after this client started.
+        while results.len() < self.get_server_count() {
+            let servers = ServerSet::from_count(self.get_server_count()).iter().skip(results.len());
+            results.extend(join_all(servers.map(probe_server)).await);
+            let counts = results.iter().flatten().map(|status| status.server_count);
+            self.get_engine().raise_server_count(counts.max().unwrap_or(0));
+        }
+        results
     }
 
     /// Returns inode counts and metadata space. Fails only if no server answers.

@@ -48,6 +48,11 @@ impl Incarnations {
         self.peer_marks.get(&peer).copied()
     }
 
+    /// Returns one more than the highest index of a peer that has a logged mark.
+    pub(crate) fn get_seen_server_count(&self) -> usize {
+        self.peer_marks.last_key_value().map_or(0, |(peer, _)| peer.to_index() + 1)
+    }
+
     pub(crate) fn set_peer_mark(&mut self, peer: ServerId, mark: DiskMark) {
         self.peer_marks.insert(peer, mark);
     }

@@ -19,6 +19,8 @@ pub struct Usage {
     pub request_rate: u64,
     pub free_bytes: u64,
     pub is_full: bool,
+    /// An administrator has closed the server to new directories.
+    pub is_closed: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +44,8 @@ struct Peer {
 }
 
 pub(crate) struct Membership {
+    /// Servers 0 to the highest index that is configured or has ever connected. It only grows, and
+    /// may lag behind a growing cluster, so a server outside it counts as unreachable.
     pub(crate) all_servers: ServerSet,
     /// The servers with which this one exchanges work, itself included. Empty unless it is serving.
     pub(crate) reachable: ServerSet,
@@ -63,7 +67,7 @@ pub(crate) struct Membership {
 impl Membership {
     pub(crate) fn new(server: ServerId, server_count: usize) -> Self {
         Self {
-            all_servers: ServerSet::from_count(server_count) | server.into(),
+            all_servers: ServerSet::from_count(server_count.max(server.to_index() + 1)),
             reachable: ServerSet::EMPTY,
             connected: ServerSet::EMPTY,
             verified: ServerSet::EMPTY,
@@ -98,12 +102,25 @@ impl Server {
         self.membership.total_bytes = total_bytes;
     }
 
-    /// Reports a new connection to `peer`, another server of the cluster.
+    /// Closes this server to new directories, or opens it. The driver stores the setting.
+    pub fn set_closed(&mut self, is_closed: bool) {
+        self.membership.peers[self.id.to_index()].usage.is_closed = is_closed;
+        self.send_heartbeats(self.membership.connected);
+    }
+
+    /// Records that the cluster has at least `server_count` servers.
+    pub fn raise_server_count(&mut self, server_count: usize) {
+        self.membership.all_servers =
+            self.membership.all_servers | ServerSet::from_count(server_count);
+    }
+
+    /// Reports a new connection to `peer`, another server of the cluster, which may be new.
     pub fn connect_peer(&mut self, peer: ServerId) {
         assert!(
-            peer != self.id && self.membership.all_servers.contains(peer),
+            peer != self.id && peer.to_index() < MAX_SERVER_COUNT,
             "server {peer} is not a peer"
         );
+        self.raise_server_count(peer.to_index() + 1);
         self.disconnect_peer(peer);
         self.membership.connected.insert(peer);
         self.outbox.set_connected(Destination::Peer(peer), true);
@@ -209,6 +226,7 @@ impl Server {
     }
 
     pub(crate) fn begin_start_check(&mut self) {
+        self.raise_server_count(self.incarnations.get_seen_server_count());
         self.membership.start_deadline = self.now.monotonic + self.settings.start_timeout;
         self.membership.rate_sample.0 = self.now.monotonic;
     }

@@ -43,18 +43,24 @@ impl Placement for Placer<'_> {
         self.membership.all_servers
     }
 
+    fn get_closed_servers(&self) -> ServerSet {
+        let is_closed = |&server: &ServerId| self.membership.get_usage(server).is_closed;
+        self.membership.all_servers.iter().filter(is_closed).collect()
+    }
+
     fn choose_servers(
         &mut self,
         stripe_count: i16,
         parent: &DirectoryHandle,
     ) -> Result<ServerSet, Interruption> {
-        let Membership { all_servers, reachable, .. } = *self.membership;
+        let open_servers = self.membership.all_servers - self.get_closed_servers();
+        let reachable = self.membership.reachable & open_servers;
         let mut candidates: ServerSet =
             reachable.iter().filter(|&server| !self.membership.is_full(server)).collect();
         let count = usize::try_from(stripe_count)
             .unwrap_or(candidates.len().clamp(1, MAX_AUTOMATIC_STRIPE_COUNT));
         if count > candidates.len() {
-            let unreachable = (all_servers - reachable)
+            let unreachable = (open_servers - reachable)
                 .get_first()
                 .filter(|_| !self.membership.is_full(self.server));
             return Err(unreachable.map_or(Errno::ENOSPC.into(), Interruption::Unavailable));

@@ -379,6 +379,8 @@ impl Server {
             (self.engine.get_status(), self.namespace.get_counts(), &self.membership);
         ServerStatus {
             server: self.id,
+            server_count: membership.all_servers.len(),
+            is_closed: membership.get_usage(self.id).is_closed,
             uptime_milliseconds: (self.now.monotonic - self.start_time).as_millis() as u64,
             file_count: counts.file_count,
             directory_count: counts.directory_count,

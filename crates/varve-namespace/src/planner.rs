@@ -20,6 +20,9 @@ pub trait Placement {
     /// Returns the servers of the cluster.
     fn get_all_servers(&self) -> ServerSet;
 
+    /// Returns the servers that take no new directory.
+    fn get_closed_servers(&self) -> ServerSet;
+
     /// `stripe_count` is -1, or from 1 to the count of all servers.
     fn choose_servers(
         &mut self,
@@ -157,14 +160,9 @@ pub fn plan_change<'a>(
         entry_checks: None,
         failed_step: None,
     };
-    let mut result = planner.plan_operation(change);
+    let result = planner.plan_operation(change);
     if let Err(Interruption::Errno(_)) = result {
         planner.keep_preconditions();
-    }
-    let servers = planner.context.placement.get_all_servers();
-    if planner.steps.iter().any(|step| !servers.contains_all(step.servers)) {
-        planner.steps.clear();
-        result = Err(Errno::ESTALE.into());
     }
     Plan { result, steps: planner.steps, locks: planner.locks }
 }

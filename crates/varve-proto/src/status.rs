@@ -30,6 +30,10 @@ pub struct ServerCounters {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerStatus {
     pub server: ServerId,
+    /// Metadata servers that this one knows of.
+    pub server_count: usize,
+    /// The server takes no new directory.
+    pub is_closed: bool,
     pub uptime_milliseconds: u64,
     /// Inodes whose home is this server.
     pub file_count: u64,

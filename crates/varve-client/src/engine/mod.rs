@@ -29,6 +29,7 @@ use std::task::{Poll, Waker};
 use parking_lot::Mutex;
 use slab::Slab;
 use smallvec::SmallVec;
+use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{ClientMessage, DirectoryHandle, InodeId, MonotonicTime, ServerId, ServerSet};
 
 use self::cache::Cache;
@@ -253,6 +254,12 @@ impl Engine {
 
     pub(crate) fn get_server_count(&self) -> usize {
         self.state.lock().config.server_count
+    }
+
+    /// Records that the cluster has at least `server_count` metadata servers.
+    pub(crate) fn raise_server_count(&self, server_count: usize) {
+        let known_count = &mut self.state.lock().config.server_count;
+        *known_count = server_count.max(*known_count).min(MAX_SERVER_COUNT);
     }
 
     pub(crate) fn get_counters(&self) -> ClientCounters {

@@ -52,7 +52,12 @@ impl Planner<'_> {
             LayoutRequest::Servers(servers)
                 if !servers.is_empty() && all_servers.contains_all(servers) =>
             {
-                return Ok(servers);
+                let closed_servers = servers & self.context.placement.get_closed_servers();
+                return if closed_servers.is_empty() {
+                    Ok(servers)
+                } else {
+                    Err(Errno::ENOSPC.into())
+                };
             }
             LayoutRequest::Servers(_) => return Err(Errno::EINVAL.into()),
             LayoutRequest::StripeCount(count) => count,
