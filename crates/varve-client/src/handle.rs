@@ -48,6 +48,24 @@ impl Client {
         self.fetch_entry(parent, name, self.compute_deadline()).await
     }
 
+    /// Like [`Self::lookup_at`], but also returns the attributes of anything but a directory, in
+    /// the same round trip.
+    pub async fn lookup_with_attributes_at(
+        &self,
+        parent: DirectoryHandle,
+        name: Name,
+    ) -> Result<(Node, Option<Attributes>), Error> {
+        if let Some((directory, permissions)) = self.find_cached_directory(parent, &name) {
+            self.check_search_permission(permissions)?;
+            return Ok((Node::Directory(directory), None));
+        }
+        let requests_lease = self.get_engine().get_config().options.cache_capacity > 0;
+        match self.query(Query::Lookup { parent, name, requests_lease, stats_file: true }).await? {
+            QueryOutput::Entry { node, .. } => Ok((node, None)),
+            output => extract_attributes(output).map(|found| (found.node, Some(found))),
+        }
+    }
+
     /// Returns the directory `name` and the permissions of `parent`, if the cache holds them under
     /// a valid lease. Checks no permission.
     pub fn find_cached_directory(
@@ -162,16 +180,18 @@ impl Client {
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Node, Error>> {
         let requests_lease = self.get_engine().get_config().options.cache_capacity > 0;
-        let work = crate::engine::Work::Query(Query::Lookup { parent, name, requests_lease });
-        self.run_call(work, deadline, |answer| match answer.into_output()? {
-            QueryOutput::Entry { node, .. } => Ok(node),
-            output => Err(Error::from_unexpected_reply(output)),
+        let query = Query::Lookup { parent, name, requests_lease, stats_file: false };
+        self.run_call(crate::engine::Work::Query(query), deadline, |answer| {
+            match answer.into_output()? {
+                QueryOutput::Entry { node, .. } => Ok(node),
+                output => Err(Error::from_unexpected_reply(output)),
+            }
         })
     }
 
     /// Returns the identity that servers check permissions against.
     #[inline]
-    pub(crate) fn get_effective_credentials(&self) -> &Credentials {
+    pub fn get_effective_credentials(&self) -> &Credentials {
         let is_squashed = self.credentials.is_root() && self.get_engine().get_config().root_squash;
         if is_squashed { &NOBODY } else { &self.credentials }
     }

@@ -122,10 +122,14 @@ impl Server {
         let caller = &task.caller;
         let mut add_read = |inode| locks.insert(get_inode_lock(inode), LockMode::Read);
         let output = match &task.query {
-            Query::Lookup { parent, name, .. } => {
+            Query::Lookup { parent, name, stats_file, .. } => {
                 *locks = get_lookup_locks(parent, name);
                 let (node, permissions) = self.namespace.find_entry(caller, parent, name)?;
-                QueryOutput::Entry { node: node.ok_or(Errno::ENOENT)?, lease: Some(permissions) }
+                let node = node.ok_or(Errno::ENOENT)?;
+                if *stats_file && !node.is_directory() {
+                    return self.evaluate_stat(node, locks);
+                }
+                QueryOutput::Entry { node, lease: Some(permissions) }
             }
             Query::Stat { parent, name } => {
                 *locks = get_lookup_locks(parent, name);
@@ -200,7 +204,7 @@ impl Server {
         if let QueryOutput::Entry { node, lease } = &mut output {
             let is_granted = match (&task.query, task.origin) {
                 (
-                    Query::Lookup { parent, name, requests_lease: true },
+                    Query::Lookup { parent, name, requests_lease: true, .. },
                     Origin::Client { connection, .. },
                 ) => {
                     node.is_directory()

@@ -29,7 +29,10 @@ pub enum ListingCursor {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Reads one entry and touches no other server. Returns `Entry`.
-    Lookup { parent: DirectoryHandle, name: Name, requests_lease: bool },
+    ///
+    /// With `stats_file`, an entry that names no directory is answered like `Stat` instead. A mount
+    /// needs a file's attributes at each lookup, and must not wait for a directory's stripes.
+    Lookup { parent: DirectoryHandle, name: Name, requests_lease: bool, stats_file: bool },
     /// Reads an entry and its inode at one instant. Returns `Attributes`.
     Stat { parent: DirectoryHandle, name: Name },
     /// For a directory, reads all stripes at one instant. Returns `Attributes`.

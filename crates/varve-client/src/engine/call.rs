@@ -135,7 +135,7 @@ impl Work {
     #[inline]
     pub(super) fn get_lease_key(&self) -> Option<(InodeId, u64)> {
         match self {
-            Self::Query(Query::Lookup { parent, name, requests_lease: true }) => {
+            Self::Query(Query::Lookup { parent, name, requests_lease: true, .. }) => {
                 Some((parent.inode, name.get_hash()))
             }
             _ => None,

@@ -179,7 +179,12 @@ impl Client {
         parent: DirectoryHandle,
         name: &str,
     ) -> Result<Node, Errno> {
-        let query = Query::Lookup { parent, name: create_name(name), requests_lease: false };
+        let query = Query::Lookup {
+            parent,
+            name: create_name(name),
+            requests_lease: false,
+            stats_file: false,
+        };
         match self.run_query(query).await? {
             QueryOutput::Entry { node, .. } => Ok(node),
             output => panic!("unexpected output {output:?}"),
