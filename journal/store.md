@@ -45,3 +45,10 @@ each run. One thread read random keys.
 
 Whole filters need about 2.8 MiB per million files. Below that, reads reload them and cost 3.5 times
 the CPU. Partitioned filters would degrade more gently, but cost 2.5 times as much on every miss.
+
+## A snapshot that lost keys
+
+The first ingested file overlaps nothing, so RocksDB gives it sequence number 0, and a snapshot taken
+then has sequence number 0 too. Compaction uses 0 to mean "no earlier snapshot", and dropped a deleted
+key that this snapshot should have seen. Ingestion now holds a snapshot, which forces a positive
+number. Regression test: `snapshot_is_unaffected_by_later_checkpoints_and_compaction`.

@@ -18,7 +18,7 @@ use crate::system::{generate_random_number, read_clocks};
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 pub(crate) const SEGMENT_BYTES: u32 = 8 << 20;
 const INITIAL_SEGMENT_COUNT: u32 = 2;
-const BLOCK_BYTES: u32 = 4096;
+pub(crate) const BLOCK_BYTES: u32 = 4096;
 /// A killed server holds its lock until the kernel has torn the process down.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 

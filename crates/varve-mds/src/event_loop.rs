@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tokio::sync::oneshot;
-use varve_core::Server;
+use varve_core::{Server, StoreRequest};
 use varve_net::Faults;
 use varve_proto::MonotonicTime;
 
 use self::connections::Connections;
 pub(crate) use self::socket::TlsSocket;
+use crate::directory::BLOCK_BYTES;
 use crate::inbox::{Event, Inbox, Report};
 use crate::log_thread::{LogCommand, LogThread};
 use crate::metrics::Metrics;
@@ -30,6 +31,9 @@ use crate::system::{read_clocks, read_monotonic_time};
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_EVENT_COUNT: usize = 4096;
+/// Log space that triggers a checkpoint. The state machine counts only record bytes, but a small
+/// batch occupies a whole block, and a restart reads all of it.
+const CHECKPOINT_PADDED_BYTES: usize = 64 << 20;
 
 /// Waits for a checkpoint whose contents were chosen after its request.
 struct CheckpointWaiter {
@@ -47,6 +51,8 @@ pub(crate) struct EventLoop {
     log: LogThread,
     /// The buffer for the next batch. `None` while the log thread is writing.
     log_buffer: Option<Vec<u8>>,
+    /// Log space used since the last checkpoint started.
+    padded_log_bytes: usize,
     store: StoreWorkers,
     metrics: Arc<Metrics>,
     checkpoint_waiters: Vec<CheckpointWaiter>,
@@ -72,6 +78,7 @@ impl EventLoop {
             inbox,
             log,
             log_buffer: Some(Vec::new()),
+            padded_log_bytes: 0,
             store,
             metrics,
             checkpoint_waiters: Vec::new(),
@@ -174,9 +181,17 @@ impl EventLoop {
         {
             batch.clear();
             self.server.take_log_batch(&mut batch);
+            self.padded_log_bytes += batch.len().next_multiple_of(BLOCK_BYTES as usize);
             self.log.send_command(LogCommand::Append(batch));
+            if self.padded_log_bytes >= CHECKPOINT_PADDED_BYTES {
+                self.padded_log_bytes = 0;
+                self.server.request_checkpoint();
+            }
         }
         while let Some(request) = self.server.pop_store_request() {
+            if matches!(request, StoreRequest::Checkpoint(_)) {
+                self.padded_log_bytes = 0;
+            }
             self.store.submit_request(request);
         }
         self.store.flush_reads();

@@ -69,6 +69,9 @@ impl Store {
         writer.finish().map_err(convert_error)?;
         let mut ingest_options = IngestExternalFileOptions::default();
         ingest_options.set_move_files(true);
+        // While a snapshot exists, the file gets a sequence number above 0. Compaction takes a
+        // snapshot at sequence number 0 for no snapshot, and drops the keys that it should see.
+        let _snapshot = self.database.snapshot();
         let paths = vec![&self.staging_path];
         self.database.ingest_external_file_opts(&ingest_options, paths).map_err(convert_error)
     }

@@ -67,6 +67,8 @@ fn missing_store_is_not_recreated() {
     let cluster = Cluster::create(1);
     cluster.format_server(0);
     fs::remove_dir_all(cluster.get_directory(0).join("store")).unwrap();
+    assert_error(ServerHandle::start(cluster.get_options(0)), "store\": No such file");
+    fs::create_dir(cluster.get_directory(0).join("store")).unwrap();
     assert_error(ServerHandle::start(cluster.get_options(0)), "cannot open the store");
 }
 
