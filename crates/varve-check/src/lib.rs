@@ -3,7 +3,9 @@
 //! - [`model`]: a sequential reference model of the namespace.
 //! - [`history`]: a record of what clients sent and received.
 //! - [`linearizability`]: checks a history against the model.
+//! - [`workload`]: random contended operations that record a history.
 
 pub mod history;
 pub mod linearizability;
 pub mod model;
+pub mod workload;

@@ -17,9 +17,10 @@ use super::description::describe_operation;
 use super::operation::Operation;
 use crate::model::{InitialState, Model, Update};
 
-/// Applying an unknown change ranks like losing this many ordered operations, so that other orders
-/// of the recent known operations are tried first.
-const UNKNOWN_CHANGE_PENALTY: i64 = 24;
+/// Applying an unknown change lowers a state's priority as much as this many unordered operations:
+/// a little if it makes the due operation valid, and more if it is only a guess.
+const ENABLING_PENALTY: i64 = 8;
+const GUESS_PENALTY: i64 = 100;
 const EXPLANATION_OPERATION_COUNT: usize = 12;
 
 pub(super) struct Summary {
@@ -39,6 +40,8 @@ struct State {
     /// Sum of the hashes of the ordered operations that have a result.
     known_digest: u128,
     applied_unknowns: Vec<usize>,
+    /// Sum of the penalties of `applied_unknowns`.
+    penalty: i64,
 }
 
 struct Search<'a> {
@@ -111,6 +114,7 @@ impl<'a> Search<'a> {
             due_position: 0,
             known_digest: 0,
             applied_unknowns: Vec::new(),
+            penalty: 0,
         };
         Self {
             is_ordered: vec![false; operations.len()],
@@ -205,8 +209,15 @@ impl<'a> Search<'a> {
             state.due_position += 1;
         }
 
+        let due = &self.operations[self.by_end_time[parent.due_position]];
+        let is_unknown = self.operations[operation].is_unknown();
+        let was_blocked = is_unknown && due.judge_call(&self.model).is_err();
         self.model.swap_updates(&mut state.updates);
         let digest = self.model.get_digest().wrapping_add(state.known_digest);
+        if is_unknown {
+            let is_enabling = was_blocked && due.judge_call(&self.model).is_ok();
+            state.penalty += if is_enabling { ENABLING_PENALTY } else { GUESS_PENALTY };
+        }
         self.model.swap_updates(&mut state.updates);
         let equal_states = self.states_by_digest.entry(digest).or_default();
         let is_dominated = equal_states.iter().any(|other| {
@@ -222,8 +233,7 @@ impl<'a> Search<'a> {
         let early_change_count = (self.overlapping.get(state.due_position).into_iter().flatten())
             .filter(|index| is_ordered(index) && !self.operations[**index].is_read_only())
             .count();
-        let penalty = early_change_count as i64
-            + UNKNOWN_CHANGE_PENALTY * state.applied_unknowns.len() as i64;
+        let penalty = early_change_count as i64 + state.penalty;
         self.queue.push((state.due_position as i64 - penalty, self.states.len()));
         self.states.push(state);
     }

@@ -1,0 +1,6 @@
+//! Tests of the reference model and the history checker.
+
+mod concurrent_histories;
+mod known_histories;
+mod linux;
+mod linux_comparison;

@@ -1,0 +1,28 @@
+# Searching for a linearization
+
+**Problem.** Fault runs leave changes without a reply. Each may take effect once, at any later time, so
+a plain depth-first search tries every subset of them whenever it backtracks.
+
+**Test data.** The contended workload (4 names, 6 directories, 4 users) on a local Linux directory, behind
+random delays and message loss (`crates/varve-check/tests/model/concurrent_histories.rs`). 12 seeds per
+row, one thread, on a busy 32-core machine. Every history is linearizable.
+
+**Design.** Best-first search over one model with reversible updates. Only operations that conflict with
+the next one to end are tried, matching reads are ordered at once, and a state is skipped if it was
+reached before with fewer unknown changes. Verdicts on 1,000 short histories, valid and invalid, equal
+those of a search without reductions.
+
+| Priority of a state that applies an unknown change | 16 callers, 3,000 operations, about 175 unknown |
+|---|---|
+| A constant penalty of 24 operations | 7 of 12 found within 300,000 states |
+| 8 if it makes the blocked operation valid, otherwise 100 (chosen) | 11 of 12 within 100,000 states, in 0.2 to 2.6 s |
+
+With the chosen penalties, 600 operations with about 50 unknown take 3 to 21 ms, and 30,000 operations
+with about 200 unknown take 0.9 to 5.1 s.
+
+**What failed.** With the constant penalty and 30% loss in each direction, no search finished within
+300,000 states. The checker reports that as inconclusive, never as a pass.
+
+**Inode numbers of unknown creations.** Branching over the unexplained numbers in the history would defer
+the discovery of a wrong guess. The model instead gives the inode a placeholder, and the first read that
+returns it assigns the number.
