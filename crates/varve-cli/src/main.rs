@@ -1,9 +1,15 @@
 //! The `varve` binary: parses the command line and dispatches.
 
+mod client;
 mod cluster;
+mod file;
 mod manual;
 mod setup;
+mod text;
+mod tree;
+mod users;
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -30,14 +36,25 @@ enum Command {
     Mds(varve_mds::MdsArgs),
     /// Run one data server in the foreground
     Data(varve_data::DataArgs),
+    #[command(flatten)]
+    File(file::FileCommand),
+    /// List a tree, or search it, in parallel
+    Find(tree::find::FindArgs),
+    /// Sum the sizes and count the inodes of trees, in parallel
+    Du(tree::du::DuArgs),
     /// Print a shell's completion script
     Completions(manual::CompletionsArgs),
     /// Write the man pages to a directory
     Manual(manual::ManualArgs),
 }
 
-fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    let result = match command {
+        // These print their own errors, and continue.
+        Command::File(command) => return file::run_file_command(command),
+        Command::Find(args) => return tree::find::run_find(args),
+        Command::Du(args) => return tree::du::run_du(args),
+
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Init(args) => setup::run_init(args),
         Command::Format(args) => setup::run_format(args),
@@ -45,7 +62,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Data(args) => varve_data::run_data_server(args),
         Command::Completions(args) => manual::run_completions(args, Command::command()),
         Command::Manual(args) => manual::run_manual(args, Command::command()),
-    }
+    };
+    result.map(|()| ExitCode::SUCCESS)
 }
 
 /// Sends log records to stderr, one line each. `VARVE_LOG` selects levels, as in `varve_mds=debug`.
@@ -59,13 +77,24 @@ fn start_logging() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn main() -> ExitCode {
-    let command = Command::parse();
-    match start_logging().and_then(|()| run_command(command)) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("varve: {error:#}");
-            ExitCode::FAILURE
-        }
+/// Moves connection options that precede the command's name to after it.
+fn reorder_arguments(mut arguments: Vec<OsString>) -> Vec<OsString> {
+    let mut name_index = 1;
+    while let Some(argument) = arguments.get(name_index) {
+        name_index += match argument.to_string_lossy().split_inclusive('=').next() {
+            Some("--config" | "--timeout") => 2,
+            Some("--config=" | "--timeout=") => 1,
+            _ => {
+                arguments[1..=name_index].rotate_right(1);
+                break;
+            }
+        };
     }
+    arguments
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse_from(reorder_arguments(std::env::args_os().collect()));
+    let result = start_logging().and_then(|()| run_command(command));
+    result.unwrap_or_else(|error| client::report_error(&error).into())
 }

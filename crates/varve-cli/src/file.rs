@@ -1,0 +1,85 @@
+//! The commands that behave as their Unix namesakes.
+
+mod attributes;
+mod change_runner;
+mod create;
+mod inspect;
+mod layout;
+mod mode;
+mod names;
+mod remove;
+mod request_file;
+
+use std::process::ExitCode;
+
+use varve_client::{Client, Error, Symlinks};
+use varve_proto::{Errno, Node};
+
+use crate::client::find_client_error;
+use crate::text::VarvePath;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum FileCommand {
+    /// Make directories
+    Mkdir(create::MkdirArgs),
+    /// Create files, or set their times to now
+    Touch(create::TouchArgs),
+    /// List directories, one name per line
+    Ls(inspect::LsArgs),
+    /// Show the attributes of files
+    Stat(inspect::StatArgs),
+    /// Print the targets of symbolic links
+    Readlink(inspect::ReadlinkArgs),
+    /// Rename or move files and directories, atomically
+    Mv(names::MvArgs),
+    /// Make hard or symbolic links
+    Ln(names::LnArgs),
+    /// Remove files, or trees in parallel
+    Rm(remove::RmArgs),
+    /// Remove empty directories
+    Rmdir(remove::RmdirArgs),
+    /// Change modes
+    Chmod(attributes::ChmodArgs),
+    /// Change owners and groups
+    Chown(attributes::ChownArgs),
+    /// Show which servers hold a directory, or set the default for its new subdirectories
+    Layout(layout::LayoutArgs),
+}
+
+pub(crate) fn run_file_command(command: FileCommand) -> anyhow::Result<ExitCode> {
+    match command {
+        FileCommand::Mkdir(args) => create::run_mkdir(args),
+        FileCommand::Touch(args) => create::run_touch(args),
+        FileCommand::Ls(args) => inspect::run_ls(args),
+        FileCommand::Stat(args) => inspect::run_stat(args),
+        FileCommand::Readlink(args) => inspect::run_readlink(args),
+        FileCommand::Mv(args) => names::run_mv(args),
+        FileCommand::Ln(args) => names::run_ln(args),
+        FileCommand::Rm(args) => remove::run_rm(args),
+        FileCommand::Rmdir(args) => remove::run_rmdir(args),
+        FileCommand::Chmod(args) => attributes::run_chmod(args),
+        FileCommand::Chown(args) => attributes::run_chown(args),
+        FileCommand::Layout(args) => layout::run_layout(args),
+    }
+}
+
+/// Returns what `path` names, or `None` if it does not exist.
+async fn find_node(
+    client: &Client,
+    path: &VarvePath,
+    symlinks: Symlinks,
+) -> Result<Option<Node>, Error> {
+    match client.resolve_path(path, symlinks).await {
+        Err(Error::Errno(Errno::ENOENT)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn has_errno(result: &anyhow::Result<()>, errno: Errno) -> bool {
+    result.as_ref().err().and_then(find_client_error).is_some_and(|error| *error == errno)
+}
+
+/// Treats `errno` as success if `is_ignored`.
+fn ignore_errno(result: anyhow::Result<()>, errno: Errno, is_ignored: bool) -> anyhow::Result<()> {
+    if is_ignored && has_errno(&result, errno) { Ok(()) } else { result }
+}

@@ -1,0 +1,128 @@
+//! `varve chmod` and `varve chown`.
+
+use std::process::ExitCode;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use serde::Serialize;
+use varve_client::{Client, Error, Symlinks};
+use varve_proto::{AttributeChanges, Change, FileKind, Node};
+
+use super::change_runner::ChangeArgs;
+use super::mode::{ModeChange, read_umask};
+use crate::text::VarvePath;
+use crate::tree::{Entry, Visitor, walk_paths};
+use crate::users::{parse_group, parse_user};
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct ChmodArgs {
+    /// An octal mode, or clauses such as u+x,go=rX
+    #[arg(allow_hyphen_values = true)]
+    mode: ModeChange,
+    #[command(flatten)]
+    targets: Targets,
+}
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct ChownArgs {
+    /// Names or numbers
+    #[arg(value_name = "[USER][:GROUP]")]
+    owner: Owner,
+    #[command(flatten)]
+    targets: Targets,
+}
+
+#[derive(clap::Args, Serialize)]
+struct Targets {
+    /// Change whole trees, in parallel. Symbolic links in them are not followed
+    #[arg(short = 'R', long, conflicts_with = "request_file")]
+    recursive: bool,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    #[serde(skip)]
+    change: ChangeArgs,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Owner {
+    uid: Option<u32>,
+    gid: Option<u32>,
+}
+
+impl FromStr for Owner {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (user, group) =
+            text.split_once(':').map_or((text, None), |(user, group)| (user, Some(group)));
+        let uid = (!user.is_empty() || group.is_none()).then(|| parse_user(user)).transpose()?;
+        Ok(Self { uid, gid: group.map(parse_group).transpose()? })
+    }
+}
+
+enum Update {
+    Mode { change: ModeChange, umask: u16 },
+    Owner(Owner),
+}
+
+pub(super) fn run_chmod(args: ChmodArgs) -> anyhow::Result<ExitCode> {
+    let update = Update::Mode { change: args.mode.clone(), umask: read_umask() };
+    run_update("chmod", &args, &args.targets, update)
+}
+
+pub(super) fn run_chown(args: ChownArgs) -> anyhow::Result<ExitCode> {
+    run_update("chown", &args, &args.targets, Update::Owner(args.owner))
+}
+
+fn run_update(
+    name: &str,
+    arguments: &impl Serialize,
+    targets: &Targets,
+    update: Update,
+) -> anyhow::Result<ExitCode> {
+    if targets.recursive {
+        let client_args = &targets.change.client;
+        return walk_paths(client_args, &targets.paths, Symlinks::Follow, Arc::new(update));
+    }
+    targets.change.run_operands(name, arguments, &targets.paths, async |step, path| {
+        let client = step.client;
+        let plan = async || {
+            let node = client.resolve_path(path, Symlinks::Follow).await?;
+            Ok(update.plan_change(client, node).await?)
+        };
+        step.apply_change(plan).await.with_context(|| format!("cannot {name} '{path}'"))
+    })
+}
+
+impl Update {
+    async fn plan_change(&self, client: &Client, node: Node) -> Result<Option<Change>, Error> {
+        let mut changes = AttributeChanges::default();
+        match self {
+            Self::Owner(owner) => (changes.uid, changes.gid) = (owner.uid, owner.gid),
+            Self::Mode { .. } if matches!(node, Node::File(file) if file.kind == FileKind::Symlink) =>
+            {
+                return Ok(None);
+            }
+            Self::Mode { change: ModeChange::Octal(mode), .. } => changes.mode = Some(*mode),
+            Self::Mode { change, umask } => {
+                let current_mode = client.get_permissions_of(node).await?.mode;
+                changes.mode = Some(change.compute_mode(current_mode, node.is_directory(), *umask));
+            }
+        }
+        Ok(Some(Change::SetAttributes { node, changes }))
+    }
+}
+
+impl Visitor for Update {
+    const VERB: &str = "change";
+    type Output = ();
+
+    async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
+        if let Some(change) = self.plan_change(client, entry.node).await? {
+            client.change(change).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,128 @@
+//! Runs the steps of a changing command, with or without a request file.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use serde::Serialize;
+use varve_client::{Client, Error};
+use varve_proto::{Change, Errno};
+
+use super::request_file::{RequestFile, Step};
+use crate::client::{ClientArgs, Failures, find_client_error};
+
+#[derive(clap::Args)]
+pub(super) struct ChangeArgs {
+    /// Save the request here before sending it. Running the command again submits that same
+    /// request, which is applied at most once
+    #[arg(long, value_name = "FILE")]
+    request_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub client: ClientArgs,
+}
+
+pub(super) struct ChangeRunner {
+    request_file: Option<RequestFile>,
+    pub failures: Arc<Failures>,
+}
+
+impl ChangeArgs {
+    /// `name` and `arguments` identify the command in its request file.
+    pub(super) fn create_runner(
+        &self,
+        name: &str,
+        arguments: &impl Serialize,
+    ) -> anyhow::Result<ChangeRunner> {
+        let open_file = |path| RequestFile::open(path, serde_json::json!({ name: arguments }));
+        let request_file = self.request_file.as_deref().map(open_file).transpose()?;
+        Ok(ChangeRunner { request_file, failures: Arc::default() })
+    }
+
+    /// Calls `run_operand` for each of `operands`, and continues after failures.
+    pub(super) fn run_operands<T>(
+        &self,
+        name: &str,
+        arguments: &impl Serialize,
+        operands: &[T],
+        run_operand: impl AsyncFn(StepRunner<'_>, &T) -> anyhow::Result<()>,
+    ) -> anyhow::Result<ExitCode> {
+        let mut runner = self.create_runner(name, arguments)?;
+        self.client.run_with_client(async |client| {
+            for (index, operand) in operands.iter().enumerate() {
+                let result = run_operand(runner.start_step(client, index), operand).await;
+                runner.failures.check_result(result);
+            }
+            Ok(runner.failures.get_exit_code())
+        })
+    }
+}
+
+impl ChangeRunner {
+    pub(super) fn start_step<'a>(&'a mut self, client: &'a Client, index: usize) -> StepRunner<'a> {
+        StepRunner { client, request_file: self.request_file.as_mut(), index }
+    }
+}
+
+/// Performs the one change of one operand.
+pub(super) struct StepRunner<'a> {
+    pub client: &'a Client,
+    request_file: Option<&'a mut RequestFile>,
+    index: usize,
+}
+
+impl StepRunner<'_> {
+    /// Applies the change that `plan` returns, if any. A saved step replaces `plan`, whose
+    /// lookups could give another change now; so `plan` may make only idempotent changes itself.
+    pub(super) async fn apply_change(
+        self,
+        plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
+    ) -> anyhow::Result<()> {
+        let Some(request_file) = self.request_file else {
+            return apply_unsaved_change(self.client, plan).await;
+        };
+        let step = match request_file.get_step(self.index) {
+            Some(step) => step,
+            None => {
+                let step = create_step(self.client, plan().await).await?;
+                request_file.save_step(self.index, step.clone())?;
+                step
+            }
+        };
+        Ok(match step {
+            Step::Request(request) => self.client.submit_request(&request).await.map(drop),
+            Step::Finished(result) => result.map_err(Error::from),
+        }?)
+    }
+}
+
+async fn create_step(
+    client: &Client,
+    plan_result: anyhow::Result<Option<Change>>,
+) -> anyhow::Result<Step> {
+    match plan_result {
+        Ok(Some(change)) => Ok(Step::Request(client.prepare_request(change).await?.into())),
+        Ok(None) => Ok(Step::Finished(Ok(()))),
+        Err(error) => match find_client_error(&error) {
+            Some(&Error::Errno(errno)) => Ok(Step::Finished(Err(errno))),
+            _ => Err(error),
+        },
+    }
+}
+
+async fn apply_unsaved_change(
+    client: &Client,
+    plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
+) -> anyhow::Result<()> {
+    let mut failed_change = None;
+    while let Some(change) = plan().await? {
+        if failed_change.as_ref() == Some(&change) {
+            return Err(Error::from(Errno::ENOENT).into());
+        }
+        match client.change(change.clone()).await {
+            // A rename may have replaced an inode after its lookup, while the path existed.
+            Err(Error::Errno(Errno::ENOENT)) => failed_change = Some(change),
+            result => return Ok(result.map(drop)?),
+        }
+    }
+    Ok(())
+}

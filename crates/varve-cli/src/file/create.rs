@@ -1,0 +1,155 @@
+//! `varve mkdir` and `varve touch`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use varve_client::{Client, Error, PathChange, Symlinks};
+use varve_proto::limits::{MAX_SERVER_COUNT, MAX_SYMLINK_DEPTH};
+use varve_proto::{
+    AttributeChanges, Change, Errno, FileKind, LayoutRequest, NewFile, Node, ServerId, ServerSet,
+    TimeChange,
+};
+
+use super::change_runner::{ChangeArgs, StepRunner};
+use super::layout::parse_stripe_count;
+use super::mode::{ModeChange, read_umask};
+use super::{find_node, has_errno, ignore_errno};
+use crate::text::VarvePath;
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct MkdirArgs {
+    /// Make missing parents too, and accept an existing directory
+    #[arg(short, long)]
+    parents: bool,
+    /// The mode, as for chmod [default: 777 without the umask]
+    #[arg(short, long)]
+    mode: Option<ModeChange>,
+    /// 1 for a single directory, -1 for all reachable servers (at most 16), or an exact count
+    /// [default: the parent's default stripe count]
+    #[arg(long, value_name = "N", allow_negative_numbers = true, value_parser = parse_stripe_count)]
+    stripe_count: Option<i16>,
+    /// Exactly these metadata servers, counted from 0
+    #[arg(long, value_name = "I,J,...", value_delimiter = ',', conflicts_with = "stripe_count")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SERVER_COUNT as i64))]
+    servers: Vec<u8>,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    #[serde(skip)]
+    change: ChangeArgs,
+}
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct TouchArgs {
+    /// Create no file
+    #[arg(short = 'c', long)]
+    no_create: bool,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    #[serde(skip)]
+    change: ChangeArgs,
+}
+
+pub(super) fn run_mkdir(args: MkdirArgs) -> anyhow::Result<ExitCode> {
+    let umask = read_umask();
+    args.change.run_operands("mkdir", &args, &args.paths, async |step, path| {
+        (make_directory(&args, umask, step, path).await)
+            .with_context(|| format!("cannot create directory '{path}'"))
+    })
+}
+
+async fn make_directory(
+    args: &MkdirArgs,
+    umask: u16,
+    step: StepRunner<'_>,
+    path: &VarvePath,
+) -> anyhow::Result<()> {
+    let client = step.client;
+    let layout = args.get_layout()?;
+    let mode =
+        args.mode.as_ref().map_or(0o777 & !umask, |mode| mode.compute_mode(0o777, true, umask));
+    let is_directory = async || {
+        let node = find_node(client, path, Symlinks::Follow).await?;
+        Ok::<_, Error>(node.is_some_and(|node| node.is_directory()))
+    };
+    let plan = async || {
+        if args.parents {
+            if is_directory().await? {
+                return Ok(None);
+            }
+            if let Some(parent) = path.split_last().0 {
+                client.mkdir_all(parent, 0o777 & !umask | 0o300, LayoutRequest::Default).await?;
+            }
+        }
+        Ok(Some(client.resolve_change(PathChange::Mkdir { path: &path.0, mode, layout }).await?))
+    };
+    let result = step.apply_change(plan).await;
+    if args.parents && has_errno(&result, Errno::EEXIST) && is_directory().await? {
+        return Ok(());
+    }
+    result.map_err(|error| args.explain_error(client, error))
+}
+
+impl MkdirArgs {
+    fn get_layout(&self) -> anyhow::Result<LayoutRequest> {
+        let servers: ServerSet = self.servers.iter().map(|&index| ServerId(index)).collect();
+        ensure!(servers.len() == self.servers.len(), "--servers names a server twice");
+        Ok(match self.stripe_count {
+            Some(stripe_count) => LayoutRequest::StripeCount(stripe_count),
+            None if servers.is_empty() => LayoutRequest::Default,
+            None => LayoutRequest::Servers(servers),
+        })
+    }
+
+    /// Servers answer a layout that exceeds the cluster with a bare `EINVAL`.
+    fn explain_error(&self, client: &Client, error: anyhow::Error) -> anyhow::Error {
+        let server_count = client.get_server_count();
+        let has_excess = self.servers.iter().any(|&index| usize::from(index) >= server_count)
+            || self.stripe_count.is_some_and(|count| count > server_count as i16);
+        if !has_excess {
+            return error;
+        }
+        error.context(format!("the cluster has metadata servers 0 to {}", server_count - 1))
+    }
+}
+
+pub(super) fn run_touch(args: TouchArgs) -> anyhow::Result<ExitCode> {
+    let mode = (!args.no_create).then_some(0o666 & !read_umask());
+    args.change.run_operands("touch", &args, &args.paths, async |step, path| {
+        let client = step.client;
+        let result = step.apply_change(async || Ok(plan_touch(client, path, mode).await?)).await;
+        // A file that another client has just created has current times.
+        ignore_errno(result, Errno::EEXIST, true).with_context(|| format!("cannot touch '{path}'"))
+    })
+}
+
+/// `creation_mode` is `None` if a missing file is not to be created.
+async fn plan_touch(
+    client: &Client,
+    path: &VarvePath,
+    creation_mode: Option<u16>,
+) -> Result<Option<Change>, Error> {
+    let mut path = path.clone();
+    // Links are followed here, because the missing target of one is to be created.
+    for _ in 0..=MAX_SYMLINK_DEPTH {
+        match (find_node(client, &path, Symlinks::NoFollow).await?, creation_mode) {
+            (Some(Node::File(file)), _) if file.kind == FileKind::Symlink => {
+                path = path.resolve_link_target(&client.readlink_of(file).await?);
+            }
+            (Some(node), _) => {
+                let now = Some(TimeChange::Now);
+                let changes =
+                    AttributeChanges { access_time: now, modify_time: now, ..Default::default() };
+                return Ok(Some(Change::SetAttributes { node, changes }));
+            }
+            (None, Some(mode)) => {
+                let create = PathChange::Create { path: &path.0, file: NewFile::Regular, mode };
+                return client.resolve_change(create).await.map(Some);
+            }
+            (None, None) => return Ok(None),
+        }
+    }
+    Err(Errno::ELOOP.into())
+}

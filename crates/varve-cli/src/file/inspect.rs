@@ -1,0 +1,282 @@
+//! `varve ls`, `varve stat` and `varve readlink`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, bail};
+use clap::error::ErrorKind;
+use futures::{StreamExt, TryStreamExt, stream};
+use varve_client::{Client, Error, Symlinks};
+use varve_proto::{Attributes, Errno, FileKind, Node, Timestamp};
+
+use super::mode::format_mode;
+use crate::client::{ClientArgs, Failures};
+use crate::text::{
+    VarvePath, align_columns, append_record, describe_type, escape_bytes, format_time, write_stdout,
+};
+
+const CONCURRENT_STAT_COUNT: usize = 1024;
+
+#[derive(clap::Args)]
+pub(crate) struct LsArgs {
+    /// Include names that start with a dot, and `.` and `..`
+    #[arg(short, long)]
+    all: bool,
+    /// Include names that start with a dot
+    #[arg(short = 'A', long)]
+    almost_all: bool,
+    /// Show mode, link count, owner, group, size and modification time
+    #[arg(short)]
+    long: bool,
+    /// List directories themselves, not their contents
+    #[arg(short, long)]
+    directory: bool,
+    /// Print one name per line, which is the default
+    #[arg(short = '1')]
+    one_per_line: bool,
+    /// End each name with NUL, and escape nothing
+    #[arg(long, conflicts_with = "long")]
+    zero: bool,
+    #[arg(default_value = "/", value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct StatArgs {
+    /// Follow a symbolic link in the last component
+    #[arg(short = 'L', long)]
+    dereference: bool,
+    /// Print FORMAT and a newline for each PATH. Directives: %n name, %F type, %a and %A mode,
+    /// %h links, %i inode, %u owner, %g group, %s size, %X %Y %Z times in seconds, %%
+    #[arg(short = 'c', long)]
+    format: Option<String>,
+    /// Print one JSON object, for one PATH
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ReadlinkArgs {
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+/// Prints what `describe_path` returns for each of `paths`, and continues after failures.
+fn print_each_path(
+    client_args: &ClientArgs,
+    verb: &str,
+    paths: &[VarvePath],
+    mut describe_path: impl AsyncFnMut(&Client, &VarvePath) -> anyhow::Result<Vec<u8>>,
+) -> anyhow::Result<ExitCode> {
+    client_args.run_with_client(async |client| {
+        let failures = Failures::default();
+        for path in paths {
+            let result = describe_path(client, path).await;
+            let result = result.with_context(|| format!("cannot {verb} '{path}'"));
+            failures.check_result(result).map_or(Ok(()), write_stdout)?;
+        }
+        Ok(failures.get_exit_code())
+    })
+}
+
+pub(super) fn run_ls(args: LsArgs) -> anyhow::Result<ExitCode> {
+    // Whether the previous operand had a heading.
+    let mut previous_has_heading = None;
+    print_each_path(&args.client, "list", &args.paths, async |client, path| {
+        let (entries, is_directory) = list_path(client, &args, path).await?;
+        let has_heading = is_directory && args.paths.len() > 1 && !args.zero;
+        let mut output = Vec::new();
+        if previous_has_heading.replace(has_heading).is_some_and(|previous| previous || has_heading)
+        {
+            output.push(b'\n');
+        }
+        if has_heading {
+            output.extend(format!("{path}:\n").bytes());
+        }
+        if args.long {
+            output.extend(format_long_listing(client, entries).await?.bytes());
+        } else {
+            entries.iter().for_each(|(name, _)| append_record(name, args.zero, &mut output));
+        }
+        Ok(output)
+    })
+}
+
+type NamedNode = (Vec<u8>, Node);
+
+/// Returns the sorted entries to show for `path`, and whether they are a directory's contents.
+async fn list_path(
+    client: &Client,
+    args: &LsArgs,
+    path: &VarvePath,
+) -> Result<(Vec<NamedNode>, bool), Error> {
+    let node = client.resolve_path(path, Symlinks::NoFollow).await?;
+    let directory = match node {
+        _ if args.directory => None,
+        Node::Directory(directory) => Some(directory),
+        Node::File(file) if file.kind == FileKind::Symlink && !args.long => {
+            match client.resolve_directory(path).await {
+                Err(Error::Errno(_)) => None,
+                result => Some(result?),
+            }
+        }
+        Node::File(_) => None,
+    };
+    let Some(directory) = directory else { return Ok((vec![(path.0.clone(), node)], false)) };
+
+    let entries = client.read_directory_of(directory).await?.collect_entries().await?;
+    let mut entries: Vec<_> = (entries.into_iter())
+        .filter(|entry| args.all || args.almost_all || !entry.name.as_bytes().starts_with(b"."))
+        .map(|entry| (entry.name.as_bytes().to_vec(), entry.node))
+        .collect();
+    if args.all {
+        let parent = client.resolve_path(path.join_name(b".."), Symlinks::Follow).await?;
+        entries.extend([(b".".into(), Node::Directory(directory)), (b"..".into(), parent)]);
+    }
+    entries.sort_unstable();
+    Ok((entries, true))
+}
+
+async fn format_long_listing(client: &Client, entries: Vec<NamedNode>) -> Result<String, Error> {
+    let format_row = async |(name, node): NamedNode| {
+        let (attributes, target) = match read_details(client, node).await {
+            // The file was removed after the listing's instant.
+            Err(Error::Errno(Errno::ENOENT)) => return Ok(String::new()),
+            result => result?,
+        };
+        let Attributes { link_count, permissions, size, modify_time, .. } = attributes;
+        Ok::<_, Error>(format!(
+            "{}\t{link_count}\t{}\t{}\t{size}\t{}\t{}{}\n",
+            format_mode(&attributes),
+            permissions.uid,
+            permissions.gid,
+            format_time(modify_time),
+            escape_bytes(&name),
+            target.map_or(String::new(), |target| format!(" -> {target}"))
+        ))
+    };
+    let rows = stream::iter(entries).map(format_row).buffered(CONCURRENT_STAT_COUNT);
+    Ok(align_columns(&rows.try_collect::<Vec<_>>().await?.concat()))
+}
+
+async fn read_details(
+    client: &Client,
+    node: Node,
+) -> Result<(Attributes, Option<VarvePath>), Error> {
+    futures::try_join!(client.get_attributes_of(node), read_target(client, node))
+}
+
+async fn read_target(client: &Client, node: Node) -> Result<Option<VarvePath>, Error> {
+    Ok(match node {
+        Node::File(file) if file.kind == FileKind::Symlink => {
+            Some(VarvePath(client.readlink_of(file).await?))
+        }
+        _ => None,
+    })
+}
+
+pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
+    if args.json && args.paths.len() > 1 {
+        clap::Error::raw(ErrorKind::TooManyValues, "--json takes one PATH\n").exit();
+    }
+    print_each_path(&args.client, "stat", &args.paths, async |client, path| {
+        let attributes =
+            if args.dereference { client.stat(path).await? } else { client.lstat(path).await? };
+        let text = match &args.format {
+            Some(format) => expand_format(format, path, &attributes)?,
+            None => {
+                let target = read_target(client, attributes.node).await?;
+                let format_details = if args.json { format_json } else { format_text };
+                format_details(path, &attributes, target)
+            }
+        };
+        Ok((text + "\n").into())
+    })
+}
+
+fn format_text(path: &VarvePath, attributes: &Attributes, target: Option<VarvePath>) -> String {
+    let Attributes { node, permissions, link_count, size, .. } = *attributes;
+    [
+        format!("  File: {path}{}", target.map_or(String::new(), |target| format!(" -> {target}"))),
+        format!("  Type: {}", describe_type(node).1),
+        format!("  Size: {size}"),
+        format!(" Inode: {}", node.get_inode()),
+        format!("Server: {}", node.get_inode().get_home()),
+        format!(" Links: {link_count}"),
+        format!("  Mode: {:04o} ({})", permissions.mode, format_mode(attributes)),
+        format!("   Uid: {}", permissions.uid),
+        format!("   Gid: {}", permissions.gid),
+        format!("Access: {}", format_time(attributes.access_time)),
+        format!("Modify: {}", format_time(attributes.modify_time)),
+        format!("Change: {}", format_time(attributes.change_time)),
+    ]
+    .join("\n")
+}
+
+fn format_json(path: &VarvePath, attributes: &Attributes, target: Option<VarvePath>) -> String {
+    let Attributes { node, permissions, .. } = *attributes;
+    let object = serde_json::json!({
+        "path": path,
+        "type": describe_type(node).1,
+        "target": target,
+        "size": attributes.size,
+        "inode": node.get_inode(),
+        "server": node.get_inode().get_home(),
+        "link_count": attributes.link_count,
+        "mode": format!("{:04o}", permissions.mode),
+        "uid": permissions.uid,
+        "gid": permissions.gid,
+        "access_time_ns": attributes.access_time.0,
+        "modify_time_ns": attributes.modify_time.0,
+        "change_time_ns": attributes.change_time.0,
+    });
+    object.to_string()
+}
+
+fn expand_format(
+    format: &str,
+    path: &VarvePath,
+    attributes: &Attributes,
+) -> anyhow::Result<String> {
+    let format_seconds = |time: Timestamp| time.0.div_euclid(1_000_000_000).to_string();
+    let mut text = String::new();
+    let mut characters = format.chars();
+    while let Some(character) = characters.next() {
+        if character != '%' {
+            text.push(character);
+            continue;
+        }
+        text += &match characters.next().unwrap_or('%') {
+            '%' => "%".into(),
+            'n' => path.to_string(),
+            'F' => describe_type(attributes.node).1.into(),
+            'a' => format!("{:o}", attributes.permissions.mode),
+            'A' => format_mode(attributes),
+            'h' => attributes.link_count.to_string(),
+            'i' => attributes.node.get_inode().to_string(),
+            'u' => attributes.permissions.uid.to_string(),
+            'g' => attributes.permissions.gid.to_string(),
+            's' => attributes.size.to_string(),
+            'X' => format_seconds(attributes.access_time),
+            'Y' => format_seconds(attributes.modify_time),
+            'Z' => format_seconds(attributes.change_time),
+            directive => bail!("--format has the unknown directive %{directive}"),
+        };
+    }
+    Ok(text)
+}
+
+pub(super) fn run_readlink(args: ReadlinkArgs) -> anyhow::Result<ExitCode> {
+    print_each_path(&args.client, "read the link", &args.paths, async |client, path| {
+        let mut output = Vec::new();
+        append_record(&client.readlink(path).await?, false, &mut output);
+        Ok(output)
+    })
+}

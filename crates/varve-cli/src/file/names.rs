@@ -1,0 +1,135 @@
+//! `varve mv` and `varve ln`.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use varve_client::{Client, Error, PathChange, Symlinks};
+use varve_proto::{Change, Errno, NewFile, Node};
+
+use super::change_runner::ChangeArgs;
+use super::{find_node, ignore_errno};
+use crate::text::VarvePath;
+
+#[derive(clap::Args, Serialize)]
+struct Operands {
+    /// Treat DESTINATION as the new name even if it is a directory
+    #[arg(short = 'T', long)]
+    no_target_directory: bool,
+    #[arg(required = true, value_name = "SOURCE")]
+    sources: Vec<VarvePath>,
+    /// The new name, or a directory that receives each SOURCE under its last component
+    destination: VarvePath,
+}
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct MvArgs {
+    /// Leave an existing destination, and its source, as they are
+    #[arg(short, long)]
+    no_clobber: bool,
+    /// Replace an existing destination, which is the default
+    #[arg(short, long, overrides_with = "no_clobber")]
+    force: bool,
+    #[command(flatten)]
+    operands: Operands,
+    #[command(flatten)]
+    #[serde(skip)]
+    change: ChangeArgs,
+}
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct LnArgs {
+    /// Make symbolic links whose contents are SOURCE
+    #[arg(short, long)]
+    symbolic: bool,
+    /// Remove an existing destination first
+    #[arg(short, long)]
+    force: bool,
+    /// Treat a DESTINATION that is a symbolic link to a directory as the new name
+    #[arg(short, long)]
+    no_dereference: bool,
+    #[command(flatten)]
+    operands: Operands,
+    #[command(flatten)]
+    #[serde(skip)]
+    change: ChangeArgs,
+}
+
+impl Operands {
+    /// Returns the new name of `source`.
+    async fn resolve_target(
+        &self,
+        client: &Client,
+        source: &VarvePath,
+        symlinks: Symlinks,
+    ) -> anyhow::Result<VarvePath> {
+        if self.no_target_directory {
+            ensure!(self.sources.len() == 1, "-T takes one source");
+            return Ok(self.destination.clone());
+        }
+        match find_node(client, &self.destination, symlinks).await? {
+            Some(Node::Directory(_)) => {
+                let name = source.split_last().1;
+                let is_repeated = |other: &&VarvePath| other.split_last().1 == name;
+                // Otherwise the second source would replace the first.
+                let first_source = self.sources.iter().find(is_repeated).unwrap_or(source);
+                ensure!(first_source == source, "'{first_source}' has the same last component");
+                Ok(self.destination.join_name(name))
+            }
+            _ if self.sources.len() == 1 => Ok(self.destination.clone()),
+            Some(_) => Err(Error::from(Errno::ENOTDIR).into()),
+            None => Err(Error::from(Errno::ENOENT).into()),
+        }
+    }
+}
+
+pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
+    let (operands, no_replace) = (&args.operands, args.no_clobber);
+    args.change.run_operands("mv", &args, &operands.sources, async |step, source| {
+        let client = step.client;
+        let plan = async || {
+            let target = operands.resolve_target(client, source, Symlinks::Follow).await?;
+            let rename = PathChange::Rename { source: &source.0, target: &target.0, no_replace };
+            Ok(Some(client.resolve_change(rename).await?))
+        };
+        ignore_errno(step.apply_change(plan).await, Errno::EEXIST, no_replace)
+            .with_context(|| format!("cannot move '{source}' to '{}'", operands.destination))
+    })
+}
+
+pub(super) fn run_ln(args: LnArgs) -> anyhow::Result<ExitCode> {
+    let destination = &args.operands.destination;
+    args.change.run_operands("ln", &args, &args.operands.sources, async |step, source| {
+        let client = step.client;
+        (step.apply_change(async || plan_link(client, &args, source).await).await)
+            .with_context(|| format!("cannot link '{destination}' to '{source}'"))
+    })
+}
+
+async fn plan_link(
+    client: &Client,
+    args: &LnArgs,
+    source: &VarvePath,
+) -> anyhow::Result<Option<Change>> {
+    let symlinks = if args.no_dereference { Symlinks::NoFollow } else { Symlinks::Follow };
+    let target = args.operands.resolve_target(client, source, symlinks).await?;
+    let (change, source) = if args.symbolic {
+        let file = NewFile::Symlink { target: source.0.clone() };
+        let create = PathChange::Create { path: &target.0, file, mode: 0o777 };
+        (client.resolve_change(create).await?, target.resolve_link_target(&source.0))
+    } else {
+        let link = PathChange::Link { source: &source.0, target: &target.0 };
+        (client.resolve_change(link).await?, source.clone())
+    };
+    if args.force {
+        let target_entry = client.resolve_parent(&target).await?;
+        match client.resolve_parent(&source).await {
+            Ok(source_entry) => ensure!(source_entry != target_entry, "they are the same file"),
+            Err(Error::Errno(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let result = client.unlink_at(target_entry.0, target_entry.1).await;
+        ignore_errno(result.map(drop).map_err(Into::into), Errno::ENOENT, true)?;
+    }
+    Ok(Some(change))
+}

@@ -1,0 +1,128 @@
+//! `varve rm` and `varve rmdir`.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+use varve_client::{Client, Error, PathChange, Symlinks};
+use varve_proto::{Change, Errno, Node};
+
+use super::change_runner::ChangeArgs;
+use super::{find_node, ignore_errno};
+use crate::text::VarvePath;
+use crate::tree::{Entry, TreeWalker, Visitor, get_thread_count};
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct RmArgs {
+    /// Remove directories with their contents, in parallel
+    #[arg(short, short_alias = 'R', long)]
+    recursive: bool,
+    /// Accept paths that do not exist
+    #[arg(short, long)]
+    force: bool,
+    /// Remove empty directories too
+    #[arg(short = 'd', long = "dir")]
+    removes_directories: bool,
+    #[arg(required_unless_present = "force", value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    #[serde(skip)]
+    change: ChangeArgs,
+}
+
+#[derive(clap::Args, Serialize)]
+pub(crate) struct RmdirArgs {
+    /// Then remove each parent that PATH names
+    #[arg(short, long)]
+    parents: bool,
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    #[serde(skip)]
+    change: ChangeArgs,
+}
+
+pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
+    let mut runner = args.change.create_runner("rm", &args)?;
+    let thread_count = if args.recursive { get_thread_count() } else { 1 };
+    args.change.client.run_with_clients(thread_count, async |clients| {
+        let walker = TreeWalker::new(clients, Arc::new(Remover), runner.failures.clone());
+        for (index, path) in args.paths.iter().enumerate() {
+            let plan = async || plan_removal(&clients[0], &walker, &args, path).await;
+            let result = runner.start_step(&clients[0], index).apply_change(plan).await;
+            let result = ignore_errno(result, Errno::ENOENT, args.force);
+            walker.check_result(result.with_context(|| format!("cannot remove '{path}'")));
+        }
+        Ok(runner.failures.get_exit_code())
+    })
+}
+
+/// Removes the contents of a tree, and returns the change that removes `path` itself.
+async fn plan_removal(
+    client: &Client,
+    walker: &Arc<TreeWalker<Remover>>,
+    args: &RmArgs,
+    path: &VarvePath,
+) -> anyhow::Result<Option<Change>> {
+    if args.recursive || args.removes_directories {
+        // Without trailing slashes, so that a link to a directory is never followed.
+        let (parent, name) = path.split_last();
+        let is_named = path.0.is_empty() || !matches!(name, b"" | b"." | b"..");
+        ensure!(is_named, "the root, '.' and '..' are never removed");
+        let entry_path = parent.map_or(VarvePath(name.into()), |parent| parent.join_name(name));
+        if let Some(Node::Directory(directory)) =
+            find_node(client, &entry_path, Symlinks::NoFollow).await?
+        {
+            // Resolved first: the path may lead through entries that the walk removes.
+            let rmdir = client.resolve_change(PathChange::Rmdir { path: &path.0 }).await?;
+            if args.recursive {
+                walker.walk_directory(path, directory).await?;
+            }
+            return Ok(Some(rmdir));
+        }
+    }
+    Ok(Some(client.resolve_change(PathChange::Unlink { path: &path.0 }).await?))
+}
+
+struct Remover;
+
+impl Visitor for Remover {
+    const VERB: &str = "remove";
+    type Output = ();
+
+    async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
+        if !entry.node.is_directory() {
+            let (parent, name) = entry.resolve_location(client).await?;
+            client.unlink_at(parent, name).await?;
+        }
+        Ok(())
+    }
+
+    async fn leave_directory(&self, client: &Client, entry: Entry<'_>) -> Result<(), Error> {
+        let (parent, name) = entry.resolve_location(client).await?;
+        client.rmdir_at(parent, name).await.map(drop)
+    }
+}
+
+pub(super) fn run_rmdir(args: RmdirArgs) -> anyhow::Result<ExitCode> {
+    let mut runner = args.change.create_runner("rmdir", &args)?;
+    args.change.client.run_with_client(async |client| {
+        let mut step_count = 0;
+        for path in &args.paths {
+            let get_parent = |path: &VarvePath| path.split_last().0.filter(|_| args.parents);
+            let chain: Vec<_> = std::iter::successors(Some(path.clone()), get_parent).collect();
+            for (index, path) in (step_count..).zip(&chain) {
+                let rmdir = || PathChange::Rmdir { path: &path.0 };
+                let plan = async || Ok(Some(client.resolve_change(rmdir()).await?));
+                let result = runner.start_step(client, index).apply_change(plan).await;
+                let result = result.with_context(|| format!("cannot remove directory '{path}'"));
+                if runner.failures.check_result(result).is_none() {
+                    break;
+                }
+            }
+            step_count += chain.len();
+        }
+        Ok(runner.failures.get_exit_code())
+    })
+}

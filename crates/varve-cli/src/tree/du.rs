@@ -1,0 +1,131 @@
+//! `varve du`.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use indicatif::BinaryBytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use serde::Serialize;
+use varve_client::{Client, Error, Symlinks};
+use varve_proto::InodeId;
+
+use super::{Entry, TreeWalker, Visitor, get_thread_count};
+use crate::client::{ClientArgs, Failures};
+use crate::text::{VarvePath, write_json, write_stdout};
+
+#[derive(clap::Args)]
+#[command(disable_help_flag = true)]
+pub(crate) struct DuArgs {
+    /// Print sizes with units
+    #[arg(short, long)]
+    human_readable: bool,
+    /// Print the count of inodes instead of bytes
+    #[arg(long)]
+    inodes: bool,
+    /// Print one total per PATH, which is the default
+    #[arg(short, long)]
+    summarize: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Print help
+    #[arg(long, action = clap::ArgAction::Help)]
+    help: Option<bool>,
+    #[arg(default_value = "/", value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Default, Serialize)]
+struct Usage {
+    /// The sum of the sizes of all inodes other than directories.
+    bytes: u64,
+    file_count: u64,
+    directory_count: u64,
+}
+
+#[derive(Serialize)]
+struct PathUsage<'a> {
+    path: &'a VarvePath,
+    #[serde(flatten)]
+    usage: Usage,
+}
+
+#[derive(Default)]
+struct Totals {
+    usage: Usage,
+    /// Counted files with several links.
+    linked_files: FxHashSet<InodeId>,
+}
+
+struct UsageCounter(Mutex<Totals>);
+
+struct FileUsage {
+    size: u64,
+    link_count: u32,
+}
+
+impl Visitor for UsageCounter {
+    const VERB: &str = "access";
+    /// `None` for a directory.
+    type Output = Option<FileUsage>;
+
+    async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<Self::Output, Error> {
+        if entry.node.is_directory() {
+            return Ok(None);
+        }
+        let attributes = client.get_attributes_of(entry.node).await?;
+        Ok(Some(FileUsage { size: attributes.size, link_count: attributes.link_count }))
+    }
+
+    fn finish_batch(&self, outputs: Vec<(Entry<'_>, Self::Output)>) -> anyhow::Result<()> {
+        let Totals { usage, linked_files } = &mut *self.0.lock();
+        for (entry, output) in outputs {
+            let Some(FileUsage { size, link_count }) = output else {
+                usage.directory_count += 1;
+                continue;
+            };
+            if link_count < 2 || linked_files.insert(entry.node.get_inode()) {
+                usage.file_count += 1;
+                usage.bytes = usage.bytes.saturating_add(size);
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn run_du(args: DuArgs) -> anyhow::Result<ExitCode> {
+    args.client.run_with_clients(get_thread_count(), async |clients| {
+        let failures = Arc::new(Failures::default());
+        let mut results = Vec::new();
+        for path in &args.paths {
+            let counter = Arc::new(UsageCounter(Mutex::default()));
+            let walker = TreeWalker::new(clients, counter.clone(), failures.clone());
+            if walker.walk_path(path, Symlinks::NoFollow).await? {
+                results
+                    .push(PathUsage { path, usage: std::mem::take(&mut counter.0.lock().usage) });
+            }
+            walker.progress.finish_and_clear();
+        }
+        if args.json {
+            write_json(&serde_json::json!({ "paths": results }))?;
+        } else {
+            write_stdout(
+                results.iter().map(|result| format_usage(&args, result)).collect::<String>(),
+            )?;
+        }
+        Ok(failures.get_exit_code())
+    })
+}
+
+fn format_usage(args: &DuArgs, PathUsage { path, usage }: &PathUsage<'_>) -> String {
+    if args.inodes {
+        format!("{}\t{path}\n", usage.file_count + usage.directory_count)
+    } else if args.human_readable {
+        format!("{}\t{path}\n", BinaryBytes(usage.bytes))
+    } else {
+        format!("{}\t{path}\n", usage.bytes)
+    }
+}

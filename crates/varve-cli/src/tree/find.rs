@@ -1,0 +1,194 @@
+//! `varve find`.
+
+use std::ffi::CString;
+use std::io::Write;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use varve_client::{Client, Error, Symlinks};
+use varve_proto::{Attributes, Node, ServerId};
+
+use super::{Entry, Visitor, walk_paths};
+use crate::client::ClientArgs;
+use crate::text::{VarvePath, append_escaped, append_record, describe_type, write_stdout};
+use crate::users::{parse_group, parse_user};
+
+#[derive(clap::Args)]
+pub(crate) struct FindArgs {
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    options: FindOptions,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Args)]
+struct FindOptions {
+    /// Print the path, the type letter, and a regular file's link count or `-`. Leaves PATH out
+    #[arg(long)]
+    tsv: bool,
+    /// End each path with NUL, and escape nothing
+    #[arg(short = '0', long, conflicts_with = "tsv")]
+    print0: bool,
+    /// Remove each match that is not a directory, and print only those
+    #[arg(long)]
+    delete: bool,
+    /// Descend at most this many levels below PATH
+    #[arg(long, value_name = "N")]
+    max_depth: Option<usize>,
+    #[command(flatten)]
+    filters: Filters,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Filters, all of which must hold")]
+struct Filters {
+    /// Regular file, directory, symbolic link, FIFO, socket, character or block device
+    #[arg(long = "type", value_name = "LETTER", value_delimiter = ',')]
+    #[arg(value_parser = ["f", "d", "l", "p", "s", "c", "b"])]
+    types: Vec<String>,
+    /// The last component matches this shell pattern
+    #[arg(long, value_name = "PATTERN", value_parser = |text: &str| CString::new(text))]
+    name: Option<CString>,
+    /// The inode, or a stripe of the directory, is on this metadata server
+    #[arg(long, value_name = "INDEX")]
+    server: Option<u8>,
+    /// The owner, by name or number
+    #[arg(long, value_parser = parse_user)]
+    user: Option<u32>,
+    /// The group, by name or number
+    #[arg(long, value_parser = parse_group)]
+    group: Option<u32>,
+    /// Modified longer ago than this, such as 90min or 30d
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    older_than: Option<Duration>,
+    /// Modified more recently than this
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    newer_than: Option<Duration>,
+    /// Not a directory, and at least this large, such as 4096, 10MB or 1GiB
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    min_size: Option<u64>,
+    /// Not a directory, and at most this large
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    max_size: Option<u64>,
+}
+
+fn parse_size(text: &str) -> Result<u64, String> {
+    Ok(text.parse::<bytesize::ByteSize>()?.as_u64())
+}
+
+impl Filters {
+    /// Applies the filters that need no more than the listing.
+    fn matches_entry(&self, entry: &Entry<'_>) -> bool {
+        let (type_letter, _) = describe_type(entry.node);
+        let servers = match entry.node {
+            Node::Directory(directory) => directory.servers,
+            Node::File(file) => file.inode.get_home().into(),
+        };
+        (self.types.is_empty() || self.types.iter().any(|text| text.starts_with(type_letter)))
+            && self.server.is_none_or(|server| servers.contains(ServerId(server)))
+            && !(entry.node.is_directory() && self.min_size.or(self.max_size).is_some())
+            && self.name.as_ref().is_none_or(|pattern| matches_pattern(pattern, entry.get_name()))
+    }
+
+    fn needs_attributes(&self) -> bool {
+        self.user.or(self.group).is_some()
+            || self.older_than.or(self.newer_than).is_some()
+            || self.min_size.or(self.max_size).is_some()
+    }
+
+    fn matches_attributes(&self, attributes: &Attributes, now: Duration) -> bool {
+        let age = now.as_nanos() as i128 - i128::from(attributes.modify_time.0);
+        self.user.is_none_or(|uid| attributes.permissions.uid == uid)
+            && self.group.is_none_or(|gid| attributes.permissions.gid == gid)
+            && self.older_than.is_none_or(|limit| age > limit.as_nanos() as i128)
+            && self.newer_than.is_none_or(|limit| age < limit.as_nanos() as i128)
+            && self.min_size.is_none_or(|limit| attributes.size >= limit)
+            && self.max_size.is_none_or(|limit| attributes.size <= limit)
+    }
+}
+
+fn matches_pattern(pattern: &CString, name: &[u8]) -> bool {
+    // SAFETY: both strings end in NUL and outlive the call.
+    CString::new(name)
+        .is_ok_and(|name| unsafe { libc::fnmatch(pattern.as_ptr(), name.as_ptr(), 0) == 0 })
+}
+
+struct Finder {
+    options: FindOptions,
+    /// The start of the command, since 1970.
+    now: Duration,
+}
+
+struct Match {
+    /// Set if the output shows it.
+    link_count: Option<u32>,
+}
+
+impl Visitor for Finder {
+    const VERB: &str = "access";
+    const IS_PRINTING: bool = true;
+    type Output = Option<Match>;
+
+    async fn visit_entry(&self, client: &Client, entry: Entry<'_>) -> Result<Option<Match>, Error> {
+        let FindOptions { tsv, delete, ref filters, .. } = self.options;
+        let is_left_out = tsv && entry.get_depth() == 0 || delete && entry.node.is_directory();
+        if is_left_out || !filters.matches_entry(&entry) {
+            return Ok(None);
+        }
+        let shows_link_count = tsv && describe_type(entry.node).0 == 'f';
+        let mut link_count = None;
+        if shows_link_count || filters.needs_attributes() {
+            let attributes = client.get_attributes_of(entry.node).await?;
+            if !filters.matches_attributes(&attributes, self.now) {
+                return Ok(None);
+            }
+            link_count = shows_link_count.then_some(attributes.link_count);
+        }
+        if delete && !Box::pin(delete_entry(client, entry)).await? {
+            return Ok(None);
+        }
+        Ok(Some(Match { link_count }))
+    }
+
+    fn finish_batch(&self, outputs: Vec<(Entry<'_>, Option<Match>)>) -> anyhow::Result<()> {
+        let mut lines = Vec::new();
+        for (entry, output) in outputs {
+            let Some(Match { link_count }) = output else { continue };
+            let path = entry.create_path();
+            if !self.options.tsv {
+                append_record(&path.0, self.options.print0, &mut lines);
+                continue;
+            }
+            append_escaped(&path.0, &mut lines);
+            let (type_letter, _) = describe_type(entry.node);
+            match link_count {
+                Some(link_count) => writeln!(lines, "\t{type_letter}\t{link_count}")?,
+                None => writeln!(lines, "\t{type_letter}\t-")?,
+            }
+        }
+        if lines.is_empty() { Ok(()) } else { write_stdout(lines) }
+    }
+
+    fn get_max_depth(&self) -> usize {
+        self.options.max_depth.unwrap_or(usize::MAX)
+    }
+}
+
+/// Returns false if the name has been given to another file since the listing's instant, which
+/// in a large directory can be minutes ago.
+async fn delete_entry(client: &Client, entry: Entry<'_>) -> Result<bool, Error> {
+    let (parent, name) = entry.resolve_location(client).await?;
+    let is_unchanged = client.lookup_at(parent, name.clone()).await? == entry.node;
+    if is_unchanged {
+        client.unlink_at(parent, name).await?;
+    }
+    Ok(is_unchanged)
+}
+
+pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {
+    let finder = Finder { options: args.options, now: SystemTime::UNIX_EPOCH.elapsed()? };
+    walk_paths(&args.client, &args.paths, Symlinks::NoFollow, Arc::new(finder))
+}
