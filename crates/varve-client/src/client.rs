@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use varve_proto::{
@@ -83,6 +83,8 @@ impl Changed {
 /// What all handles of one client share. The driver holds the engine but not this.
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
+    /// Set by the [`crate::Connector`]: the data path needs tokio.
+    pub(crate) data_service: OnceLock<Arc<crate::file::DataService>>,
 }
 
 impl Drop for Shared {
@@ -115,7 +117,11 @@ impl Client {
     /// Returns the client of an engine that the caller drives, with root's credentials.
     pub fn from_engine(engine: Arc<Engine>) -> Self {
         let timeout = engine.get_config().options.timeout;
-        Self { shared: Arc::new(Shared { engine }), credentials: Arc::default(), timeout }
+        Self {
+            shared: Arc::new(Shared { engine, data_service: OnceLock::new() }),
+            credentials: Arc::default(),
+            timeout,
+        }
     }
 
     /// Returns a handle that acts as `credentials`.

@@ -22,8 +22,11 @@ pub enum Error {
     /// never executed again.
     #[error("outcome unknown: the request ID has expired on metadata server {server}")]
     Expired { server: ServerId },
-    /// Nothing changed, and a retry cannot succeed: wrong credentials, a wrong cluster file, or a
-    /// request that was altered.
+    /// A read got no data, or buffered writes are not durable yet. The call may be repeated.
+    #[error("data server {server} {cause}")]
+    DataUnavailable { server: u16, cause: Cause },
+    /// Nothing changed, and a retry cannot succeed: wrong credentials, a wrong cluster file, a
+    /// request that was altered, or a data server whose disk has failed or was replaced.
     #[error("{0}")]
     Rejected(Arc<str>),
 }
@@ -53,9 +56,12 @@ impl fmt::Display for Cause {
 }
 
 impl Error {
-    /// Returns whether the failure is temporary: `NotApplied` or `OutcomeUnknown`.
+    /// Returns whether the failure is temporary.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::NotApplied { .. } | Self::OutcomeUnknown { .. })
+        matches!(
+            self,
+            Self::NotApplied { .. } | Self::OutcomeUnknown { .. } | Self::DataUnavailable { .. }
+        )
     }
 
     /// Returns the metadata server that blocked the call.

@@ -27,6 +27,7 @@
 mod client;
 pub mod engine;
 mod error;
+mod file;
 mod handle;
 mod listing;
 mod path;
@@ -38,6 +39,7 @@ mod walk;
 
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
+pub use file::{DataSpace, File, OpenOptions};
 pub use listing::DirectoryReader;
 pub use path_change::PathChange;
 pub use request::Request;

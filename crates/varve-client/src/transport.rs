@@ -12,11 +12,12 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use varve_net::{
     ClusterConfig, ClusterFileError, ClusterId, ConnectError, Connection, Hello, Purpose, Role,
-    ServerIdentity, TlsCredentials, append_frame_with,
+    ServerAddress, ServerIdentity, TlsCredentials, append_frame_with,
 };
 use varve_proto::{Credentials, MonotonicTime, ServerId};
 
 use crate::engine::{Clock, ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
+use crate::file::DataService;
 use crate::{Client, ClientOptions};
 
 /// `CLOCK_BOOTTIME`, which also counts the time that the machine was suspended.
@@ -48,7 +49,12 @@ impl Client {
 
 impl Connector {
     pub fn new(config: ClusterConfig) -> Result<Self, ClusterFileError> {
-        Ok(Self { credentials: config.load_credentials(Role::Client)?, config: Arc::new(config) })
+        Self::with_role(config, Role::Client)
+    }
+
+    /// Presents the credentials of `role`. A server's machine may have only its own.
+    pub fn with_role(config: ClusterConfig, role: Role) -> Result<Self, ClusterFileError> {
+        Ok(Self { credentials: config.load_credentials(role)?, config: Arc::new(config) })
     }
 
     pub fn from_cluster_file(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
@@ -65,6 +71,7 @@ impl Connector {
     /// # Panics
     /// Outside a tokio runtime that has I/O and time enabled.
     pub fn create_client(&self, options: ClientOptions) -> Client {
+        let data_service = Arc::new(DataService::new(self.clone(), options.clone()));
         let config = EngineConfig {
             cluster_id: self.config.cluster_id.0,
             initial_server_count: self.config.initial_server_count,
@@ -75,7 +82,9 @@ impl Connector {
         };
         let engine = Engine::new(config, BootClock);
         tokio::spawn(self.clone().drive_engine(engine.clone()));
-        Client::from_engine(engine).with_credentials(get_process_credentials())
+        let client = Client::from_engine(engine).with_credentials(get_process_credentials());
+        client.shared.data_service.get_or_init(|| data_service);
+        client
     }
 
     async fn drive_engine(self, engine: Arc<Engine>) {
@@ -130,24 +139,31 @@ impl Connector {
         let Some(entry) = self.config.get_server(server.into()) else {
             return Err(Disconnection::Rejected("it is not in the cluster file".into()));
         };
-        let address = &entry.address;
-        let hello =
-            Hello { expected: ServerIdentity::new(&self.config, server), purpose: Purpose::Client };
-        let handshake = async {
-            Connection::start_connection(
-                TcpStream::connect(address).await?,
-                &self.credentials,
-                hello,
-            )
-            .await
-        };
-        handshake.await.map_err(|error: ConnectError| {
-            let reason = format!("{address}: {error}").into();
+        self.connect_to(server.into(), Purpose::Client).await.map_err(|error| {
+            let reason = format!("{}: {error}", entry.address).into();
             match error.is_misconfiguration() {
                 true => Disconnection::Rejected(reason),
                 false => Disconnection::Failed(reason),
             }
         })
+    }
+
+    /// Returns the configuration with every server that is known now.
+    pub(crate) fn get_current_config(&self) -> Arc<ClusterConfig> {
+        self.config.clone()
+    }
+
+    /// Connects without a timeout.
+    pub(crate) async fn connect_to(
+        &self,
+        server: ServerAddress,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectError> {
+        let entry = self.config.get_server(server);
+        let entry = entry.ok_or_else(|| io::Error::other("it is not in the cluster file"))?;
+        let hello = Hello { expected: ServerIdentity::new(&self.config, server), purpose };
+        let socket = TcpStream::connect(&entry.address).await?;
+        Connection::start_connection(socket, &self.credentials, hello).await
     }
 }
 

@@ -176,6 +176,16 @@ impl Server {
                 self.start_page_read(task, listing, cursor)?;
                 return Ok(Progress::Delegated);
             }
+            Query::GetFileState { inode, access } => {
+                add_read(*inode);
+                QueryOutput::FileState(
+                    self.namespace.get_file_state(caller, *inode, *access)?.into(),
+                )
+            }
+            Query::RenewHolds { holder, inodes, .. } => {
+                self.namespace.holds.renew_holds(*holder, inodes);
+                QueryOutput::Done
+            }
             Query::GetStatus { .. } => QueryOutput::Status(Box::new(self.get_status())),
         };
         Ok(Progress::Done(output))

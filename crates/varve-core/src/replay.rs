@@ -134,6 +134,8 @@ impl Replay {
         server.counters.in_doubt_at_start_count = in_doubt.len() as u64;
         server.set_time(now);
         server.start_time = now.monotonic;
+        server.namespace.holds =
+            varve_namespace::Holds::new(server.settings.hold_term, now.monotonic);
         server.checkpointer.start_time = now.monotonic;
         server.random = fastrand::Rng::with_seed(!incarnation);
         server.tasks.last_id = incarnation >> 16;

@@ -121,6 +121,7 @@ impl Server {
         self.now = now;
         self.engine.set_time(now.monotonic);
         self.outbox.set_time(now.monotonic);
+        self.namespace.holds.set_time(self.now.monotonic);
     }
 
     /// Returns when `handle_tick` is due or, if that is earlier, when `is_log_flush_due` becomes true.

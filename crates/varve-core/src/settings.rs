@@ -53,6 +53,8 @@ pub struct Settings {
     pub grant_count: usize,
     /// Below this much free space, growth is refused with `ENOSPC`.
     pub reserve_bytes: u64,
+    /// The cluster file's hold term. Unlike the rest, it must equal the clients' value.
+    pub hold_term: Duration,
 }
 
 impl Default for Settings {
@@ -78,6 +80,7 @@ impl Default for Settings {
             session_timeout: Duration::from_secs(3600),
             grant_count: 250_000,
             reserve_bytes: 512 << 20,
+            hold_term: varve_proto::limits::DEFAULT_HOLD_TERM,
         }
     }
 }

@@ -10,7 +10,9 @@ use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, mpsc};
 use varve_net::{BulkFrame, TlsStream, read_bulk_frame, write_bulk_frames};
-use varve_proto::{DataOutput, DataReply, DataRequest, HolderId, MAX_DATA_PAYLOAD_BYTES};
+use varve_proto::{
+    DataOutput, DataReply, DataRequest, HEARTBEAT_TAG, HolderId, MAX_DATA_PAYLOAD_BYTES,
+};
 
 use crate::store::{Store, UnsyncedFiles};
 
@@ -21,7 +23,8 @@ const CONNECTION_BUFFER_BYTES: usize = 16 << 20;
 const WRITE_BUFFER_BYTES: usize = 512 << 20;
 /// What a request counts as at least, which bounds the threads that one connection occupies.
 const MIN_REQUEST_BYTES: usize = 64 << 10;
-/// Clients ask for the status every few seconds, so a silent one is gone.
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// Clients send a request at least every 20 s, so a silent one is gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The generation of a client's newest connection. Running requests hold it shared, so a write
@@ -46,8 +49,9 @@ impl Service {
         let (reader, writer) = tokio::io::split(stream);
         let (replies, reply_receiver) = mpsc::unbounded_channel();
         tokio::select! {
-            result = self.read_requests(reader, replies) => result,
+            result = self.clone().read_requests(reader, replies.clone()) => result,
             result = write_bulk_frames(writer, reply_receiver) => result,
+            never = self.send_heartbeats(&replies) => never,
         }
     }
 
@@ -59,6 +63,14 @@ impl Service {
             fences.insert(holder, Arc::downgrade(&fence));
             fence
         })
+    }
+
+    /// Lets the client tell a slow disk from a dead server.
+    async fn send_heartbeats(&self, replies: &ReplySender) -> io::Result<()> {
+        loop {
+            tokio::time::sleep(HEARTBEAT_PERIOD).await;
+            self.send_status(HEARTBEAT_TAG, replies);
+        }
     }
 
     fn send_status(&self, tag: u64, replies: &ReplySender) {

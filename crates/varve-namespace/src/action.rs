@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, ServerSet, Timestamp,
+    DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, QueueReason, ServerSet,
+    Timestamp,
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
@@ -49,7 +50,7 @@ pub enum Action {
     AddLink {
         file: FileHandle,
     },
-    /// Removes the inode with its last link.
+    /// With its last link, removes the inode, or queues it for reclamation if it has a data state.
     DropLink {
         file: FileHandle,
     },
@@ -82,6 +83,15 @@ pub enum Action {
     /// Requires that the caller owns `node`.
     RequireOwner {
         node: Node,
+    },
+    /// Accompanies a `PutInode` that changes the inode's queue reason.
+    SetQueueEntry {
+        id: InodeId,
+        reason: Option<QueueReason>,
+    },
+    /// Removes a reclaimed inode and its queue entry.
+    RemoveInode {
+        id: InodeId,
     },
 }
 
@@ -134,6 +144,8 @@ impl Action {
             }
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::PutInode { id: inode, .. }
+            | Self::SetQueueEntry { id: inode, .. }
+            | Self::RemoveInode { id: inode }
             | Self::AddLink { file: FileHandle { inode, .. } }
             | Self::DropLink { file: FileHandle { inode, .. } }
             | Self::CreateDirectory(NewDirectory {
@@ -158,6 +170,8 @@ impl Action {
             | Self::SetDirectoryAttributes { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
             Self::PutInode { .. }
+            | Self::SetQueueEntry { .. }
+            | Self::RemoveInode { .. }
             | Self::CreateDirectory(_)
             | Self::RemoveDirectory { .. }
             | Self::RequireOwner { .. } => None,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, Timestamp, TransactionId};
 
 use crate::action::mix_bits;
-use crate::cache::{EntryKey, InodeKey, StripeKey};
+use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
 use crate::{Action, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, Position, Stripe};
 
 impl Namespace {
@@ -56,6 +56,14 @@ impl Namespace {
                 self.change_stripe(*directory, id, time).xattrs = xattrs.clone();
             }
             Action::RequireOwner { .. } => {}
+            // An entry that may exist counts as present, which costs at most a needless deletion.
+            Action::SetQueueEntry { id, reason } => {
+                self.cache.put_value(QueueKey(*id), *reason, true)
+            }
+            Action::RemoveInode { id } => {
+                self.cache.put_value(InodeKey(*id), None, true);
+                self.cache.put_value(QueueKey(*id), None, true);
+            }
         }
     }
 
@@ -127,7 +135,10 @@ impl Namespace {
         inode.times.change = time;
         if inode.link_count == 0 {
             self.counts.file_count -= 1;
-            self.cache.put_value(InodeKey(file.inode), None, true);
+            match inode.get_queue_reason() {
+                None => self.cache.put_value(InodeKey(file.inode), None, true),
+                reason => self.cache.put_value(QueueKey(file.inode), reason, true),
+            }
         }
     }
 

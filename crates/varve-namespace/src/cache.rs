@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use varve_proto::codec::decode_value;
-use varve_proto::{InodeId, Name, Node};
+use varve_proto::{FileLock, InodeId, Name, Node, QueueReason};
 
 use crate::{Inode, StoreKey, Stripe, WriteBatch, create_decode_error};
 
@@ -46,6 +46,8 @@ impl<V> Slot<V> {
 pub struct Generation {
     entries: FxHashMap<InodeId, FxHashMap<Name, Slot<Node>>>,
     inodes: FxHashMap<InodeId, Slot<Inode>>,
+    /// Written only: the reclaim worker reads the store.
+    queue: FxHashMap<InodeId, Slot<QueueReason>>,
     stripes: FxHashMap<InodeId, Slot<Arc<Stripe>>>,
     byte_count: usize,
 }
@@ -70,6 +72,7 @@ impl Generation {
             encode_table(entries, |name| StoreKey::Entry(directory, name.clone()), batch);
         }
         encode_table(&self.inodes, |&inode| StoreKey::Inode(inode), batch);
+        encode_table(&self.queue, |&inode| StoreKey::Queue(inode), batch);
         encode_table(&self.stripes, |&inode| StoreKey::Stripe(inode), batch);
     }
 
@@ -97,6 +100,8 @@ pub(crate) trait CacheKey: Copy {
 
 #[derive(Clone, Copy)]
 pub(crate) struct InodeKey(pub(crate) InodeId);
+#[derive(Clone, Copy)]
+pub(crate) struct QueueKey(pub(crate) InodeId);
 #[derive(Clone, Copy)]
 pub(crate) struct StripeKey(pub(crate) InodeId);
 #[derive(Clone, Copy)]
@@ -137,9 +142,15 @@ macro_rules! implement_inode_key {
 implement_inode_key!(InodeKey, Inode, inodes, Inode, |inode: &Inode| {
     let extension = inode.extension.as_ref();
     extension.map_or(0, |extension| {
-        SLOT_BYTES + extension.symlink_target.len() + extension.xattrs.get_byte_count()
+        let lock_count = extension.data.as_ref().map_or(0, |data| data.locks.len());
+        size_of_val(&**extension)
+            + SLOT_BYTES
+            + lock_count * size_of::<FileLock>()
+            + extension.symlink_target.len()
+            + extension.xattrs.get_byte_count()
     })
 });
+implement_inode_key!(QueueKey, Queue, queue, QueueReason, |_| 0);
 implement_inode_key!(StripeKey, Stripe, stripes, Arc<Stripe>, |stripe: &Stripe| {
     let entry_count = stripe.inline_entries.as_ref().map_or(0, Vec::len);
     size_of::<Stripe>() + entry_count * SLOT_BYTES + stripe.xattrs.get_byte_count()
@@ -199,8 +210,8 @@ impl LoadedValue {
             StoreKey::Stripe(id) => {
                 value.map(decode_value).transpose().map(|stripe| Self::Stripe(*id, stripe))
             }
-            StoreKey::ServerState => {
-                return Err(create_decode_error(&key.encode(), "not a namespace key"));
+            StoreKey::Queue(_) | StoreKey::ServerState => {
+                return Err(create_decode_error(&key.encode(), "not a cached key"));
             }
         };
         loaded.map_err(|error| create_decode_error(&key.encode(), error))

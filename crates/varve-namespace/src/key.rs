@@ -4,6 +4,7 @@ use varve_proto::{InodeId, Name};
 
 const ENTRY_PREFIX: u8 = b'e';
 const INODE_PREFIX: u8 = b'i';
+const QUEUE_PREFIX: u8 = b'q';
 const STRIPE_PREFIX: u8 = b's';
 const SERVER_STATE_KEY: u8 = b'z';
 
@@ -14,6 +15,8 @@ pub enum StoreKey {
     Entry(InodeId, Name),
     /// The value is an `Inode`.
     Inode(InodeId),
+    /// A file that awaits background work. The value is a `QueueReason`.
+    Queue(InodeId),
     /// The value is a `Stripe`.
     Stripe(InodeId),
     /// Everything in a checkpoint other than the namespace.
@@ -33,6 +36,7 @@ impl StoreKey {
                 append_entry_key(*directory, name.get_hash(), name.as_bytes(), output)
             }
             Self::Inode(inode) => append_inode_key(INODE_PREFIX, *inode, output),
+            Self::Queue(inode) => append_inode_key(QUEUE_PREFIX, *inode, output),
             Self::Stripe(inode) => append_inode_key(STRIPE_PREFIX, *inode, output),
             Self::ServerState => output.push(SERVER_STATE_KEY),
         }
@@ -48,6 +52,7 @@ impl StoreKey {
         let inode = InodeId(u64::from_be_bytes(*inode));
         match prefix {
             INODE_PREFIX if bytes.is_empty() => Some(Self::Inode(inode)),
+            QUEUE_PREFIX if bytes.is_empty() => Some(Self::Queue(inode)),
             STRIPE_PREFIX if bytes.is_empty() => Some(Self::Stripe(inode)),
             ENTRY_PREFIX => {
                 let (hash, name) = bytes.split_first_chunk()?;

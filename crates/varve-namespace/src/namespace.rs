@@ -10,7 +10,7 @@ use varve_proto::{
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
 use crate::{
-    Action, CacheLimits, Generation, Inode, LoadedValue, Position, StoreKey, Stripe,
+    Action, CacheLimits, Generation, Holds, Inode, LoadedValue, Position, StoreKey, Stripe,
     StripeSnapshot, Xattrs,
 };
 
@@ -45,11 +45,13 @@ pub struct Namespace {
     pub(crate) server: ServerId,
     pub(crate) cache: Cache,
     pub(crate) counts: InodeCounts,
+    /// Read by planning only, so replay does not depend on it.
+    pub holds: Holds,
 }
 
 impl Namespace {
     pub fn new(server: ServerId, counts: InodeCounts) -> Self {
-        Self { server, cache: Cache::default(), counts }
+        Self { server, cache: Cache::default(), counts, holds: Holds::default() }
     }
 
     pub fn get_counts(&self) -> InodeCounts {

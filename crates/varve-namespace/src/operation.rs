@@ -1,5 +1,6 @@
 //! One module for each change.
 
+mod change_data;
 mod change_xattr;
 mod create;
 mod link;
@@ -39,6 +40,7 @@ impl<'a> Planner<'a> {
                 (target_parent, target_name),
                 *no_replace,
             ),
+            Change::Data { inode, change } => self.plan_change_data(*inode, change),
             Change::SetAttributes { node, changes } => self.plan_set_attributes(node, changes),
             Change::ChangeXattr { node, name, change } => {
                 self.plan_change_xattr(node, name, change)

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    Attributes, DirectoryEntry, DirectoryHandle, FileHandle, FileKind, InodeId, Node, Permissions,
-    Timestamp,
+    Attributes, DataState, DirectoryEntry, DirectoryHandle, FileHandle, FileKind, InodeId, Node,
+    Permissions, QueueReason, Timestamp,
 };
 
 use crate::Xattrs;
@@ -61,9 +61,25 @@ pub struct InodeExtension {
     #[serde(with = "serde_bytes")]
     pub symlink_target: Vec<u8>,
     pub xattrs: Xattrs,
+    /// Present in a regular file that has ever been opened.
+    pub data: Option<DataState>,
 }
 
 impl Inode {
+    #[inline]
+    pub fn get_data(&self) -> Option<&DataState> {
+        self.extension.as_ref()?.data.as_ref()
+    }
+
+    /// Returns the value that the inode's `StoreKey::Queue` must have.
+    pub fn get_queue_reason(&self) -> Option<QueueReason> {
+        let data = self.get_data()?;
+        if self.link_count == 0 {
+            return Some(QueueReason::Unlinked);
+        }
+        (data.confirmed_epoch < data.epoch).then_some(QueueReason::Cut)
+    }
+
     pub fn get_attributes(&self, inode: InodeId) -> Attributes {
         Attributes {
             node: Node::File(FileHandle { inode, kind: self.kind }),

@@ -4,7 +4,8 @@ use std::io;
 use std::ops::ControlFlow;
 
 use serde::Serialize;
-use varve_proto::codec::append_encoded;
+use varve_proto::codec::{append_encoded, decode_value};
+use varve_proto::{InodeId, QueueReason};
 
 use crate::StoreKey;
 
@@ -52,4 +53,27 @@ impl WriteBatch {
 pub fn create_decode_error(key: &[u8], cause: impl std::fmt::Display) -> io::Error {
     let message = format!("the store is damaged at key \"{}\": {cause}", key.escape_ascii());
     io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+/// Returns up to `max_entry_count` entries after `after` of the queue of background work, as of
+/// the last checkpoint.
+pub fn scan_queue(
+    store: &dyn StoreReader,
+    after: Option<InodeId>,
+    max_entry_count: usize,
+) -> io::Result<Vec<(InodeId, QueueReason)>> {
+    let start = StoreKey::Queue(InodeId(after.map_or(0, |inode| inode.0 + 1))).encode();
+    let (mut entries, mut result) = (Vec::new(), Ok(()));
+    store.scan_range(&start, &StoreKey::Queue(InodeId(u64::MAX)).encode(), &mut |key, value| {
+        match (StoreKey::decode(key), decode_value(value)) {
+            (Some(StoreKey::Queue(inode)), Ok(reason)) => entries.push((inode, reason)),
+            _ => result = Err(create_decode_error(key, "not a queue entry")),
+        }
+        if entries.len() < max_entry_count {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
+    })?;
+    result.map(|()| entries)
 }

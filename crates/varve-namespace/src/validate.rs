@@ -113,7 +113,8 @@ impl Namespace {
             Action::SetDirectoryAttributes { .. } | Action::SetDirectoryXattrs { .. } => {
                 self.pin_modified_key(action)?
             }
-            Action::PutInode { .. } => {}
+            Action::PutInode { .. } | Action::SetQueueEntry { .. } | Action::RemoveInode { .. } => {
+            }
         }
         Ok(None)
     }

@@ -84,6 +84,10 @@ pub struct ClusterConfig {
     /// Whether servers treat a client's root user as `nobody`.
     #[serde(default)]
     pub root_squash: bool,
+    /// How long an open file's data and locks outlive a silent client. The default is 60. Change
+    /// it only while no client is running.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_term_seconds: Option<std::num::NonZeroU16>,
     /// Relative to `base_directory`. Only servers and administrators need this file.
     pub server_credentials: PathBuf,
     /// Relative to `base_directory`.
@@ -114,6 +118,7 @@ impl ClusterConfig {
             cluster_id: ClusterId::generate_random(),
             initial_server_count: metadata_servers.len(),
             root_squash: false,
+            hold_term_seconds: None,
             server_credentials: "server.pem".into(),
             client_credentials: "client.pem".into(),
             metadata_servers,
@@ -172,6 +177,12 @@ impl ClusterConfig {
             toml::to_string(self).map_err(|error| create_invalid_error(error.to_string()))?;
         replace_file(path, text.as_bytes())
             .map_err(|cause| ClusterFileError::Io { path: path.into(), cause })
+    }
+
+    pub fn get_hold_term(&self) -> std::time::Duration {
+        let to_duration =
+            |seconds: std::num::NonZeroU16| std::time::Duration::from_secs(seconds.get().into());
+        self.hold_term_seconds.map_or(varve_proto::limits::DEFAULT_HOLD_TERM, to_duration)
     }
 
     pub fn get_root(&self) -> DirectoryHandle {

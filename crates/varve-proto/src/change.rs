@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeChanges, DirectoryHandle, Errno, FileHandle, FileKind, Name, Node, Permissions,
-    ServerId, ServerSet, Timestamp,
+    AttributeChanges, DataChange, DataLayout, DirectoryHandle, Errno, FileHandle, FileKind,
+    InodeId, Name, Node, Permissions, ServerId, ServerSet, Timestamp,
 };
 
 /// The layout of a new directory.
@@ -34,12 +34,16 @@ pub enum NewFile {
     BlockDevice {
         device: u32,
     },
+    /// A regular file that has a data state from the start, because its creator opens it.
+    OpenRegular {
+        layout: DataLayout,
+    },
 }
 
 impl NewFile {
     pub fn get_kind(&self) -> FileKind {
         match self {
-            Self::Regular => FileKind::Regular,
+            Self::Regular | Self::OpenRegular { .. } => FileKind::Regular,
             Self::Symlink { .. } => FileKind::Symlink,
             Self::Fifo => FileKind::Fifo,
             Self::Socket => FileKind::Socket,
@@ -62,7 +66,7 @@ pub enum XattrChange {
 
 /// An atomic change. Modes are final: the client has applied its umask.
 ///
-/// A removed directory or a file without links gives `ENOENT` wherever its handle is used.
+/// A removed directory or a file without links and holds gives `ENOENT` wherever its handle is used.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
     /// Exclusive create, mknod and symlink.
@@ -110,6 +114,10 @@ pub enum Change {
         name: Vec<u8>,
         change: XattrChange,
     },
+    Data {
+        inode: InodeId,
+        change: DataChange,
+    },
 }
 
 impl Change {
@@ -127,6 +135,7 @@ impl Change {
             Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {
                 node.get_inode().get_home()
             }
+            Self::Data { inode, .. } => inode.get_home(),
         }
     }
 
@@ -151,6 +160,15 @@ pub enum ChangeOutput {
         node: Node,
         permissions: Permissions,
         time: Timestamp,
+    },
+    /// From `CommitSize`: the file's size, and its modification and change time.
+    Committed {
+        size: u64,
+        time: Timestamp,
+    },
+    /// From `ReserveAppend`.
+    Reserved {
+        offset: u64,
     },
 }
 

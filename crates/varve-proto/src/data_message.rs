@@ -10,6 +10,8 @@ use crate::{DiskId, HolderId, InodeId};
 
 /// Bytes in the payload of one read or write.
 pub const MAX_DATA_PAYLOAD_BYTES: usize = 4 << 20;
+/// The tag of the `Status` that a server sends each second, unasked.
+pub const HEARTBEAT_TAG: u64 = 0;
 /// A data server keeps and lists its objects in this many groups. Part of the disk format.
 pub const OBJECT_SHARD_COUNT: u16 = 64;
 

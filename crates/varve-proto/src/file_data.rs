@@ -2,10 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Cut, DataLayout, FileLock, HolderId, InodeId, LockRequest, ServerId, Timestamp,
-    get_size_after_cuts,
-};
+use crate::{Cut, DataLayout, FileLock, HolderId, LockRequest, Timestamp, get_size_after_cuts};
 
 /// Cuts that an inode keeps.
 pub const MAX_CUT_COUNT: usize = 16;
@@ -27,6 +24,8 @@ pub struct DataState {
     /// The end of the last range that an append reserved.
     pub reserved_size: u64,
     pub locks: Vec<FileLock>,
+    /// The file has no links and no holds, and its objects may be gone.
+    pub is_reclaiming: bool,
 }
 
 impl DataState {
@@ -49,12 +48,11 @@ pub struct FileState {
     pub size: u64,
     pub link_count: u32,
     pub modify_time: Timestamp,
-    /// Increases with every change of `size` or of the data epoch, so it orders replies.
     pub change_time: Timestamp,
     pub data: Option<DataState>,
 }
 
-/// A change to a regular file, at its home. Except where stated, the permission check was that of
+/// A change to a regular file, at its home. The permission check was that of
 /// the open. A reclaimed file gives `ENOENT`, and an old `epoch` gives `ESTALE`.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DataChange {
@@ -62,9 +60,8 @@ pub enum DataChange {
     Initialize { layout: DataLayout },
     /// Raises the size to at least `size`, and sets the modification time.
     CommitSize { epoch: u64, size: u64 },
-    /// Requires write permission unless `is_open`. Gives `EBUSY` if `MAX_CUT_COUNT` cuts are
-    /// unconfirmed.
-    Truncate { size: u64, is_open: bool },
+    /// Starts a new epoch. Gives `EBUSY` if `MAX_CUT_COUNT` cuts are unconfirmed.
+    Truncate { size: u64 },
     /// States that all data servers of the layout have applied the cuts up to `epoch`.
     ConfirmCuts { epoch: u64 },
     /// Reserves `length` bytes at the end of the file, and at or after `minimum_offset`.
@@ -72,37 +69,17 @@ pub enum DataChange {
     /// Gives `EAGAIN` on a conflict with a lock whose holder still holds the file.
     SetLock { holder: HolderId, request: LockRequest },
     /// Closes a file without links to all holders, so that its objects may be deleted. Gives
-    /// `EBUSY` while it may be held.
+    /// `EBUSY` while a renewal holds it. The sender has waited one term since the last unlink.
     BeginReclaim,
     /// Removes the inode of a file whose objects are deleted.
     FinishReclaim,
 }
 
-/// A read of data state, at the inode's home.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DataQuery {
-    /// Requires the `ACCESS_*` bits of `access`. Returns `State`, without the expired locks.
-    GetState { inode: InodeId, access: u16 },
-    /// Extends `holder`'s holds by one term. Returns `Done`. It proves nothing about a hold that
-    /// had lapsed: follow it with `GetState` for those.
-    RenewHolds { server: ServerId, holder: HolderId, inodes: Vec<InodeId> },
-    /// Returns `Queue`: the next files after `after`, in inode order, that have no links or have
-    /// unconfirmed cuts. It may lag behind recent changes.
-    ListQueue { server: ServerId, after: Option<InodeId> },
-}
-
-impl DataQuery {
-    pub fn get_server(&self) -> ServerId {
-        match self {
-            Self::GetState { inode, .. } => inode.get_home(),
-            Self::RenewHolds { server, .. } | Self::ListQueue { server, .. } => *server,
-        }
-    }
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DataAnswer {
-    Done,
-    State(FileState),
-    Queue(Vec<InodeId>),
+/// Why a file is in its home server's queue of background work.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QueueReason {
+    /// It has no links, so its objects are to be deleted.
+    Unlinked,
+    /// It has unconfirmed cuts.
+    Cut,
 }

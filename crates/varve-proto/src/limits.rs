@@ -30,3 +30,5 @@ pub const LEASE_TERM: Duration = Duration::from_secs(1);
 /// Upper bound on the use of one cached entry, from the send time of its lookup. It lets the
 /// server forget grants.
 pub const GRANT_LIFETIME: Duration = Duration::from_secs(60);
+/// How long an open file outlives its last link or its client, unless the cluster file sets it.
+pub const DEFAULT_HOLD_TERM: Duration = Duration::from_secs(60);

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, DirectoryEntry, DirectoryHandle, FileHandle, Name, Node, Permissions, ServerId,
-    ServerSet, ServerStatus,
+    Attributes, DirectoryEntry, DirectoryHandle, FileHandle, FileState, HolderId, InodeId, Name,
+    Node, Permissions, ServerId, ServerSet, ServerStatus,
 };
 
 /// A snapshot of one large stripe, held by its server while clients page through it.
@@ -55,6 +55,11 @@ pub enum Query {
     ReadListing { listing: ListingId, cursor: ListingCursor },
     /// Returns `Status`.
     GetStatus { server: ServerId },
+    /// Requires the `ACCESS_*` bits of `access`. Returns `FileState`, without expired locks.
+    GetFileState { inode: InodeId, access: u16 },
+    /// Extends `holder`'s locks on `server`, and the holds on `inodes`, by one term. Returns
+    /// `Done`, which proves nothing about a hold that had lapsed.
+    RenewHolds { server: ServerId, holder: HolderId, inodes: Vec<InodeId> },
 }
 
 impl Query {
@@ -71,7 +76,8 @@ impl Query {
             Self::ReadLink { file } => file.inode.get_home().into(),
             Self::OpenListing { directory } => Node::Directory(*directory).get_home_servers(),
             Self::ReadListing { listing, .. } => listing.server.into(),
-            Self::GetStatus { server } => (*server).into(),
+            Self::GetFileState { inode, .. } => inode.get_home().into(),
+            Self::GetStatus { server } | Self::RenewHolds { server, .. } => (*server).into(),
         }
     }
 }
@@ -103,4 +109,6 @@ pub enum QueryOutput {
         is_last: bool,
     },
     Status(Box<ServerStatus>),
+    FileState(Box<FileState>),
+    Done,
 }

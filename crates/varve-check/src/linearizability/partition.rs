@@ -40,6 +40,7 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                     objects.push(get_entry_object(source_parent, source_name));
                     objects.push(get_entry_object(target_parent, target_name));
                 }
+                Change::Data { inode, .. } => inodes.push(*inode),
                 Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
                     inodes.push(node.get_inode());
                 }

@@ -88,6 +88,7 @@ impl Model {
                     }
                 }
             }
+            Change::Data { inode, .. } => footprint.add_inode(self.get_key(*inode), access),
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
                 footprint.add_inode(self.get_key(node.get_inode()), access);
             }

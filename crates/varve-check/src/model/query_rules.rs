@@ -152,7 +152,10 @@ impl Model {
                 NewFile::CharacterDevice { device } | NewFile::BlockDevice { device } => {
                     (*link_count, 0, *device, 0)
                 }
-                NewFile::Regular | NewFile::Fifo | NewFile::Socket => (*link_count, 0, 0, 0),
+                NewFile::Regular
+                | NewFile::OpenRegular { .. }
+                | NewFile::Fifo
+                | NewFile::Socket => (*link_count, 0, 0, 0),
             },
         }
     }

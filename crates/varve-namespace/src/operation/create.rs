@@ -2,11 +2,12 @@
 
 use varve_proto::limits::MAX_PATH_BYTES;
 use varve_proto::{
-    ChangeOutput, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID, Name,
-    NewFile, Node, Permissions,
+    ChangeOutput, DataState, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID,
+    Name, NewFile, Node, Permissions,
 };
 
 use super::PlanResult;
+use super::change_data::set_layout;
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::planner::{EntryState, Planner};
 use crate::{Action, Inode, InodeExtension, Times};
@@ -30,6 +31,11 @@ impl Planner<'_> {
         }
         let extension = match file {
             NewFile::Regular | NewFile::Fifo | NewFile::Socket => None,
+            NewFile::OpenRegular { layout } => {
+                let mut data = DataState::default();
+                set_layout(&mut data, layout)?;
+                Some(Box::new(InodeExtension { data: Some(data), ..Default::default() }))
+            }
             NewFile::Symlink { target } => {
                 check_symlink_target(target)?;
                 permissions.mode = 0o777;

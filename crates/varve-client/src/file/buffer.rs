@@ -1,0 +1,170 @@
+//! Writes that are not committed yet.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use varve_proto::{DataLayout, ObjectRange, STRIPE_UNIT_BYTES};
+
+/// Estimated memory of one extent, beyond its bytes.
+const EXTENT_OVERHEAD_BYTES: usize = 128;
+const MAX_REQUEST_RANGE_COUNT: usize = 4096;
+
+#[derive(Debug, Clone)]
+struct Extent {
+    data: Bytes,
+    /// An append is ordered at its reservation, so a later truncation cuts it. Any other write is
+    /// repeated after the truncation.
+    is_append: bool,
+}
+
+/// Disjoint extents by file offset.
+#[derive(Debug, Clone, Default)]
+pub(super) struct WriteBuffer {
+    extents: BTreeMap<u64, Extent>,
+    /// Includes overwritten bytes, whose memory a remaining slice may keep.
+    memory_bytes: usize,
+}
+
+/// The ranges and payload of one request to a data server.
+#[derive(Debug, Clone, Default)]
+pub(super) struct ObjectWrite {
+    pub(super) ranges: Vec<ObjectRange>,
+    pub(super) payload: Vec<Bytes>,
+    byte_count: usize,
+}
+
+impl WriteBuffer {
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub(super) fn get_end_offset(&self) -> u64 {
+        self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.data.len() as u64)
+    }
+
+    pub(super) fn has_appends(&self) -> bool {
+        self.extents.values().any(|extent| extent.is_append)
+    }
+
+    /// Adds the non-empty `data`, and returns the increase of the memory estimate.
+    pub(super) fn insert_data(&mut self, offset: u64, data: Bytes, is_append: bool) -> usize {
+        let end = offset + data.len() as u64;
+        if offset < self.get_end_offset() {
+            self.split_extent(offset);
+            self.split_extent(end);
+            self.extents.extract_if(offset..end, |_, _| true).for_each(drop);
+        }
+        let memory_bytes = data.len() + EXTENT_OVERHEAD_BYTES;
+        self.extents.insert(offset, Extent { data, is_append });
+        self.memory_bytes += memory_bytes;
+        memory_bytes
+    }
+
+    /// Discards appended bytes from offset `size` on.
+    pub(super) fn cut_appends(&mut self, size: u64) {
+        self.split_extent(size);
+        self.extents.retain(|&start, extent| start < size || !extent.is_append);
+    }
+
+    fn split_extent(&mut self, offset: u64) {
+        if let Some((&start, extent)) = self.extents.range_mut(..offset).next_back()
+            && offset - start < extent.data.len() as u64
+        {
+            let data = extent.data.split_off((offset - start) as usize);
+            let is_append = extent.is_append;
+            self.extents.insert(offset, Extent { data, is_append });
+        }
+    }
+
+    /// Returns the buffered parts of `start..end`, with their offsets.
+    pub(super) fn find_extents(&self, start: u64, end: u64) -> impl Iterator<Item = (u64, Bytes)> {
+        let first = self.extents.range(..=start).next_back().map_or(start, |(&first, _)| first);
+        self.extents.range(first..end).filter_map(move |(&offset, extent)| {
+            let (from, to) = (offset.max(start), (offset + extent.data.len() as u64).min(end));
+            (from < to).then(|| {
+                (from, extent.data.slice((from - offset) as usize..(to - offset) as usize))
+            })
+        })
+    }
+
+    /// Returns the requests for each stripe of the non-empty `layout`.
+    pub(super) fn plan_writes(&self, layout: &DataLayout) -> Vec<Vec<ObjectWrite>> {
+        let mut stripes = vec![Vec::<ObjectWrite>::new(); layout.stripes.len()];
+        for (&start, extent) in &self.extents {
+            for (offset, length) in split_into_units(start, start + extent.data.len() as u64) {
+                let (stripe_index, object_offset) = layout.locate_offset(offset);
+                let data = extent.data.slice((offset - start) as usize..).slice(..length);
+                let writes = &mut stripes[stripe_index];
+                if !writes.last().is_some_and(|write| write.has_space(length)) {
+                    writes.push(ObjectWrite::default());
+                }
+                writes.last_mut().expect("one was pushed").push_data(object_offset, data);
+            }
+        }
+        stripes
+    }
+}
+
+impl ObjectWrite {
+    fn has_space(&self, length: usize) -> bool {
+        self.byte_count + length <= STRIPE_UNIT_BYTES as usize
+            && self.ranges.len() < MAX_REQUEST_RANGE_COUNT
+    }
+
+    fn push_data(&mut self, offset: u64, data: Bytes) {
+        let length = data.len() as u32;
+        match self.ranges.last_mut() {
+            Some(last) if last.offset + u64::from(last.length) == offset => last.length += length,
+            _ => self.ranges.push(ObjectRange { offset, length }),
+        }
+        self.byte_count += data.len();
+        self.payload.push(data);
+    }
+}
+
+/// Splits `start..end` at stripe unit boundaries, into offsets and lengths.
+pub(super) fn split_into_units(mut start: u64, end: u64) -> impl Iterator<Item = (u64, usize)> {
+    std::iter::from_fn(move || {
+        let length = (STRIPE_UNIT_BYTES - start % STRIPE_UNIT_BYTES).min(end.saturating_sub(start));
+        start += length;
+        (length > 0).then_some((start - length, length as usize))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_bytes(buffer: &WriteBuffer, start: usize, end: usize) -> Vec<u8> {
+        let mut bytes = vec![0; end - start];
+        for (offset, data) in buffer.find_extents(start as u64, end as u64) {
+            bytes[offset as usize - start..][..data.len()].copy_from_slice(&data);
+        }
+        bytes
+    }
+
+    #[test]
+    fn overlapping_writes_match_a_byte_array() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut buffer, mut expected) = (WriteBuffer::default(), vec![0; 300]);
+        for value in 1..=255 {
+            let (offset, length) = (random.usize(..250), random.usize(1..50));
+            buffer.insert_data(offset as u64, vec![value; length].into(), false);
+            expected[offset..][..length].fill(value);
+            let start = random.usize(..300);
+            let end = random.usize(start..=300);
+            assert_eq!(read_bytes(&buffer, start, end), expected[start..end]);
+        }
+    }
+
+    #[test]
+    fn cut_discards_appends_only() {
+        let mut buffer = WriteBuffer::default();
+        buffer.insert_data(0, Bytes::from("aaaa"), true);
+        buffer.insert_data(4, Bytes::from("ww"), false);
+        buffer.insert_data(6, Bytes::from("bb"), true);
+        buffer.cut_appends(2);
+        assert_eq!(read_bytes(&buffer, 0, 8), b"aa\0\0ww\0\0");
+        assert_eq!(buffer.get_end_offset(), 6);
+    }
+}

@@ -1,0 +1,273 @@
+//! A client's connections to all data servers: reconnection, retries and placement.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{RemoteHandle, join_all};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use varve_net::{ConnectError, Purpose, ServerAddress};
+use varve_proto::{
+    DataLayout, DataRefusal, DataRequest, DataServerStatus, DataStripe, Errno, HolderId,
+    MAX_DATA_STRIPE_COUNT, STRIPE_UNIT_BYTES,
+};
+
+use super::connection::{DataConnection, RequestFailure};
+use crate::{ClientOptions, Connector, Error};
+
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// Bound on the wait for a silent server when all are asked.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// When a call gives up. `None` is never.
+pub(super) type Deadline = Option<Instant>;
+
+pub(super) async fn sleep_until_deadline(deadline: Deadline) {
+    match deadline {
+        Some(deadline) => tokio::time::sleep_until(deadline).await,
+        None => std::future::pending().await,
+    }
+}
+
+#[derive(Clone)]
+enum Link {
+    /// The first attempt, which began at this time, has not ended.
+    Connecting(Instant),
+    Up(Arc<DataConnection>),
+    Down {
+        since: Instant,
+        reason: Arc<str>,
+        is_misconfigured: bool,
+    },
+}
+
+struct Server {
+    link: watch::Receiver<Link>,
+    /// Dropping it ends the connection.
+    _task: RemoteHandle<()>,
+}
+
+pub(super) struct DataPool {
+    pub(super) connector: Connector,
+    pub(super) runtime: Handle,
+    pub(super) holder: HolderId,
+    options: ClientOptions,
+    /// Indexed by server. A server is connected from the first call that needs it.
+    servers: Mutex<Vec<Option<Server>>>,
+    random: Mutex<fastrand::Rng>,
+}
+
+impl DataPool {
+    pub(super) fn new(connector: Connector, options: ClientOptions, holder: HolderId) -> Self {
+        let random = Mutex::new(fastrand::Rng::with_seed(holder.0));
+        let (runtime, servers) = (Handle::current(), Mutex::default());
+        Self { connector, runtime, holder, options, servers, random }
+    }
+
+    pub(super) fn get_server_count(&self) -> u16 {
+        self.connector.get_current_config().data_servers.len() as u16
+    }
+
+    pub(super) fn add_jitter(&self, delay: Duration) -> Duration {
+        delay.mul_f32(0.5 + self.random.lock().f32())
+    }
+
+    fn get_link(&self, server: u16) -> watch::Receiver<Link> {
+        let (mut servers, index) = (self.servers.lock(), usize::from(server));
+        if servers.len() <= index {
+            servers.resize_with(index + 1, || None);
+        }
+        let start_server = || {
+            let (sender, link) = watch::channel(Link::Connecting(Instant::now()));
+            let keeper = LinkKeeper {
+                connector: self.connector.clone(),
+                holder: self.holder,
+                server,
+                // Heartbeats come each second, also from a server whose disk is slow.
+                silence_timeout: self.options.silence_timeout + Duration::from_secs(2),
+                link: sender,
+            };
+            let (task, handle) = keeper.maintain_link().remote_handle();
+            self.runtime.spawn(task);
+            Server { link, _task: handle }
+        };
+        servers[index].get_or_insert_with(start_server).link.clone()
+    }
+
+    /// Returns why `server` is not connected, if it is not.
+    pub(super) fn get_link_error(&self, server: u16) -> Option<Error> {
+        convert_link(server, &self.get_link(server).borrow()).err()
+    }
+
+    /// Runs `exchange` on a connection to `server`, and again from its start on each new
+    /// connection, until it ends or the deadline passes.
+    pub(super) async fn run_exchange<T, Exchange>(
+        &self,
+        server: u16,
+        deadline: Deadline,
+        exchange: impl Fn(Arc<DataConnection>) -> Exchange,
+    ) -> Result<Result<T, DataRefusal>, Error>
+    where
+        Exchange: Future<Output = Result<T, RequestFailure>>,
+    {
+        let mut link = self.get_link(server);
+        let retry_exchange = async {
+            loop {
+                let mut failure_time = None;
+                let current = link.borrow_and_update().clone();
+                match current {
+                    Link::Connecting(_) => {}
+                    Link::Up(connection) => match exchange(connection).await {
+                        Ok(output) => return Some(Ok(output)),
+                        Err(RequestFailure::Refused(refusal)) => return Some(Err(refusal)),
+                        Err(RequestFailure::Disconnected) => {}
+                    },
+                    Link::Down { is_misconfigured: true, .. } => return None,
+                    Link::Down { since, .. } => {
+                        failure_time = self.options.unreachable_timeout.map(|limit| since + limit);
+                    }
+                }
+                tokio::select! {
+                    biased;
+                    result = link.changed() => result.ok()?,
+                    () = sleep_until_deadline(failure_time) => return None,
+                }
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            result = retry_exchange => result,
+            () = sleep_until_deadline(deadline) => None,
+        };
+        result.ok_or_else(|| self.get_link_error(server).unwrap_or_else(|| create_timeout(server)))
+    }
+
+    /// Sends one request without a payload.
+    pub(super) async fn send_request(
+        &self,
+        server: u16,
+        deadline: Deadline,
+        request: &DataRequest,
+    ) -> Result<Result<(varve_proto::DataOutput, bytes::Bytes), DataRefusal>, Error> {
+        let send = |connection: Arc<DataConnection>| async move {
+            connection.send_request(request, Vec::new()).await
+        };
+        self.run_exchange(server, deadline, send).await
+    }
+
+    /// Returns each server's latest status. Waits only for first connection attempts.
+    pub(super) async fn get_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
+        let get_status = |server| async move {
+            let mut link = self.get_link(server);
+            let current = link.borrow_and_update().clone();
+            if let Link::Connecting(start) = current {
+                let _ = tokio::time::timeout_at(start + PROBE_TIMEOUT, link.changed()).await;
+            }
+            convert_link(server, &link.borrow())
+        };
+        join_all((0..self.get_server_count()).map(get_status)).await
+    }
+
+    /// Chooses among the connected servers that have space, from a random first one.
+    pub(super) async fn choose_layout(&self) -> Result<DataLayout, Error> {
+        let (mut stripes, mut error) = (Vec::new(), Errno::ENOSPC.into());
+        for (server, status) in (0..).zip(self.get_statuses().await) {
+            match status {
+                Ok(status) if status.free_bytes < STRIPE_UNIT_BYTES => {}
+                Ok(status) => stripes.push(DataStripe { server, disk: status.disk }),
+                Err(cause) => error = cause,
+            }
+        }
+        if stripes.is_empty() {
+            return Err(error);
+        }
+        let first_index = self.random.lock().usize(..stripes.len());
+        stripes.rotate_left(first_index);
+        stripes.truncate(MAX_DATA_STRIPE_COUNT);
+        Ok(DataLayout { stripes })
+    }
+}
+
+pub(super) fn create_timeout(server: u16) -> Error {
+    Error::DataUnavailable { server, cause: crate::Cause::Timeout }
+}
+
+/// Returns the error for a refusal that a retry cannot cure.
+pub(super) fn convert_refusal(server: u16, refusal: DataRefusal) -> Error {
+    match refusal {
+        DataRefusal::NoSpace => Errno::ENOSPC.into(),
+        refusal => Error::Rejected(format!("data server {server}: {refusal}").into()),
+    }
+}
+
+fn convert_link(server: u16, link: &Link) -> Result<DataServerStatus, Error> {
+    match link {
+        Link::Connecting(_) => Err(create_timeout(server)),
+        Link::Up(connection) => Ok(connection.get_status()),
+        Link::Down { reason, is_misconfigured: true, .. } => {
+            Err(Error::Rejected(format!("data server {server}: {reason}").into()))
+        }
+        Link::Down { reason, .. } => {
+            Err(Error::DataUnavailable { server, cause: crate::Cause::Unreachable(reason.clone()) })
+        }
+    }
+}
+
+/// The task that keeps one server connected.
+struct LinkKeeper {
+    connector: Connector,
+    holder: HolderId,
+    server: u16,
+    silence_timeout: Duration,
+    link: watch::Sender<Link>,
+}
+
+impl LinkKeeper {
+    async fn maintain_link(self) {
+        let (mut since, mut delay) = (Instant::now(), MIN_RECONNECT_DELAY);
+        for generation in 1.. {
+            let error = self.run_connection(generation).await;
+            if matches!(*self.link.borrow(), Link::Up(_)) {
+                (since, delay) = (Instant::now(), MIN_RECONNECT_DELAY);
+            }
+            let config = self.connector.get_current_config();
+            let entry = config.get_server(ServerAddress::from_data_index(self.server));
+            let address = entry.map_or("unknown address", |entry| &entry.address);
+            let reason = format!("{address}: {error}").into();
+            tracing::debug!(server = self.server, %reason, "data connection ended");
+            let is_misconfigured = error.is_misconfiguration();
+            self.link.send_replace(Link::Down { since, reason, is_misconfigured });
+            tokio::time::sleep(delay).await;
+            delay = (2 * delay).min(MAX_RECONNECT_DELAY);
+        }
+    }
+
+    async fn run_connection(&self, generation: u64) -> ConnectError {
+        let server = ServerAddress::from_data_index(self.server);
+        let handshake = self.connector.connect_to(server, Purpose::Data);
+        let stream = match tokio::time::timeout(self.silence_timeout, handshake).await {
+            Ok(Ok(connection)) => connection.stream,
+            Ok(Err(error)) => return error,
+            Err(_) => return io::Error::from(io::ErrorKind::TimedOut).into(),
+        };
+        let (connection, transfer_frames) = DataConnection::new(stream, self.silence_timeout);
+        let attach_connection = async {
+            let request = DataRequest::Attach { holder: self.holder, generation };
+            if connection.send_request(&request, Vec::new()).await.is_ok() {
+                self.link.send_replace(Link::Up(connection.clone()));
+            }
+            std::future::pending().await
+        };
+        let error = tokio::select! {
+            error = transfer_frames => error,
+            error = attach_connection => error,
+        };
+        connection.close_connection();
+        ConnectError::Io(error)
+    }
+}

@@ -1,0 +1,55 @@
+//! Which clients have renewed holds on which files. This is not durable, so for one term after a
+//! start, every file and every lock counts as held.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use varve_proto::{HolderId, InodeId, MonotonicTime};
+
+#[derive(Debug, Default)]
+pub struct Holds {
+    /// Longer than the clients' term, for clocks whose rates differ.
+    term: Duration,
+    now: MonotonicTime,
+    grace_end: MonotonicTime,
+    next_purge: MonotonicTime,
+    file_expiries: FxHashMap<InodeId, MonotonicTime>,
+    holder_expiries: FxHashMap<HolderId, MonotonicTime>,
+}
+
+impl Holds {
+    /// Returns the table of a server that starts at `now`.
+    pub fn new(client_term: Duration, now: MonotonicTime) -> Self {
+        let term = client_term + client_term / 10;
+        Self { term, now, grace_end: now + term, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn set_time(&mut self, now: MonotonicTime) {
+        self.now = now;
+    }
+
+    /// Extends the locks of `holder`, and the holds on `inodes`, by one term.
+    pub fn renew_holds(&mut self, holder: HolderId, inodes: &[InodeId]) {
+        let (now, expiry) = (self.now, self.now + self.term);
+        if now >= self.next_purge {
+            self.next_purge = expiry;
+            self.file_expiries.retain(|_, expiry| now < *expiry);
+            self.holder_expiries.retain(|_, expiry| now < *expiry);
+        }
+        self.holder_expiries.insert(holder, expiry);
+        self.file_expiries.extend(inodes.iter().map(|&inode| (inode, expiry)));
+    }
+
+    pub(crate) fn is_file_held(&self, inode: InodeId) -> bool {
+        self.is_valid(self.file_expiries.get(&inode))
+    }
+
+    pub(crate) fn is_holder_alive(&self, holder: HolderId) -> bool {
+        self.is_valid(self.holder_expiries.get(&holder))
+    }
+
+    fn is_valid(&self, expiry: Option<&MonotonicTime>) -> bool {
+        self.now < self.grace_end || expiry.is_some_and(|&expiry| self.now < expiry)
+    }
+}
