@@ -39,5 +39,5 @@ pub use replay::Replay;
 pub use server::{Now, Server};
 pub use settings::{Config, Settings};
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
-pub use varve_namespace::{CacheLimits, ScanVisitor, StoreReader, WriteBatch};
+pub use varve_namespace::{CacheLimits, ScanVisitor, StoreReader, WriteBatch, scan_queue};
 pub use varve_txn::EngineSettings;

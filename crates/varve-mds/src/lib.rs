@@ -16,6 +16,7 @@ mod event_loop;
 mod inbox;
 mod log_thread;
 mod metrics;
+mod reclaim;
 mod server;
 mod store;
 mod system;

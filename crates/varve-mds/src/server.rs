@@ -17,6 +17,7 @@ use crate::event_loop::EventLoop;
 use crate::inbox::{Event, Inbox};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
+use crate::reclaim::ReclaimThread;
 use crate::store::{Store, StoreWorkers};
 use crate::system::{generate_random_number, read_clocks, spawn_thread};
 
@@ -39,11 +40,14 @@ pub struct ServerOptions {
 impl ServerOptions {
     /// Returns the default options.
     pub fn new(config: ClusterConfig, server: ServerId, directory: impl Into<PathBuf>) -> Self {
+        let (hold_term, defaults) = (config.get_hold_term(), Settings::default());
+        // The reclaim worker sees an unlinked file only after a checkpoint.
+        let checkpoint_interval = defaults.checkpoint_interval.min(hold_term / 3);
         Self {
             config,
             server,
             directory: directory.into(),
-            settings: Settings::default(),
+            settings: Settings { hold_term, checkpoint_interval, ..defaults },
             store_cache_bytes: (DEFAULT_STORE_CACHE_MIB as usize) << 20,
             is_fault_injection_enabled: false,
         }
@@ -111,6 +115,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     control.set_store(&store);
     let (server, log) = recover_state(options, &directory, &store)?;
     let log = LogThread::start(log, inbox.clone(), metrics.clone())?;
+    let _reclaim = ReclaimThread::start(&options.config, store.clone())?;
     let store = StoreWorkers::start(store, inbox.clone(), metrics.clone())?;
     let mut event_loop = EventLoop::new(server, poll, inbox.clone(), log, store, metrics)?;
     on_started(inbox.clone());
