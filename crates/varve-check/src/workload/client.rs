@@ -21,7 +21,9 @@ fn convert_result(result: Result<Changed, Error>) -> Outcome {
         Err(Error::NotApplied { .. }) => Outcome::NotApplied,
         Err(Error::OutcomeUnknown { .. } | Error::Expired { .. }) => Outcome::Unknown,
         // The workload's requests are valid, so this is a wrong answer. The model never allows EIO.
-        Err(Error::Rejected(_)) => Outcome::Replied(Err(Errno::EIO)),
+        Err(Error::Rejected(_) | Error::DataUnavailable { .. }) => {
+            Outcome::Replied(Err(Errno::EIO))
+        }
     }
 }
 

@@ -241,10 +241,10 @@ impl Generator {
         let to_symlink = |node: &Node| to_file(node).filter(|file| file.kind == FileKind::Symlink);
         match (self.random.u32(..100), self.choose_matching(to_symlink)) {
             (0..3, Some(file)) => Query::ReadLink { file },
-            (0..15, _) => Query::Lookup { parent, name, requests_lease: true },
+            (0..15, _) => Query::Lookup { parent, name, requests_lease: true, stats_file: false },
             (15..35, _) => {
                 let (parent, name) = self.choose_entry(Node::is_directory);
-                Query::Lookup { parent, name, requests_lease: true }
+                Query::Lookup { parent, name, requests_lease: true, stats_file: false }
             }
             (35..55, _) => Query::Stat { parent, name },
             (55..67, _) => Query::GetAttributes { node: self.choose_node() },

@@ -87,7 +87,12 @@ impl Builder {
     }
 
     fn add_lookup(self, interval: Interval, name: &str, number: Option<u64>) -> Self {
-        let query = Query::Lookup { parent: get_root(), name: to_name(name), requests_lease: true };
+        let query = Query::Lookup {
+            parent: get_root(),
+            name: to_name(name),
+            requests_lease: true,
+            stats_file: false,
+        };
         let node = number.map(|number| Node::Directory(get_directory(number)));
         let result = node.map(|node| QueryOutput::Entry { node, lease: None }).ok_or(Errno::ENOENT);
         self.add_query(interval, query, result)

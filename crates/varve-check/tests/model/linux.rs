@@ -211,13 +211,14 @@ impl LinuxDirectory {
         let to_mode = |mode: &u16| Mode::from_raw_mode(u32::from(*mode));
         let get_parent = |parent: &DirectoryHandle| self.get_descriptor(parent.inode);
         match change {
+            Change::Data { .. } => unreachable!("the generator makes no data change"),
             Change::Create { parent, name, file, mode } => {
                 let (parent, name) = (get_parent(parent)?, name.as_bytes());
                 let (file_type, device) = match *file {
                     NewFile::Symlink { ref target } => {
                         return run_as(caller, || fs::symlinkat(&target[..], parent, name));
                     }
-                    NewFile::Regular => (FileType::RegularFile, 0),
+                    NewFile::Regular | NewFile::OpenRegular { .. } => (FileType::RegularFile, 0),
                     NewFile::Fifo => (FileType::Fifo, 0),
                     NewFile::Socket => (FileType::Socket, 0),
                     NewFile::CharacterDevice { device } => (FileType::CharacterDevice, device),
