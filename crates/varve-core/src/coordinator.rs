@@ -15,6 +15,7 @@ use varve_txn::coverage::record_mark;
 use varve_txn::{Header, LockSet, Outcome, Release};
 
 use crate::decision::Prepared;
+use crate::latency::RequestTimer;
 use crate::message::RefusalCause;
 use crate::placement::Placer;
 use crate::server::check_credentials;
@@ -44,6 +45,8 @@ pub(crate) struct RunningRequest {
     pub(crate) digest: u64,
     /// The connection and tag of each copy.
     pub(crate) copies: SmallVec<[(ConnectionId, u64); 1]>,
+    /// `None` if the request arrived before a restart.
+    pub(crate) timer: Option<RequestTimer>,
 }
 
 type Answer = Result<ChangeReply, Refusal>;
@@ -97,8 +100,9 @@ impl Server {
             self.outbox.send_to_client(connection, &create_response(tag, answer), Release::Durable);
             return Ok(());
         }
+        let timer = Some(RequestTimer::from_change(&body.change, self.now.monotonic));
         self.running_requests
-            .insert(id, RunningRequest { digest, copies: [(connection, tag)].into() });
+            .insert(id, RunningRequest { digest, copies: [(connection, tag)].into(), timer });
         let (first_time, deadline) =
             (self.now.wall, self.now.monotonic + self.settings.request_timeout);
         let facts = Facts::default();
@@ -123,9 +127,11 @@ impl Server {
             self.counters.cross_server_change_count +=
                 u64::from(reply.result.is_ok() && reply.participant_count > 1);
         }
-        for (connection, tag) in
-            self.running_requests.remove(&id).into_iter().flat_map(|running| running.copies)
-        {
+        let Some(running) = self.running_requests.remove(&id) else { return };
+        if let Some(timer) = running.timer {
+            self.record_reply(timer, answer.map_or(1, |reply| reply.participant_count), release);
+        }
+        for (connection, tag) in running.copies {
             self.outbox.send_to_client(connection, &create_response(tag, answer), release);
         }
     }

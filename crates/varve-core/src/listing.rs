@@ -109,7 +109,7 @@ impl Server {
         listing: &ListingId,
         cursor: &ListingCursor,
     ) -> Result<(), ReadError> {
-        let Origin::Client { connection, tag } = task.origin else {
+        let Origin::Client { connection, tag, timer } = task.origin else {
             unreachable!("a peer asks only for attributes")
         };
         if !self.listings.open.contains_key(&get_key(listing)) {
@@ -131,6 +131,7 @@ impl Server {
         self.store_requests.push_back(StoreRequest::ReadPage(PageRead {
             connection,
             tag,
+            timer,
             snapshot: open.snapshot,
             stripe: open.stripe.clone(),
             cursor: cursor.clone(),

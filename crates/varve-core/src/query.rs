@@ -8,6 +8,7 @@ use varve_proto::{
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockMode, LockSet, Release, WaiterId};
 
+use crate::latency::RequestTimer;
 use crate::message::ReadFailure;
 use crate::task::Task;
 use crate::watch::Watch;
@@ -16,7 +17,7 @@ use crate::{ConnectionId, PeerMessage, Server};
 /// Who asked. A peer asks only for attributes.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Origin {
-    Client { connection: ConnectionId, tag: u64 },
+    Client { connection: ConnectionId, tag: u64, timer: RequestTimer },
     Peer { server: ServerId, tag: u64 },
 }
 
@@ -240,7 +241,8 @@ impl Server {
         release: Release,
     ) {
         match origin {
-            Origin::Client { connection, tag } => {
+            Origin::Client { connection, tag, timer } => {
+                self.record_reply(timer, 1, release);
                 let message = match result {
                     Ok(output) => ServerMessage::Answered { tag, result: Ok(output) },
                     Err(ReadFailure::Errno(errno)) => {

@@ -126,7 +126,11 @@ impl Replay {
             {
                 server.running_requests.insert(
                     request.id,
-                    RunningRequest { digest: request.digest, copies: Default::default() },
+                    RunningRequest {
+                        digest: request.digest,
+                        copies: Default::default(),
+                        timer: None,
+                    },
                 );
             }
         }

@@ -18,6 +18,7 @@ use crate::coordinator::RunningRequest;
 use crate::decision::Prepared;
 use crate::gather::Gather;
 use crate::incarnation::Incarnations;
+use crate::latency::{Latencies, RequestTimer};
 use crate::lease::Leases;
 use crate::listing::Listings;
 use crate::membership::Membership;
@@ -74,6 +75,7 @@ pub struct Server {
     pub(crate) typical_lock_time: Duration,
 
     pub(crate) counters: ServerCounters,
+    pub(crate) latencies: Latencies,
     pub(crate) fatal_error: Option<FatalError>,
     next_connection: u64,
     next_sweep: MonotonicTime,
@@ -107,6 +109,7 @@ impl Server {
             recent_writes: RecentWrites::default(),
             typical_lock_time: Duration::from_millis(1),
             counters: ServerCounters::default(),
+            latencies: Latencies::new(),
             fatal_error: None,
             next_connection: 0,
             next_sweep: MonotonicTime::default(),
@@ -201,7 +204,8 @@ impl Server {
                     return Err(ProtocolError::WrongServer(self.id));
                 }
                 self.counters.query_count += 1;
-                self.start_query(Origin::Client { connection, tag }, credentials, query);
+                let timer = RequestTimer::from_query(&query, self.now.monotonic);
+                self.start_query(Origin::Client { connection, tag, timer }, credentials, query);
             }
             ClientMessage::OpenSession { tag } => {
                 let session = self.open_session();
@@ -325,6 +329,7 @@ impl Server {
     /// Reports that the log is durable through `position`, which `take_log_batch` returned.
     pub fn handle_log_durable(&mut self, position: LogPosition) {
         self.outbox.set_durable_position(position);
+        self.latencies.handle_log_durable(position, self.now.monotonic);
         self.start_serving_when_ready();
         self.run_ready_work();
         self.advance_checkpoint();

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use varve_namespace::{LoadedValue, StoreKey, StoreReader, StripeSnapshot};
 use varve_proto::codec::encode_value;
 use varve_proto::{ListingCursor, QueryOutput, ServerMessage};
+use varve_txn::Release;
 
+use crate::latency::RequestTimer;
 use crate::{Checkpoint, ConnectionId, Server};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,7 +32,7 @@ pub struct StoreResult(pub(crate) Completion);
 
 pub(crate) enum Completion {
     Read { key: StoreKey, generation_number: u64, value: LoadedValue },
-    Page { connection: ConnectionId, message: Vec<u8> },
+    Page { connection: ConnectionId, timer: RequestTimer, message: Vec<u8> },
     Checkpoint,
 }
 
@@ -65,6 +67,7 @@ impl KeyRead {
 pub struct PageRead {
     pub(crate) connection: ConnectionId,
     pub(crate) tag: u64,
+    pub(crate) timer: RequestTimer,
     pub(crate) snapshot: SnapshotId,
     pub(crate) stripe: Arc<StripeSnapshot>,
     pub(crate) cursor: ListingCursor,
@@ -84,6 +87,7 @@ impl PageRead {
         };
         Ok(StoreResult(Completion::Page {
             connection: self.connection,
+            timer: self.timer,
             message: encode_value(&message),
         }))
     }
@@ -97,7 +101,8 @@ impl Server {
                 self.tasks.woken.extend(self.tasks.loads.remove(&key).into_iter().flatten());
                 self.run_ready_work();
             }
-            Completion::Page { connection, message } => {
+            Completion::Page { connection, timer, message } => {
+                self.record_reply(timer, 1, Release::Now);
                 self.outbox.send_encoded_to_client(connection, &message)
             }
             Completion::Checkpoint => self.finish_checkpoint(),
