@@ -42,6 +42,14 @@ enum Command {
     Find(tree::find::FindArgs),
     /// Sum the sizes and count the inodes of trees, in parallel
     Du(tree::du::DuArgs),
+    /// Measure throughput and latency under a synthetic workload
+    Bench(varve_bench::BenchArgs),
+    /// Replay a recorded workload, and check every answer
+    Replay(varve_bench::ReplayArgs),
+    /// Measure one kind of failure under load, on a cluster of its own
+    FaultRun(varve_bench::FaultRunArgs),
+    /// Inject random faults under load, and check the history for linearizability
+    Chaos(varve_bench::ChaosArgs),
     /// Print a shell's completion script
     Completions(manual::CompletionsArgs),
     /// Write the man pages to a directory
@@ -60,6 +68,10 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Format(args) => setup::run_format(args),
         Command::Mds(args) => varve_mds::run_server(args),
         Command::Data(args) => varve_data::run_data_server(args),
+        Command::Bench(args) => varve_bench::run_bench(args),
+        Command::Replay(args) => varve_bench::run_replay(args),
+        Command::FaultRun(args) => varve_bench::run_fault_scenario(args),
+        Command::Chaos(args) => varve_bench::run_chaos(args),
         Command::Completions(args) => manual::run_completions(args, Command::command()),
         Command::Manual(args) => manual::run_manual(args, Command::command()),
     };

@@ -36,6 +36,8 @@ pub struct Faults {
     pub disconnected_peers: ServerSet,
     pub incoming_delay: LinkDelay,
     pub outgoing_delay: LinkDelay,
+    /// The server ignores votes, outcomes and recovery messages, so its transactions stay in doubt.
+    pub is_withholding_outcomes: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -162,6 +162,7 @@ impl Connections {
 
     pub(super) fn set_faults(&mut self, server: &mut Server, faults: Faults) {
         self.faults = faults;
+        server.set_withholding_outcomes(faults.is_withholding_outcomes);
         for peer in faults.disconnected_peers.iter() {
             self.close_peer(server, peer, "injected fault");
         }

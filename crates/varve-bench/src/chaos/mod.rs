@@ -1,0 +1,198 @@
+//! `varve chaos`: records a contended load while servers fail, and checks the record.
+
+mod injector;
+mod recorded_load;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use indicatif::HumanCount;
+use serde::Serialize;
+use varve_check::history::History;
+use varve_check::linearizability::{CheckOptions, CheckReport, check_history};
+use varve_client::Connector;
+
+use self::injector::{FaultInjector, FaultKind};
+use self::recorded_load::RecordedLoad;
+use crate::arguments::{parse_duration, parse_rate};
+use crate::backend::{ClusterArgs, Target};
+use crate::load::{LoadPlan, LoadRun};
+use crate::names::generate_seed;
+use crate::progress::Progress;
+use crate::report::{print_report, write_figure};
+use crate::testbed::{Testbed, TestbedArgs};
+use crate::workloads::Climate;
+
+const CLIMATE_PROCESS_COUNT: usize = 256;
+const CLIMATE_CLIENT_COUNT: usize = 8;
+
+/// Arguments of `varve chaos`.
+#[derive(Debug, clap::Args)]
+pub struct ChaosArgs {
+    /// Length of the load and the faults
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_duration)]
+    duration: Duration,
+    /// Servers of a new cluster
+    #[arg(long, value_name = "N", default_value = "5")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=128))]
+    metadata_servers: u8,
+    /// Groups of four contending callers, each with its own history
+    #[arg(long, value_name = "N", default_value = "8")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
+    groups: u16,
+    /// Cross-server operations per second of the climate load that runs beside them
+    #[arg(long, value_name = "R", default_value = "2000", value_parser = parse_rate)]
+    rate: f64,
+    /// Seed of the faults and the operations [default: random]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Inject no fault and start no cluster: load the cluster of --config while something else
+    /// makes it fail
+    #[arg(long, conflicts_with_all = ["dir", "base_port", "metadata_servers"])]
+    external_faults: bool,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    testbed: TestbedArgs,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+#[derive(Debug, Default, Serialize)]
+struct ChaosReport {
+    seed: u64,
+    faults: BTreeMap<FaultKind, u64>,
+    in_doubt_at_restart_count: u64,
+    checked_operation_count: usize,
+    unknown_outcome_count: usize,
+    applied_unknown_outcome_count: usize,
+    climate_operation_count: u64,
+    /// False with `--external-faults`, where fsck is left to the operator.
+    is_fsck_run: bool,
+}
+
+/// Runs the load, checks its history and prints the report. Fails on any broken promise.
+pub fn run_chaos(args: ChaosArgs) -> anyhow::Result<()> {
+    let seed = args.seed.unwrap_or_else(generate_seed);
+    let result = if args.external_faults {
+        run_and_check_load(&args, seed, args.cluster.load_connector()?, None)
+    } else {
+        let testbed = Testbed::start_cluster(&args.testbed, args.metadata_servers.into())?;
+        let result = run_and_check_load(&args, seed, testbed.connector.clone(), Some(&testbed));
+        testbed.finish_run(result)
+    };
+    print_report(&result.with_context(|| format!("chaos with --seed {seed}"))?, args.json)
+}
+
+fn run_and_check_load(
+    args: &ChaosArgs,
+    seed: u64,
+    connector: Connector,
+    testbed: Option<&Testbed>,
+) -> anyhow::Result<ChaosReport> {
+    let timeout = args.cluster.get_timeout();
+    let target = Target::Cluster { connector: connector.clone(), timeout };
+    let counts = (CLIMATE_PROCESS_COUNT, CLIMATE_CLIENT_COUNT);
+    let plan =
+        LoadPlan { seed, ..LoadPlan::create_open_ended("climate", target, counts, args.rate) };
+    let mut climate = LoadRun::start_run(plan, Climate::new(1.0, 0.0, Vec::new()))?;
+    climate.wait_until(0.0);
+    let load = RecordedLoad::start_load(connector, timeout, args.groups.into(), seed)?;
+    if testbed.is_none() {
+        eprintln!("varve: the load is running; faults may start");
+    }
+
+    let mut injector = testbed.map(|testbed| FaultInjector::new(testbed, seed));
+    let end_seconds = climate.get_elapsed_seconds() + args.duration.as_secs_f64();
+    climate.set_expected_duration(end_seconds);
+    while climate.wait_until(0.0) && climate.get_elapsed_seconds() < end_seconds {
+        match &mut injector {
+            Some(injector) => injector.run_round()?,
+            None => drop(climate.wait_until(end_seconds)),
+        }
+    }
+    climate.end_timed_window();
+    let measurements = climate.collect_measurements();
+    let histories = load.collect_histories();
+    if let Some(testbed) = testbed {
+        testbed.check_running(testbed.get_servers())?;
+    }
+    let directory = testbed.map_or(Path::new("."), |testbed| testbed.cluster.get_directory());
+    let check_reports = check_histories(&histories?, directory)?;
+    let measurements = measurements?;
+    measurements.mismatches.check_empty()?;
+    testbed.map(Testbed::verify_cluster).transpose()?;
+
+    let sum_reports =
+        |get_count: fn(&CheckReport) -> usize| check_reports.iter().map(get_count).sum();
+    Ok(ChaosReport {
+        seed,
+        in_doubt_at_restart_count: injector.as_ref().map_or(0, |injector| injector.in_doubt_count),
+        faults: injector.map(|injector| injector.fault_counts).unwrap_or_default(),
+        checked_operation_count: sum_reports(|report| report.operation_count),
+        unknown_outcome_count: sum_reports(|report| report.unknown_count),
+        applied_unknown_outcome_count: sum_reports(|report| report.applied_unknown_count),
+        climate_operation_count: measurements.counts.get_operation_count(),
+        is_fsck_run: testbed.is_some(),
+    })
+}
+
+/// Saves the first history that does not pass in `output_directory`.
+fn check_histories(
+    histories: &[History],
+    output_directory: &Path,
+) -> anyhow::Result<Vec<CheckReport>> {
+    let (mut progress, mut reports) = (Progress::new(), Vec::<CheckReport>::new());
+    for history in histories {
+        let operation_count = reports.iter().map(|report| report.operation_count as u64).sum();
+        progress.show_stage(
+            "checking",
+            reports.len() as f64 / histories.len() as f64,
+            operation_count,
+        );
+        match check_history(history, &CheckOptions::default()) {
+            Ok(report) => reports.push(report),
+            Err(error) => {
+                let path = output_directory.join(format!("history-{}.json", std::process::id()));
+                let saved = std::fs::write(&path, serde_json::to_vec(history)?);
+                saved.with_context(|| format!("{error}\ncannot save the history in {path:?}"))?;
+                bail!("{error}\nthe history is in {}", path.display());
+            }
+        }
+    }
+    Ok(reports)
+}
+
+impl fmt::Display for ChaosReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_figure(formatter, "Seed", self.seed)?;
+        if self.is_fsck_run {
+            let faults: Vec<String> =
+                self.faults.iter().map(|(kind, count)| format!("{kind:?} {count}")).collect();
+            write_figure(formatter, "Faults", faults.join(", "))?;
+            write_figure(
+                formatter,
+                "Transactions in doubt at restarts",
+                self.in_doubt_at_restart_count,
+            )?;
+        }
+        let checked_count = HumanCount(self.checked_operation_count as u64);
+        write_figure(formatter, "Recorded operations", format!("{checked_count}, linearizable"))?;
+        let text = format!(
+            "{}, of which {} were applied",
+            self.unknown_outcome_count, self.applied_unknown_outcome_count
+        );
+        write_figure(formatter, "Changes without a reply", text)?;
+        let text = format!("{}, no wrong answer", HumanCount(self.climate_operation_count));
+        write_figure(formatter, "Climate operations", text)?;
+        write_figure(
+            formatter,
+            "fsck",
+            if self.is_fsck_run { "clean" } else { "not run: run `varve fsck`" },
+        )
+    }
+}

@@ -1,0 +1,62 @@
+//! Many crashes, each of which catches transactions that only some participants have applied.
+
+use fastrand::Rng;
+use varve_proto::{ServerId, ServerSet};
+
+use super::figures::Figure;
+use super::log_audit::LogAudit;
+use super::{DEFAULT_COUNTS, Experiment, Findings, WorkloadName};
+
+/// Lets the processes catch up with their schedule before the next crash.
+const HEALTHY_SECONDS: f64 = 0.5;
+const MAX_DOWN_SECONDS: f64 = 0.3;
+
+pub(super) fn run_crashes(
+    experiment: &Experiment,
+    crash_count: usize,
+    workload: WorkloadName,
+) -> anyhow::Result<Findings> {
+    let testbed = experiment.testbed;
+    let mut audit = LogAudit::start_audit(testbed)?;
+    let mut load = experiment.start_load(workload, ServerSet::EMPTY, DEFAULT_COUNTS)?;
+    load.0.set_expected_duration(1.2 * crash_count as f64);
+    let mut random = Rng::with_seed(experiment.seed);
+    let (mut killed_count, mut in_doubt_counts) = (0, Vec::new());
+    for _ in 0..crash_count {
+        audit.read_logs()?;
+        let victims = choose_victims(testbed.get_servers(), &mut random);
+        testbed.kill_servers(victims)?;
+        load.wait_for(MAX_DOWN_SECONDS * random.f64())?;
+        testbed.start_servers(victims)?;
+        in_doubt_counts
+            .push(testbed.sum_statuses(victims, |it| it.counters.in_doubt_at_start_count)?);
+        killed_count += victims.len() as u64;
+        testbed.wait_until_zero("transactions in doubt", |status| status.in_doubt_count)?;
+        load.wait_for(HEALTHY_SECONDS)?;
+    }
+    audit.read_logs()?;
+    let measurements = load.finish_load()?;
+    let mut figures = vec![
+        Figure::from_count("crashes", crash_count as u64),
+        Figure::from_count("servers_killed", killed_count),
+        Figure::from_count("in_doubt_at_restart_total", in_doubt_counts.iter().sum()),
+        Figure::from_count(
+            "in_doubt_at_restart_maximum",
+            in_doubt_counts.into_iter().max().unwrap_or(0),
+        ),
+    ];
+    figures.extend(audit.finish_audit(testbed)?);
+    Ok((measurements, figures))
+}
+
+/// Each server is a coordinator and a participant at once, so any victim is both.
+fn choose_victims(servers: ServerSet, random: &mut Rng) -> ServerSet {
+    let victim_count = match random.u8(..20) {
+        0 => servers.len(),
+        1..=6 => random.usize(2..=4),
+        _ => 1,
+    };
+    let mut servers: Vec<ServerId> = servers.iter().collect();
+    random.shuffle(&mut servers);
+    servers.into_iter().take(victim_count).collect()
+}

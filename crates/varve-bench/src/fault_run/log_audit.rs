@@ -1,0 +1,244 @@
+//! Follows the update logs of all servers, and compares the outcomes that they hold.
+
+use std::collections::hash_map::Entry;
+
+use anyhow::{Context, ensure};
+use rustc_hash::FxHashMap;
+use varve_core::LogRecord;
+use varve_log::{DirectoryStorage, LogError, LogReader};
+use varve_proto::codec::decode_next;
+use varve_proto::{LogPosition, ServerId, ServerSet, TransactionId};
+use varve_txn::{EngineRecord, Outcome};
+
+use super::figures::Figure;
+use crate::testbed::Testbed;
+
+/// A read can fail because the server writes at the same time.
+const READ_ATTEMPT_COUNT: usize = 5;
+
+#[derive(Debug, Clone, Copy)]
+enum Event {
+    Prepared(TransactionId, ServerSet),
+    Decided(TransactionId, Outcome),
+    Restarted,
+}
+
+/// Which logs hold what about one transaction.
+#[derive(Debug, Default)]
+struct Evidence {
+    participants: ServerSet,
+    prepared: ServerSet,
+    committed: ServerSet,
+    aborted: ServerSet,
+    /// A server restarted between its record and its outcome.
+    was_in_doubt: bool,
+}
+
+#[derive(Default)]
+struct OutcomeTable {
+    /// All but those that every participant has committed.
+    transactions: FxHashMap<TransactionId, Evidence>,
+    committed_count: u64,
+    committed_in_doubt_count: u64,
+}
+
+pub(super) struct LogAudit {
+    /// By server.
+    readers: Vec<LogFollower>,
+    table: OutcomeTable,
+}
+
+struct LogFollower {
+    storage: DirectoryStorage,
+    position: Option<LogPosition>,
+    /// The server recycled records before they were read.
+    has_gap: bool,
+}
+
+impl LogFollower {
+    fn read_events(&mut self) -> anyhow::Result<Vec<Event>> {
+        let mut events = Vec::new();
+        let mut result = Ok(());
+        for _ in 0..READ_ATTEMPT_COUNT {
+            result = self.read_batches(&mut events);
+            match result.as_ref().map_err(|error| error.downcast_ref()) {
+                Ok(()) => break,
+                Err(Some(LogError::MissingPosition(_))) => {
+                    (self.position, self.has_gap) = (None, true)
+                }
+                Err(_) => {}
+            }
+        }
+        result.map(|()| events)
+    }
+
+    fn read_batches(&mut self, events: &mut Vec<Event>) -> anyhow::Result<()> {
+        let mut reader = match self.position {
+            Some(position) => LogReader::open(&self.storage, position)?,
+            None => LogReader::open_oldest(&self.storage)?,
+        };
+        while let Some(batch) = reader.read_batch()? {
+            let mut records = batch.records;
+            while !records.is_empty() {
+                events.extend(match decode_next(&mut records)? {
+                    LogRecord::Transaction(record) if !record.is_local() => {
+                        Some(Event::Prepared(record.header.id, record.header.participants))
+                    }
+                    LogRecord::Engine(EngineRecord::Outcome { id, outcome }) => {
+                        Some(Event::Decided(id, outcome))
+                    }
+                    LogRecord::Started { .. } => Some(Event::Restarted),
+                    _ => None,
+                });
+            }
+            self.position = Some(reader.get_position());
+        }
+        Ok(())
+    }
+}
+
+impl OutcomeTable {
+    fn apply_event(&mut self, server: ServerId, event: Event) {
+        match event {
+            Event::Prepared(id, participants) => {
+                let evidence = self.transactions.entry(id).or_default();
+                evidence.participants = participants;
+                evidence.prepared.insert(server);
+            }
+            Event::Decided(id, Outcome::Abort) => {
+                self.transactions.entry(id).or_default().aborted.insert(server);
+            }
+            Event::Decided(id, Outcome::Commit) => {
+                let mut entry = match self.transactions.entry(id) {
+                    Entry::Occupied(entry) => entry,
+                    Entry::Vacant(entry) => entry.insert_entry(Evidence::default()),
+                };
+                let evidence = entry.get_mut();
+                evidence.committed.insert(server);
+                if evidence.is_fully_committed() {
+                    self.committed_count += 1;
+                    self.committed_in_doubt_count += u64::from(entry.remove().was_in_doubt);
+                }
+            }
+            Event::Restarted => {
+                for evidence in self.transactions.values_mut() {
+                    evidence.was_in_doubt |= evidence.get_undecided_servers().contains(server);
+                }
+            }
+        }
+    }
+
+    /// Without `is_complete`, records may be missing, so only contradictions are errors.
+    fn check_outcomes(&self, is_complete: bool) -> anyhow::Result<()> {
+        for (id, evidence) in &self.transactions {
+            let is_contradictory = !evidence.committed.is_empty() && !evidence.aborted.is_empty();
+            ensure!(
+                !is_contradictory && (evidence.is_fully_aborted() || !is_complete),
+                "the logs disagree on transaction {id}: {evidence:?}"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Evidence {
+    fn get_undecided_servers(&self) -> ServerSet {
+        self.prepared - self.committed - self.aborted
+    }
+
+    fn is_fully_committed(&self) -> bool {
+        !self.participants.is_empty()
+            && self.aborted.is_empty()
+            && (self.prepared & self.committed).contains_all(self.participants)
+    }
+
+    fn is_fully_aborted(&self) -> bool {
+        self.committed.is_empty() && self.get_undecided_servers().is_empty()
+    }
+}
+
+impl LogAudit {
+    /// Skips what the logs hold now. The cluster must be idle.
+    pub(super) fn start_audit(testbed: &Testbed) -> anyhow::Result<Self> {
+        testbed.wait_until_settled()?;
+        let create_follower = |server| {
+            let storage = DirectoryStorage::new(testbed.get_log_directory(server));
+            let mut follower = LogFollower { storage, position: None, has_gap: false };
+            follower.read_events().map(|_| follower)
+        };
+        let readers =
+            testbed.get_servers().iter().map(create_follower).collect::<Result<_, _>>()?;
+        Ok(Self { readers, table: OutcomeTable::default() })
+    }
+
+    /// Call it every few seconds, because servers recycle their logs.
+    pub(super) fn read_logs(&mut self) -> anyhow::Result<()> {
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = self
+                .readers
+                .iter_mut()
+                .map(|reader| scope.spawn(|| reader.read_events()))
+                .collect();
+            for (server, thread) in (0..).map(ServerId).zip(threads) {
+                let events = thread.join().expect("reading a log does not panic");
+                for event in
+                    events.with_context(|| format!("the log of metadata server {server}"))?
+                {
+                    self.table.apply_event(server, event);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Fails unless each transaction has one outcome, on every server that prepared it.
+    pub(super) fn finish_audit(mut self, testbed: &Testbed) -> anyhow::Result<Vec<Figure>> {
+        testbed.wait_until_settled()?;
+        self.read_logs()?;
+        self.table.check_outcomes(!self.readers.iter().any(|reader| reader.has_gap))?;
+        let (aborted, incomplete): (Vec<&Evidence>, Vec<_>) =
+            self.table.transactions.values().partition(|evidence| evidence.is_fully_aborted());
+        let aborted_in_doubt_count =
+            aborted.iter().filter(|evidence| evidence.was_in_doubt).count();
+        Ok(vec![
+            Figure::from_count(
+                "in_doubt_then_committed_everywhere",
+                self.table.committed_in_doubt_count,
+            ),
+            Figure::from_count("in_doubt_then_aborted_everywhere", aborted_in_doubt_count as u64),
+            Figure::from_count(
+                "transactions_compared",
+                self.table.committed_count + aborted.len() as u64,
+            ),
+            Figure::from_count("transactions_recycled_before_comparison", incomplete.len() as u64)
+                .with_maximum(0.0),
+        ])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_unanimous_outcome_passes() {
+        let id = TransactionId { coordinator: ServerId(0), sequence: 1 };
+        let prepare = Event::Prepared(id, ServerSet::from_count(2));
+        let [commit, abort] = [Outcome::Commit, Outcome::Abort].map(|it| Event::Decided(id, it));
+        for (logs, is_valid, in_doubt_count) in [
+            ([&[prepare, commit][..], &[prepare, Event::Restarted, commit]], true, 1),
+            ([&[prepare, abort], &[]], true, 0),
+            ([&[prepare, commit], &[prepare, abort]], false, 0),
+            ([&[prepare, commit], &[prepare]], false, 0),
+            ([&[prepare, commit], &[commit]], false, 0),
+            ([&[prepare, abort], &[prepare]], false, 0),
+        ] {
+            let mut table = OutcomeTable::default();
+            for (server, events) in (0..).map(ServerId).zip(logs) {
+                events.iter().for_each(|event| table.apply_event(server, *event));
+            }
+            assert_eq!(table.check_outcomes(true).is_ok(), is_valid, "{logs:?}");
+            assert_eq!(table.committed_in_doubt_count, in_doubt_count, "{logs:?}");
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! A server restarts with thousands of transactions in doubt, while all processes resend.
+
+use anyhow::ensure;
+use varve_net::Faults;
+use varve_proto::ServerSet;
+
+use super::figures::Figure;
+use super::{BASELINE_SECONDS, Experiment, Findings, ScenarioLoad, WorkloadName};
+use crate::clock::to_seconds;
+use crate::measurements::{INTERVAL, Measurements};
+use crate::report::compute_ratio;
+use crate::testbed::POLL_INTERVAL;
+
+const DEFAULT_COUNTS: (usize, usize) = (40_000, 1000);
+const WITHHOLDING_TIMEOUT_SECONDS: f64 = 30.0;
+/// Load after the restart.
+const OBSERVATION_SECONDS: f64 = 6.0;
+/// The rate is averaged over this long, so that one slow interval does not count as a failure.
+const RATE_WINDOW_SECONDS: f64 = 0.5;
+
+/// Processes wait for the restarting server, so that all of them resend at once. Only operations
+/// that need one of `dead_servers` continue in the background.
+pub(super) fn run_restart(
+    experiment: &Experiment,
+    in_doubt_count: u64,
+    dead_servers: ServerSet,
+) -> anyhow::Result<Findings> {
+    let Experiment { testbed, server, .. } = *experiment;
+    let mut load = experiment.start_load(WorkloadName::Climate, dead_servers, DEFAULT_COUNTS)?;
+    let mut baseline = (0.0, BASELINE_SECONDS);
+    if !dead_servers.is_empty() {
+        testbed.kill_servers(dead_servers)?;
+        load.wait_for(BASELINE_SECONDS)?;
+        baseline = (load.get_time() - BASELINE_SECONDS + 1.0, load.get_time());
+    }
+    withhold_outcomes(experiment, &mut load, in_doubt_count)?;
+    testbed.kill_servers(server.into())?;
+    load.wait_for(experiment.args.duration.as_secs_f64())?;
+
+    let start = load.get_time();
+    testbed.start_servers(server.into())?;
+    let answer_seconds = load.get_time() - start;
+    let replayed_count =
+        testbed.sum_statuses(server.into(), |it| it.counters.in_doubt_at_start_count)?;
+    load.wait_until(start + answer_seconds + OBSERVATION_SECONDS)?;
+    let remaining_count = testbed.sum_statuses(server.into(), |status| status.in_doubt_count)?;
+    load.end_timed_window();
+    testbed.start_servers(dead_servers)?;
+    let measurements = load.finish_load()?;
+
+    let baseline_rate = get_rate(&measurements, baseline);
+    let recovery_seconds = find_recovery_time(&measurements, start, 0.9 * baseline_rate) - start;
+    let figures = vec![
+        Figure::new("operations_per_second_before", baseline_rate),
+        Figure::new(
+            "operations_per_second_just_before_start",
+            get_rate(&measurements, (start - 0.5, start)),
+        ),
+        Figure::from_count("in_doubt_at_start", replayed_count).with_minimum(in_doubt_count as f64),
+        Figure::new("seconds_until_first_answer", answer_seconds).with_maximum(1.0),
+        Figure::new("seconds_until_90_percent_of_rate", recovery_seconds).with_maximum(2.0),
+        Figure::from_count("in_doubt_at_end_of_load", remaining_count),
+    ];
+    Ok((measurements, figures))
+}
+
+fn withhold_outcomes(
+    experiment: &Experiment,
+    load: &mut ScenarioLoad,
+    required_count: u64,
+) -> anyhow::Result<()> {
+    let Experiment { testbed, server, .. } = *experiment;
+    testbed.set_faults(server, Faults { is_withholding_outcomes: true, ..Faults::default() })?;
+    let deadline = load.get_time() + WITHHOLDING_TIMEOUT_SECONDS;
+    loop {
+        let count = testbed.sum_statuses(server.into(), |status| status.undecided_count)?;
+        // The wait also lets the counted records become durable.
+        load.wait_for(POLL_INTERVAL.as_secs_f64())?;
+        if count >= required_count {
+            return Ok(());
+        }
+        ensure!(
+            load.get_time() < deadline,
+            "metadata server {server} has only {count} of {required_count} transactions without an \
+             outcome after {WITHHOLDING_TIMEOUT_SECONDS} s: raise --processes or --rate"
+        );
+    }
+}
+
+/// Returns completed operations per second; with a dead server, those that avoid it.
+fn get_rate(measurements: &Measurements, (start, end): (f64, f64)) -> f64 {
+    let (sum, seconds) = measurements.sum_intervals(start, end);
+    let has_dead_server = !measurements.faulty_servers.is_empty();
+    let latencies = if has_dead_server { &sum.isolated_latencies } else { &sum.latencies };
+    compute_ratio(latencies.get_count(), seconds)
+}
+
+/// Returns the end of the first interval after `start` that reaches `rate` and from which on every
+/// window of `RATE_WINDOW_SECONDS` does.
+fn find_recovery_time(measurements: &Measurements, start: f64, rate: f64) -> f64 {
+    let step = to_seconds(INTERVAL);
+    let last_time = measurements.duration_seconds - RATE_WINDOW_SECONDS - step;
+    let indexes = (start / step).ceil() as usize..(last_time / step) as usize;
+    let reaches_rate = |time: f64, seconds| get_rate(measurements, (time, time + seconds)) >= rate;
+    let times = indexes.rev().map(|index| index as f64 * step);
+    let stable_times = times.take_while(|time| reaches_rate(*time, RATE_WINDOW_SECONDS));
+    stable_times
+        .filter(|time| reaches_rate(*time, step))
+        .last()
+        .map_or(f64::INFINITY, |time| time + step)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::measurements::Interval;
+
+    fn create_measurements(phases: &[(usize, u64)]) -> Measurements {
+        let counts = phases.iter().flat_map(|&(length, count)| std::iter::repeat_n(count, length));
+        let create_interval = |count| {
+            let mut interval = Interval::default();
+            (0..count).for_each(|_| interval.latencies.record_latency(1));
+            interval
+        };
+        let timeline: Vec<Interval> = counts.map(create_interval).collect();
+        Measurements {
+            duration_seconds: timeline.len() as f64 / 10.0,
+            timeline,
+            ..Default::default()
+        }
+    }
+
+    #[test]
+    fn recovery_time_ignores_a_burst_that_a_stall_follows() {
+        let measurements = create_measurements(&[(10, 0), (2, 100), (10, 0), (2, 100), (20, 10)]);
+        assert!((find_recovery_time(&measurements, 0.5, 90.0) - 2.3).abs() < 1e-9);
+        assert_eq!(find_recovery_time(&measurements, 0.5, 110.0), f64::INFINITY);
+    }
+}

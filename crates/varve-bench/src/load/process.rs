@@ -1,0 +1,350 @@
+//! A logical process: it issues one operation at a time, and times and checks each one.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use fastrand::Rng;
+use tokio::task::spawn_local;
+use varve_proto::Node;
+
+use super::footprint::EntryTable;
+use super::worker::Worker;
+use super::{LoadPlan, Workload};
+use crate::backend::Backend;
+use crate::clock::{MILLISECOND, NEVER, Nanoseconds, read_clock};
+use crate::names::derive_key;
+use crate::operation::{Answer, Expected, Layout, Operation, OperationKind, Reply, Request};
+use crate::recorder::Sample;
+
+/// Shortest wait for an operation on a faulty server before it continues in the background.
+const MIN_FOREGROUND_WAIT: Nanoseconds = 20 * MILLISECOND;
+
+/// Why an operation returned no reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Interruption {
+    /// The timed window has ended. The operation was not sent.
+    Finished,
+    /// The operation waits for a faulty server and continues in the background.
+    Detached,
+    /// The run has failed, and the cause is recorded.
+    Failed,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    SetUp,
+    /// Set-up, of which this many operations remain.
+    LeadIn(u32),
+    Load,
+    Verification,
+}
+
+pub(crate) struct Process {
+    pub(crate) index: usize,
+    pub(crate) random: Rng,
+    /// A key for names that no other process or run uses.
+    pub(crate) key: u64,
+    executor: Executor,
+    stage: Stage,
+    rate: Option<f64>,
+    next_scheduled_time: Nanoseconds,
+}
+
+/// The part of a process that a background operation needs.
+#[derive(Clone)]
+struct Executor {
+    worker: Rc<Worker>,
+    backend: Rc<Backend>,
+}
+
+impl Process {
+    pub(super) fn new(index: usize, worker: Rc<Worker>, backend: Rc<Backend>) -> Self {
+        let plan = &worker.shared.plan;
+        Self {
+            index,
+            random: Rng::with_seed(derive_key(plan.seed, index as u64)),
+            key: derive_key(plan.run_key, index as u64),
+            stage: Stage::SetUp,
+            rate: plan.rate,
+            next_scheduled_time: 0,
+            executor: Executor { worker, backend },
+        }
+    }
+
+    pub(super) async fn run_workload(mut self, workload: Arc<impl Workload>) {
+        let result = workload.run_process(&mut self).await;
+        if self.stage != Stage::Verification {
+            self.finish_load(result).await.ok();
+        }
+    }
+
+    pub(crate) fn get_plan(&self) -> &LoadPlan {
+        &self.executor.worker.shared.plan
+    }
+
+    pub(crate) fn is_in_load_stage(&self) -> bool {
+        self.stage == Stage::Load
+    }
+
+    /// Waits for all processes, and returns true in one of them.
+    pub(crate) async fn synchronize_processes(&self) -> bool {
+        self.executor.worker.shared.barrier.wait().await.is_leader()
+    }
+
+    /// Ends set-up, and waits for the start of the load.
+    pub(crate) async fn start_load(&mut self) -> Result<(), Interruption> {
+        let worker = self.executor.worker.clone();
+        worker.shared.ready_process_count.fetch_add(1, Relaxed);
+        if self.synchronize_processes().await {
+            worker.shared.schedule_stages().map_err(|error| self.fail_run(error))?;
+        }
+        self.synchronize_processes().await;
+        let load_start = worker.shared.load_start.load(Relaxed);
+        // Evenly spaced phases make the arrivals of all processes together uniform.
+        let gap = self.rate.map_or(0, |rate| worker.get_operation_gap(rate));
+        self.next_scheduled_time =
+            load_start + gap / self.get_plan().process_count as u64 * self.index as u64;
+        self.stage = Stage::Load;
+        worker.timer.wait_until(load_start).await;
+        Ok(())
+    }
+
+    /// Calls [`Process::start_load`] after `operation_count` further operations, so that the load
+    /// does not find all processes at the same step.
+    pub(crate) fn start_load_after(&mut self, operation_count: u32) {
+        self.stage = Stage::LeadIn(operation_count);
+    }
+
+    /// Makes this process a closed loop that starts at `fraction` of the timed window.
+    pub(crate) async fn delay_closed_loop(&mut self, fraction: f64) {
+        let Worker { shared, timer, .. } = &*self.executor.worker;
+        let (start, end) = (shared.timed_start.load(Relaxed), shared.timed_end.load(Relaxed));
+        self.rate = None;
+        timer.wait_until(start + (end.saturating_sub(start) as f64 * fraction) as u64).await;
+    }
+
+    /// Ends the timed window for all processes.
+    pub(crate) fn end_timed_window(&self) {
+        self.executor.worker.shared.end_timed_window();
+    }
+
+    /// Takes the `result` of the load stage, and waits until all processes have left that stage.
+    pub(crate) async fn finish_load(
+        &mut self,
+        result: Result<(), Interruption>,
+    ) -> Result<(), Interruption> {
+        self.stage = Stage::Verification;
+        if result == Err(Interruption::Failed) {
+            return result;
+        }
+        let shared = &self.executor.worker.shared;
+        if self.synchronize_processes().await && shared.timed_end.load(Relaxed) == NEVER {
+            shared.end_timed_window();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn fail_run(&self, error: anyhow::Error) -> Interruption {
+        self.executor.fail_run(error)
+    }
+
+    pub(crate) fn count_job(&self) {
+        let worker = &self.executor.worker;
+        let is_timed = worker.get_interval_index(read_clock()).is_some();
+        worker.recorder.borrow_mut().counts.job_count += u64::from(is_timed);
+    }
+
+    /// Makes a directory that other processes or runs may have made. `default_stripe_count` is
+    /// the count that [`Layout::ParentDefault`] will name in it.
+    pub(crate) async fn make_shared_directory(
+        &mut self,
+        path: &[u8],
+        layout: Layout,
+        default_stripe_count: i16,
+    ) -> Result<(), Interruption> {
+        let reply = self.issue(Operation::Mkdir(path, layout), Expected::SuccessOrExisting).await?;
+        if reply.node.is_none() && self.executor.worker.shared.entries.is_some() {
+            self.issue(Operation::Stat(path), Expected::Directory { inode: None }).await?;
+        }
+        if default_stripe_count != 1 {
+            let result = self.executor.backend.set_default_stripe_count(path, default_stripe_count);
+            result.map_err(|error| self.fail_run(error))?;
+        }
+        Ok(())
+    }
+
+    /// Executes `request` when it is due. An expected errno gives an empty reply, and an answer
+    /// other than `expected` fails the run.
+    #[inline]
+    pub(crate) fn issue<'a>(
+        &'a mut self,
+        request: Request<'a>,
+        expected: Expected,
+    ) -> impl Future<Output = Result<Reply, Interruption>> {
+        self.issue_as(request.get_kind(), request, expected)
+    }
+
+    /// As [`Process::issue`], but reports the operation under `kind`.
+    pub(crate) async fn issue_as(
+        &mut self,
+        kind: OperationKind,
+        request: Request<'_>,
+        expected: Expected,
+    ) -> Result<Reply, Interruption> {
+        match &mut self.stage {
+            Stage::LeadIn(0) => Box::pin(self.start_load()).await?,
+            Stage::LeadIn(remaining_count) => *remaining_count -= 1,
+            _ => {}
+        }
+        let scheduled_time =
+            if self.is_in_load_stage() { Some(self.wait_for_schedule().await?) } else { None };
+        let Executor { worker, backend } = &self.executor;
+        if let Some((entries, scheduled_time)) = worker.shared.entries.as_ref().zip(scheduled_time)
+        {
+            let timing = (kind, scheduled_time);
+            return Box::pin(self.issue_in_fault_run(entries, request, expected, timing)).await;
+        }
+        let answer =
+            backend.execute_request(request).await.map_err(|error| self.fail_run(error))?;
+        let reply = self.executor.check_answer(request, expected, answer)?;
+        if let Some(scheduled_time) = scheduled_time {
+            worker.update_cross_server_fraction(reply.participant_count >= 2);
+            self.executor.record_reply((kind, scheduled_time), &reply, false);
+        }
+        Ok(reply)
+    }
+
+    /// Waits until the next operation is due, and returns the time from which its latency counts.
+    #[inline]
+    async fn wait_for_schedule(&mut self) -> Result<Nanoseconds, Interruption> {
+        let worker = &*self.executor.worker;
+        let get_end = || worker.shared.timed_end.load(Relaxed);
+        let Some(rate) = self.rate else {
+            return Some(read_clock()).filter(|now| *now < get_end()).ok_or(Interruption::Finished);
+        };
+        let scheduled_time = worker.timer.round_up(self.next_scheduled_time);
+        if scheduled_time >= get_end() {
+            return Err(Interruption::Finished);
+        }
+        worker.timer.wait_until(scheduled_time).await;
+        let (gap, end) = (worker.get_operation_gap(rate), get_end());
+        if read_clock() < end {
+            self.next_scheduled_time += gap;
+            return Ok(scheduled_time);
+        }
+        worker.recorder.borrow_mut().counts.unsent_count +=
+            end.saturating_sub(scheduled_time).div_ceil(gap);
+        if worker.shared.entries.is_some() {
+            // Their servers are unknown. Counting them as isolated cannot hide a stall.
+            for time in (scheduled_time..end).step_by(gap as usize) {
+                worker.count_offered(time, (1, 1));
+            }
+        }
+        Err(Interruption::Finished)
+    }
+
+    /// Waits for an operation that may need a faulty server only until the next one is due.
+    async fn issue_in_fault_run(
+        &self,
+        entries: &EntryTable,
+        request: Request<'_>,
+        expected: Expected,
+        timing: Timing,
+    ) -> Result<Reply, Interruption> {
+        let Executor { worker, backend } = &self.executor;
+        let is_isolated =
+            (entries.predict_servers(request) & self.get_plan().faulty_servers).is_empty();
+        // Only the reply tells which servers the file system selected for a new directory.
+        let is_certain = is_isolated && !matches!(request, Operation::Mkdir(..));
+        worker.count_offered(timing.1, (1, is_certain.into()));
+        if is_certain {
+            let result = backend.execute_request(request).await;
+            let answer = result.map_err(|error| self.fail_run(error))?;
+            let reply = self.executor.check_answer(request, expected, answer)?;
+            worker.update_cross_server_fraction(reply.participant_count >= 2);
+            self.executor.record_reply(timing, &reply, true);
+            return Ok(reply);
+        }
+        worker.background_task_count.update(|count| count + 1);
+        let operation = request.map_paths(|path| path.to_vec());
+        let executor = self.executor.clone();
+        let task =
+            spawn_local(executor.execute_detachable(operation, expected, timing, is_isolated));
+        let deadline = self.next_scheduled_time.max(read_clock() + MIN_FOREGROUND_WAIT);
+        let result = tokio::select! {
+            biased;
+            result = task => result.unwrap_or(Err(Interruption::Failed)),
+            () = worker.timer.wait_until(worker.timer.round_up(deadline)) => {
+                worker.recorder.borrow_mut().counts.background_count += 1;
+                Err(Interruption::Detached)
+            }
+        };
+        worker.update_cross_server_fraction(
+            result.map_or(timing.0.is_change(), |reply| reply.participant_count >= 2),
+        );
+        result
+    }
+}
+
+/// The row of the report, and the scheduled time.
+type Timing = (OperationKind, Nanoseconds);
+
+impl Executor {
+    fn fail_run(&self, error: anyhow::Error) -> Interruption {
+        self.worker.shared.cancellation.cancel_with_error(error);
+        self.worker.shared.end_timed_window();
+        Interruption::Failed
+    }
+
+    #[inline]
+    fn check_answer(
+        &self,
+        request: Request<'_>,
+        expected: Expected,
+        answer: Answer,
+    ) -> Result<Reply, Interruption> {
+        let shared = &self.worker.shared;
+        if !expected.is_satisfied_by(&answer) {
+            shared.report_mismatch(expected.describe_mismatch(request, &answer));
+            return Err(Interruption::Failed);
+        }
+        if let (Some(entries), Ok(reply)) = (&shared.entries, &answer) {
+            entries.apply_reply(request, reply);
+        }
+        self.worker.progress_batch.count_operation(&shared.progress_counter);
+        Ok(answer.unwrap_or_default())
+    }
+
+    #[inline]
+    fn record_reply(&self, (kind, scheduled_time): Timing, reply: &Reply, is_isolated: bool) {
+        let now = read_clock();
+        let latency = now.saturating_sub(scheduled_time);
+        let sample = Sample { kind, latency, participant_count: reply.participant_count };
+        self.worker.record_completion(now, sample, is_isolated);
+    }
+
+    async fn execute_detachable(
+        self,
+        operation: Operation<Vec<u8>>,
+        expected: Expected,
+        timing: Timing,
+        is_path_isolated: bool,
+    ) -> Result<Reply, Interruption> {
+        let request = operation.map_paths(Vec::as_slice);
+        let result = self.backend.execute_request(request).await;
+        self.worker.background_task_count.update(|count| count - 1);
+        let Ok(answer) = result else {
+            self.worker.recorder.borrow_mut().counts.unanswered_count += 1;
+            return Err(Interruption::Detached);
+        };
+        let reply = self.check_answer(request, expected, answer)?;
+        let faulty_servers = self.worker.shared.plan.faulty_servers;
+        let is_isolated = is_path_isolated
+            && matches!(reply.node, Some(Node::Directory(directory))
+                if (directory.servers & faulty_servers).is_empty());
+        self.worker.count_offered(timing.1, (0, is_isolated.into()));
+        self.record_reply(timing, &reply, is_isolated);
+        Ok(reply)
+    }
+}

@@ -1,0 +1,151 @@
+//! One generator thread: its clients, its processes and its measurements.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::task::{JoinSet, spawn_local};
+
+use super::{Process, SharedState, Workload};
+use crate::clock::{Nanoseconds, SECOND, Timer, read_clock};
+use crate::measurements::{INTERVAL, get_or_extend};
+use crate::progress::ProgressBatch;
+use crate::recorder::{IntervalRecorder, Recorder, Sample};
+
+/// Operations over which the cross-server fraction is averaged. The window grows from the first
+/// value to the second, so the initial guess is soon forgotten.
+const FRACTION_WINDOW_SIZES: (f64, f64) = (16.0, 1024.0);
+/// Bounds the rate of all operations when few or none are cross-server.
+const MIN_CROSS_SERVER_FRACTION: f64 = 0.001;
+/// Wait for background operations after the load, since a faulty server may stay down.
+const BACKGROUND_TIMEOUT: Nanoseconds = 30 * SECOND;
+
+pub(super) struct Worker {
+    pub(super) shared: Arc<SharedState>,
+    pub(super) timer: Timer,
+    pub(super) recorder: RefCell<Recorder>,
+    /// Operations of a fault run that run as separate tasks.
+    pub(super) background_task_count: Cell<u64>,
+    interval_recorder: RefCell<IntervalRecorder>,
+    /// All and isolated operations of a fault run, by the interval in which they were due.
+    offered_counts: RefCell<Vec<(u64, u64)>>,
+    pub(super) progress_batch: ProgressBatch,
+    cross_server_fraction: Cell<f64>,
+    fraction_window_size: Cell<f64>,
+}
+
+pub(super) async fn run_worker<W: Workload>(
+    shared: &Arc<SharedState>,
+    workload: &Arc<W>,
+    thread_index: usize,
+) -> anyhow::Result<()> {
+    let plan = &shared.plan;
+    let worker = Rc::new(Worker {
+        shared: shared.clone(),
+        timer: Timer::new(thread_index, plan.thread_count)?,
+        recorder: RefCell::default(),
+        background_task_count: Cell::new(0),
+        interval_recorder: RefCell::default(),
+        offered_counts: RefCell::default(),
+        progress_batch: ProgressBatch::default(),
+        cross_server_fraction: Cell::new(if plan.is_rate_cross_server { 0.5 } else { 1.0 }),
+        fraction_window_size: Cell::new(FRACTION_WINDOW_SIZES.0),
+    });
+    let timer_owner = worker.clone();
+    spawn_local(async move { timer_owner.timer.dispatch_wakeups().await });
+
+    // A system call blocks its thread, so on a mount each process is its own client and thread.
+    let backend_count = plan.client_count.max(plan.thread_count);
+    let mut backends = Vec::new();
+    let mut processes = JoinSet::new();
+    for client_index in (thread_index..backend_count).step_by(plan.thread_count) {
+        let backend = Rc::new(plan.target.create_backend(client_index));
+        for process_index in (client_index..plan.process_count).step_by(backend_count) {
+            let process = Process::new(process_index, worker.clone(), backend.clone());
+            processes.spawn_local(process.run_workload(workload.clone()));
+        }
+        backends.push(backend);
+    }
+    let completion = async {
+        processes.join_all().await;
+        worker.wait_for_background_tasks().await;
+    };
+    shared.cancellation.run_until_cancelled(completion).await;
+    worker.publish_measurements();
+    futures::future::join_all(backends.iter().map(|backend| backend.close_sessions())).await;
+    Ok(())
+}
+
+impl Worker {
+    /// Returns the time between two operations of one process in an open loop.
+    ///
+    /// Whether an operation is cross-server is known only from its reply, so the gap follows a
+    /// moving average of that fraction. The sum of the average differs from the count of
+    /// cross-server operations by at most the window's size, which makes the offered rate exact.
+    #[inline]
+    pub(super) fn get_operation_gap(&self, rate: f64) -> Nanoseconds {
+        let plan = &self.shared.plan;
+        let fraction = self.cross_server_fraction.get().max(MIN_CROSS_SERVER_FRACTION);
+        ((plan.paced_process_count as u64 * SECOND) as f64 * fraction / rate).max(1.0) as u64
+    }
+
+    #[inline]
+    pub(super) fn update_cross_server_fraction(&self, is_cross_server: bool) {
+        if self.shared.plan.is_rate_cross_server {
+            let fraction = self.cross_server_fraction.get();
+            let difference = f64::from(u8::from(is_cross_server)) - fraction;
+            self.fraction_window_size.update(|size| (size + 1.0).min(FRACTION_WINDOW_SIZES.1));
+            self.cross_server_fraction.set(fraction + difference / self.fraction_window_size.get());
+        }
+    }
+
+    /// Returns the index of the interval of `time`, if that is in the timed window.
+    #[inline]
+    pub(super) fn get_interval_index(&self, time: Nanoseconds) -> Option<usize> {
+        let elapsed = time.checked_sub(self.shared.timed_start.load(Relaxed))?;
+        (time < self.shared.timed_end.load(Relaxed)).then_some((elapsed / INTERVAL) as usize)
+    }
+
+    #[inline]
+    pub(super) fn record_completion(&self, now: Nanoseconds, sample: Sample, is_isolated: bool) {
+        if now < self.shared.timed_start.load(Relaxed) {
+            return;
+        }
+        let index = self.get_interval_index(now);
+        self.recorder.borrow_mut().record_sample(sample, index.is_some());
+        if let Some(index) = index {
+            let mut recorder = self.interval_recorder.borrow_mut();
+            recorder.record_sample(index, sample, is_isolated, &self.shared.measurements);
+        }
+    }
+
+    /// Adds `counts` (all, isolated) to the offered operations at `scheduled_time`.
+    pub(super) fn count_offered(&self, scheduled_time: Nanoseconds, counts: (u64, u64)) {
+        if let Some(index) = self.get_interval_index(scheduled_time) {
+            let mut offered_counts = self.offered_counts.borrow_mut();
+            let totals = get_or_extend(&mut offered_counts, index);
+            *totals = (totals.0 + counts.0, totals.1 + counts.1);
+        }
+    }
+
+    async fn wait_for_background_tasks(&self) {
+        let deadline = read_clock() + BACKGROUND_TIMEOUT;
+        while self.background_task_count.get() > 0 && read_clock() < deadline {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        self.recorder.borrow_mut().counts.unanswered_count += self.background_task_count.get();
+    }
+
+    fn publish_measurements(&self) {
+        self.interval_recorder.borrow_mut().publish_interval(&self.shared.measurements);
+        let mut measurements = self.shared.measurements.lock();
+        measurements.counts.merge_from(&self.recorder.take().into_counts());
+        for (index, (count, isolated_count)) in self.offered_counts.take().into_iter().enumerate() {
+            let interval = get_or_extend(&mut measurements.timeline, index);
+            interval.offered_count += count;
+            interval.isolated_offered_count += isolated_count;
+        }
+    }
+}
