@@ -1,0 +1,116 @@
+//! The parameters of a simulated cluster, and their randomization.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use varve_client::ClientOptions;
+use varve_core::{CacheLimits, EngineSettings, Settings};
+
+use crate::random::RandomExt;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+#[derive(Debug, Clone)]
+pub struct ClusterConfig {
+    pub seed: u64,
+    pub server_count: usize,
+    pub client_count: usize,
+    pub settings: Settings,
+    pub client_options: ClientOptions,
+    /// The least one-way latency. The actual one is up to twice this, as for the next two.
+    pub network_latency: Duration,
+    pub disk_latency: Duration,
+    /// How long a server collects output before it sends frames and starts a log write.
+    pub pacing_delay: Duration,
+    /// Bound on the error of each machine's clock rate, in parts per million.
+    pub max_drift_ppm: i32,
+    pub segment_bytes: u32,
+    pub is_tracing: bool,
+}
+
+impl ClusterConfig {
+    /// Returns a cluster with the production settings, fast hardware and two clients.
+    pub fn new(server_count: usize, seed: u64) -> Self {
+        Self {
+            seed,
+            server_count,
+            client_count: 2,
+            settings: Settings::default(),
+            client_options: ClientOptions::default(),
+            network_latency: Duration::from_micros(100),
+            disk_latency: Duration::from_micros(500),
+            pacing_delay: Duration::ZERO,
+            max_drift_ppm: 0,
+            segment_bytes: 16 << 10,
+            is_tracing: false,
+        }
+    }
+
+    /// Returns a random configuration in which a healthy cluster can still make progress.
+    pub fn draw_config(random: &mut Rng) -> Self {
+        let server_count = match random.u32(..1000) {
+            ..100 => 2,
+            100..370 => 3,
+            370..660 => 4,
+            660..850 => 5,
+            850..975 => random.u32(6..=8),
+            975..998 => random.u32(9..=16),
+            _ => random.u32(17..=64),
+        };
+        let mut config = Self::new(server_count as usize, random.u64(..));
+        config.client_count = random.u32(2..=4) as usize;
+        config.network_latency = random.draw_duration(MILLISECOND / 50, MILLISECOND);
+        config.disk_latency = random.draw_duration(MILLISECOND / 20, MILLISECOND * 4);
+        config.pacing_delay = random.draw_from(&[0, 0, 1, 10]) * Duration::from_micros(50);
+        // Two clocks then differ by up to the 5% that leases allow.
+        config.max_drift_ppm = random.draw_from(&[0, 100, 24_000]);
+        config.segment_bytes = random.draw_from(&[256, 1024, 4096, 4096]);
+        config.client_options.cache_capacity = random.draw_from(&[0, 2, 1000, 1000, 1000]);
+        config.client_options.unreachable_timeout =
+            random.draw_one_in(8).then_some(MILLISECOND * 1500);
+        let round_trip = (config.network_latency + config.disk_latency + config.pacing_delay) * 4;
+        if random.draw_one_in(2) {
+            draw_timeouts(&mut config.settings, round_trip, random);
+        }
+        if !random.draw_one_in(4) {
+            draw_bounds(&mut config.settings, random);
+        }
+        config
+    }
+}
+
+/// Short timeouts make recovery race with the normal path.
+fn draw_timeouts(settings: &mut Settings, round_trip: Duration, random: &mut Rng) {
+    let decision_timeout =
+        random.draw_duration(round_trip.max(MILLISECOND * 4) * 2, MILLISECOND * 1000);
+    settings.engine = EngineSettings {
+        tick_interval: (decision_timeout / 2).min(MILLISECOND * 40),
+        decision_timeout,
+        retry_interval: decision_timeout / random.draw_from(&[2, 10]),
+        window_size: random.draw_from(&[1, 4, 16_384, 16_384]),
+    };
+    settings.peer_timeout = settings.heartbeat_interval * random.draw_from(&[2, 6]);
+    settings.start_timeout = random.draw_duration(round_trip, MILLISECOND * 250);
+    settings.request_timeout = random.draw_duration(MILLISECOND * 200, MILLISECOND * 2000);
+    settings.prepare_timeout = settings.request_timeout / 4;
+    settings.freeze_timeout = random.draw_duration(MILLISECOND / 4, MILLISECOND * 20);
+    settings.lazy_flush_delay = random.draw_duration(MILLISECOND / 10, MILLISECOND * 50);
+}
+
+/// Small bounds bring checkpoints, evictions and expiry into a short run.
+fn draw_bounds(settings: &mut Settings, random: &mut Rng) {
+    settings.cache = CacheLimits {
+        frozen_bytes: random.draw_from(&[0, 0, 10_000, 1 << 20]),
+        frozen_generation_count: random.draw_from(&[1, 2, 3]),
+    };
+    settings.checkpoint_log_bytes = random.draw_log_uniform(100, 30_000);
+    settings.checkpoint_cache_bytes = random.draw_log_uniform(2000, 1 << 20) as usize;
+    settings.checkpoint_interval = random.draw_duration(MILLISECOND * 100, MILLISECOND * 20_000);
+    settings.frame_bytes = random.draw_from(&[1, 200, 1 << 18]);
+    settings.page_entry_count = random.draw_from(&[3, 16, 1024]);
+    settings.listing_count = random.draw_from(&[1, 4096]);
+    settings.listing_timeout = random.draw_from(&[1, 60]) * Duration::from_secs(1);
+    settings.session_count = random.draw_from(&[3, 100_000, 100_000]);
+    settings.session_timeout = random.draw_from(&[1, 3600, 3600]) * Duration::from_secs(1);
+    settings.grant_count = random.draw_from(&[2, 250_000, 250_000]);
+}

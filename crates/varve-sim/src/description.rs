@@ -1,0 +1,66 @@
+//! Text for the trace: one line for each message or log record.
+
+use std::fmt::Debug;
+
+use serde::Deserialize;
+use varve_core::{LogRecord, PeerMessage};
+use varve_proto::codec::{decode_next, decode_value};
+use varve_proto::{ChangeBody, ClientMessage, ServerMessage};
+
+use crate::scheduler::Machine;
+
+/// Decodes a frame or a log batch that production code has encoded.
+pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| decode_next(&mut bytes).expect("the encoding is valid"))
+    })
+}
+
+/// Returns the `Debug` text of `value` without the names that add nothing to it.
+fn describe_value(value: impl Debug) -> String {
+    const OMITTED: [&str; 12] = [
+        "TransactionRecord ",
+        "TransactionId ",
+        "DirectoryHandle ",
+        "FileHandle ",
+        "RequestRecord ",
+        "RequestId ",
+        "Credentials ",
+        "Header ",
+        "ServerId",
+        "InodeId",
+        "SessionId",
+        ", expected_errno: None",
+    ];
+    OMITTED.iter().fold(format!("{value:?}"), |text, omitted| text.replace(omitted, ""))
+}
+
+pub(crate) fn describe_records(records: &[u8]) -> Vec<String> {
+    decode_all::<LogRecord>(records).map(describe_value).collect()
+}
+
+/// Leaves out heartbeats, and the contents of a record, which its coordinator's log write shows.
+pub(crate) fn describe_frame(source: Machine, destination: Machine, frame: &[u8]) -> Vec<String> {
+    match (source, destination) {
+        (Machine::Server(_), Machine::Server(_)) => decode_all(frame)
+            .filter_map(|message| match message {
+                PeerMessage::Heartbeat(_) => None,
+                PeerMessage::Prepare(record) => Some(format!("Prepare {}", record.header.id)),
+                PeerMessage::Engine(message) => Some(describe_value(message)),
+                message => Some(describe_value(message)),
+            })
+            .collect(),
+        (Machine::Client(_), _) => decode_all(frame)
+            .map(|message| match message {
+                ClientMessage::Change { tag, id, body } => {
+                    format!(
+                        "Change {}",
+                        describe_value((tag, id, decode_value::<ChangeBody>(body)))
+                    )
+                }
+                message => describe_value(message),
+            })
+            .collect(),
+        (_, Machine::Client(_)) => decode_all::<ServerMessage>(frame).map(describe_value).collect(),
+    }
+}

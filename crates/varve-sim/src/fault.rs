@@ -1,0 +1,99 @@
+//! The faults that a simulated cluster supports, and their repairs. Each is idempotent.
+
+use std::time::Duration;
+
+use varve_proto::ServerId;
+
+use crate::cluster::Cluster;
+use crate::disk::DiskSpace;
+use crate::scheduler::{Machine, trace};
+use crate::server::ServerEvent;
+
+/// The longest time until one end of a broken connection notices.
+const MAX_RESET_DELAY: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    /// `kill -9`: the page cache survives.
+    KillServer(ServerId),
+    /// Unsynced writes are lost or torn, and peers notice late.
+    CutPower(ServerId),
+    StartServer(ServerId),
+    PauseServer(ServerId),
+    ResumeServer(ServerId),
+    SetDiskLatency(ServerId, Duration),
+    SetDiskSpace(ServerId, DiskSpace),
+    /// Sets whether the next fsync of the log fails, and loses the pages that it was to write.
+    SetSyncFailing(ServerId, bool),
+    RequestCheckpoint(ServerId),
+    ShiftWallClock {
+        server: ServerId,
+        nanoseconds: i64,
+    },
+    /// Affects one direction only.
+    SetLinkBlocked {
+        source: Machine,
+        destination: Machine,
+        is_blocked: bool,
+    },
+    SetAddedLatency {
+        source: Machine,
+        destination: Machine,
+        latency: Duration,
+    },
+    /// Loses a suffix of the frames in flight, in each direction.
+    BreakConnections(Machine, Machine),
+    PauseClient(usize),
+    ResumeClient(usize),
+    /// The process dies with its calls and leases, and a new one starts.
+    RestartClient(usize),
+}
+
+impl Cluster {
+    pub fn apply_fault(&mut self, fault: Fault) {
+        let Self { environment, servers, clients } = self;
+        trace!(environment.scheduler, "fault: {fault:?}");
+        let (scheduler, network) = (&mut environment.scheduler, &mut environment.network);
+        match fault {
+            Fault::KillServer(id) => servers[id.to_index()].kill_process(false, environment),
+            Fault::CutPower(id) => servers[id.to_index()].kill_process(true, environment),
+            Fault::StartServer(id) => servers[id.to_index()].start_process(environment),
+            Fault::PauseServer(id) => servers[id.to_index()].pause_process(),
+            Fault::ResumeServer(id) => servers[id.to_index()].resume_process(environment),
+            Fault::SetDiskLatency(id, latency) => {
+                servers[id.to_index()].host.disk_latency = latency
+            }
+            Fault::SetDiskSpace(id, disk_space) => {
+                let machine = &mut servers[id.to_index()];
+                machine.host.disk_space = disk_space;
+                machine.host.disk.log.set_full(disk_space == DiskSpace::Exhausted);
+                machine.handle_event(ServerEvent::UpdateDiskSpace, environment);
+            }
+            Fault::SetSyncFailing(id, is_failing) => {
+                servers[id.to_index()].host.is_next_sync_failing = is_failing;
+            }
+            Fault::RequestCheckpoint(id) => {
+                servers[id.to_index()].handle_event(ServerEvent::RequestCheckpoint, environment);
+            }
+            Fault::ShiftWallClock { server, nanoseconds } => {
+                servers[server.to_index()].host.clock.shift_wall_time(nanoseconds);
+            }
+            Fault::SetLinkBlocked { source, destination, is_blocked } => {
+                network.set_link_blocked(source, destination, is_blocked, scheduler);
+            }
+            Fault::SetAddedLatency { source, destination, latency } => {
+                network.set_added_latency(source, destination, latency);
+            }
+            Fault::BreakConnections(first, second) => {
+                for socket in network.get_open_sockets(first).to_vec() {
+                    if network.get_remote_machine(socket) == second {
+                        network.break_connection(socket, MAX_RESET_DELAY, scheduler);
+                    }
+                }
+            }
+            Fault::PauseClient(index) => clients[index].is_paused = true,
+            Fault::ResumeClient(index) => clients[index].resume_process(environment),
+            Fault::RestartClient(index) => clients[index].restart_process(environment),
+        }
+    }
+}

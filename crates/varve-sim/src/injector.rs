@@ -1,0 +1,256 @@
+//! Random faults.
+//!
+//! Faults follow log writes rather than the clock, so that most of them hit a transaction or a
+//! recovery in progress. Each run enables its own subset of the kinds: a fault that is always
+//! present hides the states that only its absence reaches.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use varve_proto::{ServerId, ServerSet};
+
+use crate::cluster::Cluster;
+use crate::disk::DiskSpace;
+use crate::fault::Fault;
+use crate::random::RandomExt;
+use crate::scheduler::Machine;
+use crate::server::ExitCause;
+use crate::time::SimulatedTime;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum FaultKind {
+    Kill,
+    PowerLoss,
+    /// Of several servers, up to all.
+    SharedPowerLoss,
+    Pause,
+    SlowDisk,
+    FullDisk,
+    FailedSync,
+    Checkpoint,
+    WallClockJump,
+    SlowLink,
+    BlockedLink,
+    /// One or both directions between a random set of machines and the others.
+    Partition,
+    BrokenConnection,
+    ClientPause,
+    ClientDeath,
+}
+
+const FAULT_KINDS: [FaultKind; 15] = {
+    use FaultKind::*;
+    [
+        Kill,
+        PowerLoss,
+        SharedPowerLoss,
+        Pause,
+        SlowDisk,
+        FullDisk,
+        FailedSync,
+        Checkpoint,
+        WallClockJump,
+        SlowLink,
+        BlockedLink,
+        Partition,
+        BrokenConnection,
+        ClientPause,
+        ClientDeath,
+    ]
+};
+
+#[derive(Debug)]
+pub(crate) struct Injector {
+    random: Rng,
+    kinds: Vec<FaultKind>,
+    /// The greatest count of log writes between two faults.
+    max_gap: u64,
+    max_duration: Duration,
+    remaining_count: u32,
+    /// The count of log writes at which the next fault is drawn.
+    trigger_count: u64,
+    /// Faults and repairs that are not applied yet, each with its time and whether it is a repair.
+    pending: Vec<(SimulatedTime, Fault, bool)>,
+    next_time: SimulatedTime,
+}
+
+impl Injector {
+    pub(crate) fn new(mut random: Rng, cluster: &Cluster) -> Self {
+        let period = random.draw_from(&[1, 2, 4]);
+        let kinds: Vec<_> =
+            FAULT_KINDS.into_iter().filter(|_| random.draw_one_in(period)).collect();
+        let max_gap = random.draw_log_uniform(8, 128);
+        Self {
+            remaining_count: if kinds.is_empty() {
+                0
+            } else {
+                random.draw_log_uniform(2, 31) as u32
+            },
+            kinds,
+            max_gap,
+            max_duration: Duration::from_millis(random.draw_from(&[20, 300, 3000])),
+            trigger_count: cluster.environment.last_log_write.0 + random.u64(..64),
+            pending: Vec::new(),
+            next_time: SimulatedTime::NEVER,
+            random,
+        }
+    }
+
+    pub(crate) fn can_fill_disks(&self) -> bool {
+        self.kinds.contains(&FaultKind::FullDisk)
+    }
+
+    pub(crate) fn get_next_time(&self) -> SimulatedTime {
+        self.next_time
+    }
+
+    /// Call after each event, and at [`Self::get_next_time`].
+    pub(crate) fn inject_faults(&mut self, cluster: &mut Cluster) {
+        let now = cluster.get_time();
+        for id in take_exited_servers(cluster).iter() {
+            let time = now + self.draw_fault_duration();
+            self.schedule_fault(time, Fault::StartServer(id), true);
+        }
+        let (write_count, writer) = cluster.environment.last_log_write;
+        if write_count >= self.trigger_count && self.remaining_count > 0 {
+            self.remaining_count -= 1;
+            self.trigger_count = write_count + self.random.draw_log_uniform(1, self.max_gap);
+            let config = cluster.get_config();
+            let max_delay = (config.disk_latency + config.network_latency) * 4;
+            let start = now + self.random.draw_duration(max_delay / 32, max_delay);
+            let end = start + self.draw_fault_duration();
+            for (fault, repair) in self.draw_faults(cluster, writer) {
+                self.schedule_fault(start, fault, false);
+                if let Some(repair) = repair {
+                    // Repairs are staggered, so that links and servers return in any order.
+                    let time = end + self.random.draw_duration(Duration::ZERO, end - start);
+                    self.schedule_fault(time, repair, true);
+                }
+            }
+        }
+        if now >= self.next_time {
+            for (_, fault, _) in self.pending.extract_if(.., |(time, ..)| *time <= now) {
+                cluster.apply_fault(fault);
+            }
+            self.next_time =
+                self.pending.iter().map(|(time, ..)| *time).min().unwrap_or(SimulatedTime::NEVER);
+        }
+    }
+
+    /// Repairs every fault now, but leaves `dead_servers` down.
+    pub(crate) fn repair_faults(&mut self, cluster: &mut Cluster, dead_servers: ServerSet) {
+        take_exited_servers(cluster);
+        for (_, fault, is_repair) in self.pending.drain(..) {
+            if is_repair && !matches!(fault, Fault::StartServer(_)) {
+                cluster.apply_fault(fault);
+            }
+        }
+        take_exited_servers(cluster);
+        for id in (cluster.get_all_servers() - dead_servers).iter() {
+            cluster.apply_fault(Fault::StartServer(id));
+        }
+    }
+
+    fn schedule_fault(&mut self, time: SimulatedTime, fault: Fault, is_repair: bool) {
+        self.pending.push((time, fault, is_repair));
+        self.next_time = self.next_time.min(time);
+    }
+
+    fn draw_fault_duration(&mut self) -> Duration {
+        self.random.draw_duration(self.max_duration / 100, self.max_duration)
+    }
+
+    /// Returns faults that start together, each with its repair if it needs one.
+    fn draw_faults(&mut self, cluster: &Cluster, writer: ServerId) -> Vec<(Fault, Option<Fault>)> {
+        let (config, random) = (cluster.get_config(), &mut self.random);
+        let machines: Vec<_> = (cluster.get_all_servers().iter().map(Machine::Server))
+            .chain((0..config.client_count).map(Machine::Client))
+            .collect();
+        let id =
+            if random.bool() { writer } else { ServerId(random.u8(..config.server_count as u8)) };
+        let client = random.u32(..config.client_count as u32) as usize;
+        let mut ends = [Machine::Server(id), random.draw_from(&machines)];
+        ends.rotate_left(random.draw_from(&[0, 1]));
+        let [source, destination] = ends;
+        let slow_latency =
+            random.draw_duration(Duration::from_millis(2), Duration::from_millis(400));
+        let (fault, repair) = match random.draw_from(&self.kinds) {
+            FaultKind::Kill => (Fault::KillServer(id), Some(Fault::StartServer(id))),
+            FaultKind::PowerLoss => (Fault::CutPower(id), Some(Fault::StartServer(id))),
+            FaultKind::SharedPowerLoss => {
+                let period = random.draw_from(&[1, 2, 3]);
+                let servers =
+                    cluster.get_all_servers().iter().filter(|_| random.draw_one_in(period));
+                return servers
+                    .map(|id| (Fault::CutPower(id), Some(Fault::StartServer(id))))
+                    .collect();
+            }
+            FaultKind::Pause => (Fault::PauseServer(id), Some(Fault::ResumeServer(id))),
+            FaultKind::SlowDisk => (
+                Fault::SetDiskLatency(id, slow_latency),
+                Some(Fault::SetDiskLatency(id, config.disk_latency)),
+            ),
+            FaultKind::FullDisk => {
+                let disk_space = random.draw_from(&[DiskSpace::BelowReserve, DiskSpace::Exhausted]);
+                (
+                    Fault::SetDiskSpace(id, disk_space),
+                    Some(Fault::SetDiskSpace(id, DiskSpace::Ample)),
+                )
+            }
+            FaultKind::FailedSync => {
+                (Fault::SetSyncFailing(id, true), Some(Fault::SetSyncFailing(id, false)))
+            }
+            FaultKind::Checkpoint => (Fault::RequestCheckpoint(id), None),
+            FaultKind::WallClockJump => {
+                let nanoseconds =
+                    random.draw_log_uniform(1 << 20, 1 << 55) as i64 * random.draw_from(&[-1, 1]);
+                (Fault::ShiftWallClock { server: id, nanoseconds }, None)
+            }
+            FaultKind::SlowLink => {
+                let set_latency = |latency| Fault::SetAddedLatency { source, destination, latency };
+                (set_latency(slow_latency), Some(set_latency(Duration::ZERO)))
+            }
+            FaultKind::BlockedLink => block_link(source, destination),
+            FaultKind::Partition => return draw_partition(&machines, random),
+            FaultKind::BrokenConnection => (Fault::BreakConnections(source, destination), None),
+            FaultKind::ClientPause => {
+                (Fault::PauseClient(client), Some(Fault::ResumeClient(client)))
+            }
+            FaultKind::ClientDeath => (Fault::RestartClient(client), None),
+        };
+        vec![(fault, repair)]
+    }
+}
+
+/// A failed fsync is the only legitimate reason for a server on its own disk to stop.
+fn take_exited_servers(cluster: &mut Cluster) -> ServerSet {
+    let servers = std::mem::take(&mut cluster.environment.exited_servers);
+    for id in servers.iter() {
+        match cluster.get_exit_cause(id) {
+            Some(ExitCause::LogFailed(cause)) if cause.contains("simulated fsync failure") => {}
+            cause => panic!("server {id} stopped: {cause:?}"),
+        }
+    }
+    servers
+}
+
+fn block_link(source: Machine, destination: Machine) -> (Fault, Option<Fault>) {
+    let set_blocked = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
+    (set_blocked(true), Some(set_blocked(false)))
+}
+
+fn draw_partition(machines: &[Machine], random: &mut Rng) -> Vec<(Fault, Option<Fault>)> {
+    let (inside, outside): (Vec<Machine>, Vec<Machine>) =
+        machines.iter().partition(|_| random.draw_one_in(3));
+    let directions = random.draw_from::<&[bool]>(&[&[true], &[false], &[true, false]]);
+    let mut faults = Vec::new();
+    for &first in &inside {
+        for &second in &outside {
+            faults.extend(directions.iter().map(|&is_outbound| match is_outbound {
+                true => block_link(first, second),
+                false => block_link(second, first),
+            }));
+        }
+    }
+    faults
+}

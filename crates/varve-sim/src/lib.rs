@@ -1,0 +1,38 @@
+//! A deterministic simulator of a Varve cluster.
+//!
+//! It runs the production server state machine, update log and client engine on one thread, over a
+//! simulated network, disks and clocks. [`run_seed`] derives a configuration, a workload and faults
+//! from a seed; scripted tests drive a [`Cluster`] themselves. See `docs/testing.md`.
+
+mod audit;
+mod campaign;
+mod checks;
+mod client;
+mod cluster;
+mod config;
+mod description;
+mod disk;
+mod environment;
+mod event_queue;
+mod fault;
+mod injector;
+mod network;
+mod probe;
+mod random;
+mod run;
+mod scheduler;
+mod server;
+mod time;
+
+pub use audit::{LogAudit, LoggedTransaction};
+pub use campaign::{CampaignReport, run_campaign};
+pub use cluster::{Cluster, PROGRESS_TIMEOUT, Task};
+pub use config::ClusterConfig;
+pub use description::decode_all;
+pub use disk::{Disk, DiskSpace, MemoryStore};
+pub use fault::Fault;
+pub use probe::Probe;
+pub use run::{RunReport, run_seed};
+pub use scheduler::Machine;
+pub use server::ExitCause;
+pub use time::SimulatedTime;

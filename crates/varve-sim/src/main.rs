@@ -1,0 +1,69 @@
+//! The command line of the simulator.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use varve_sim::{CampaignReport, run_campaign, run_seed};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Varve's metadata servers and clients under simulated faults, and checks their promises.
+#[derive(Parser)]
+enum Command {
+    /// Run a range of seeds. Exits 1 if any fails.
+    Run {
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        start: u64,
+        /// The count of seeds.
+        #[arg(long, default_value_t = 10_000)]
+        count: u64,
+        /// The count of threads [default: one for each core].
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+        /// Stop after this many seeds have failed.
+        #[arg(long, default_value = "1")]
+        max_failures: NonZeroUsize,
+    },
+    /// Run one seed, and print every message, log record and fault.
+    Replay { seed: u64 },
+}
+
+fn print_report(report: &CampaignReport, start_time: Instant) {
+    println!("coverage marks, and the count of seeds that reached each:");
+    for (name, count) in &report.marks {
+        println!("{count:>10} {name}");
+    }
+    for (seed, cause) in &report.failures {
+        println!("seed {seed} failed: {cause}");
+    }
+    println!(
+        "{} seeds passed and {} failed in {:.1?}: {} operations, {} multi-server transactions, {} simulated seconds",
+        report.passed_count,
+        report.failures.len(),
+        start_time.elapsed(),
+        report.operation_count,
+        report.transaction_count,
+        report.simulated_time.as_secs(),
+    );
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Run { start, count, threads, max_failures } => {
+            let threads = threads.or_else(|| std::thread::available_parallelism().ok());
+            let (seeds, start_time) = (start..start.saturating_add(count), Instant::now());
+            let report =
+                run_campaign(seeds, threads.map_or(1, NonZeroUsize::get), max_failures.get());
+            print_report(&report, start_time);
+            ExitCode::from(u8::from(!report.failures.is_empty()))
+        }
+        Command::Replay { seed } => {
+            println!("seed {seed} passed: {:?}", run_seed(seed, true));
+            ExitCode::SUCCESS
+        }
+    }
+}

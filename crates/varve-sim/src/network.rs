@@ -1,0 +1,240 @@
+//! TCP-like connections between machines.
+//!
+//! A connection delivers a prefix of what was sent, in order. A blocked link delays packets and
+//! loses none; only closing a connection loses them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::random::RandomExt;
+use crate::scheduler::{Event, Machine, Scheduler};
+use crate::time::SimulatedTime;
+
+/// One end of a connection. Never reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct SocketId(usize);
+
+impl SocketId {
+    fn get_remote(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Packet {
+    Connect,
+    Accept,
+    Frame(Vec<u8>),
+    Close,
+}
+
+struct Socket {
+    machine: Machine,
+    is_open: bool,
+    /// Packets for this socket, with their arrival times, which never decrease.
+    inbound: VecDeque<(SimulatedTime, Packet)>,
+}
+
+/// The state of one direction between two machines.
+#[derive(Clone, Copy, Default)]
+struct Link {
+    is_blocked: bool,
+    added_latency: Duration,
+}
+
+pub(crate) struct Network {
+    server_count: usize,
+    machine_count: usize,
+    latency: Duration,
+    links: Vec<Link>,
+    sockets: Vec<Socket>,
+    /// The open sockets of each machine.
+    open_sockets: Vec<Vec<SocketId>>,
+}
+
+impl Network {
+    pub(crate) fn new(server_count: usize, client_count: usize, latency: Duration) -> Self {
+        let machine_count = server_count + client_count;
+        Self {
+            server_count,
+            machine_count,
+            latency,
+            links: vec![Link::default(); machine_count * machine_count],
+            sockets: Vec::new(),
+            open_sockets: vec![Vec::new(); machine_count],
+        }
+    }
+
+    fn get_machine_index(&self, machine: Machine) -> usize {
+        match machine {
+            Machine::Server(server) => server.to_index(),
+            Machine::Client(index) => self.server_count + index,
+        }
+    }
+
+    fn get_link_index(&self, source: Machine, destination: Machine) -> usize {
+        self.get_machine_index(source) * self.machine_count + self.get_machine_index(destination)
+    }
+
+    fn get_inbound_link(&self, socket: SocketId) -> Link {
+        self.links[self.get_link_index(self.get_remote_machine(socket), self.get_machine(socket))]
+    }
+
+    pub(crate) fn get_machine(&self, socket: SocketId) -> Machine {
+        self.sockets[socket.0].machine
+    }
+
+    pub(crate) fn get_remote_machine(&self, socket: SocketId) -> Machine {
+        self.get_machine(socket.get_remote())
+    }
+
+    pub(crate) fn get_open_sockets(&self, machine: Machine) -> &[SocketId] {
+        &self.open_sockets[self.get_machine_index(machine)]
+    }
+
+    /// Starts a connection. The returned socket receives `Accept` or `Close`.
+    pub(crate) fn connect(
+        &mut self,
+        source: Machine,
+        destination: Machine,
+        scheduler: &mut Scheduler,
+    ) -> SocketId {
+        let socket = SocketId(self.sockets.len());
+        for machine in [source, destination] {
+            let machine_index = self.get_machine_index(machine);
+            self.open_sockets[machine_index].push(SocketId(self.sockets.len()));
+            self.sockets.push(Socket { machine, is_open: true, inbound: VecDeque::new() });
+        }
+        self.send_packet(socket, Packet::Connect, scheduler);
+        socket
+    }
+
+    pub(crate) fn send_packet(
+        &mut self,
+        from: SocketId,
+        packet: Packet,
+        scheduler: &mut Scheduler,
+    ) {
+        self.enqueue_packet(from.get_remote(), packet, Duration::ZERO, scheduler);
+    }
+
+    fn enqueue_packet(
+        &mut self,
+        socket: SocketId,
+        packet: Packet,
+        delay: Duration,
+        scheduler: &mut Scheduler,
+    ) {
+        let latency = self.latency + self.get_inbound_link(socket).added_latency;
+        let receiver = &mut self.sockets[socket.0];
+        if receiver.is_open {
+            let earliest_time = receiver.inbound.back().map_or(SimulatedTime(0), |entry| entry.0);
+            let latency = scheduler.random.add_jitter(latency);
+            let arrival_time = earliest_time.max(scheduler.get_time() + latency + delay);
+            receiver.inbound.push_back((arrival_time, packet));
+            scheduler.schedule_at(arrival_time, Event::Readable(socket));
+        }
+    }
+
+    /// Returns the next packet that has arrived at `socket`.
+    pub(crate) fn peek_packet(&self, socket: SocketId, now: SimulatedTime) -> Option<&Packet> {
+        let (arrival_time, packet) = self.sockets[socket.0].inbound.front()?;
+        (*arrival_time <= now && !self.get_inbound_link(socket).is_blocked).then_some(packet)
+    }
+
+    pub(crate) fn receive_packet(
+        &mut self,
+        socket: SocketId,
+        now: SimulatedTime,
+    ) -> Option<Packet> {
+        self.peek_packet(socket, now)?;
+        self.sockets[socket.0].inbound.pop_front().map(|(_, packet)| packet)
+    }
+
+    /// Closes `socket`. The other end receives all that was sent, and then `Close`.
+    pub(crate) fn close_socket(&mut self, socket: SocketId, scheduler: &mut Scheduler) {
+        if self.release_socket(socket) {
+            self.send_packet(socket, Packet::Close, scheduler);
+        }
+    }
+
+    /// Closes `socket` as a crash does: the other end receives a prefix of what was sent, and
+    /// notices after `notice_delay`.
+    pub(crate) fn abort_socket(
+        &mut self,
+        socket: SocketId,
+        notice_delay: Duration,
+        scheduler: &mut Scheduler,
+    ) {
+        if self.release_socket(socket) {
+            self.reset_direction(socket.get_remote(), notice_delay, scheduler);
+        }
+    }
+
+    /// Breaks the connection of `socket` in the network. Each end notices at its own time.
+    pub(crate) fn break_connection(
+        &mut self,
+        socket: SocketId,
+        max_notice_delay: Duration,
+        scheduler: &mut Scheduler,
+    ) {
+        for end in [socket, socket.get_remote()] {
+            let delay = scheduler.random.draw_duration(Duration::from_micros(1), max_notice_delay);
+            self.reset_direction(end, delay, scheduler);
+        }
+    }
+
+    fn reset_direction(&mut self, socket: SocketId, delay: Duration, scheduler: &mut Scheduler) {
+        let inbound = &mut self.sockets[socket.0].inbound;
+        inbound.truncate(scheduler.random.u32(..=inbound.len() as u32) as usize);
+        self.enqueue_packet(socket, Packet::Close, delay, scheduler);
+    }
+
+    /// Returns whether `socket` was open.
+    fn release_socket(&mut self, socket: SocketId) -> bool {
+        let machine_index = self.get_machine_index(self.get_machine(socket));
+        self.open_sockets[machine_index].retain(|open_socket| *open_socket != socket);
+        let state = &mut self.sockets[socket.0];
+        state.inbound = VecDeque::new();
+        std::mem::replace(&mut state.is_open, false)
+    }
+
+    pub(crate) fn set_link_blocked(
+        &mut self,
+        source: Machine,
+        destination: Machine,
+        is_blocked: bool,
+        scheduler: &mut Scheduler,
+    ) {
+        let link_index = self.get_link_index(source, destination);
+        let was_blocked = std::mem::replace(&mut self.links[link_index].is_blocked, is_blocked);
+        if was_blocked && !is_blocked {
+            for &socket in self.get_open_sockets(destination) {
+                if self.get_remote_machine(socket) == source {
+                    let delay = scheduler.random.add_jitter(self.latency);
+                    scheduler.schedule_after(delay, Event::Readable(socket));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn set_added_latency(
+        &mut self,
+        source: Machine,
+        destination: Machine,
+        latency: Duration,
+    ) {
+        let link_index = self.get_link_index(source, destination);
+        self.links[link_index].added_latency = latency;
+    }
+
+    /// Reports each socket of `machine` that holds packets, after the machine stopped reading.
+    pub(crate) fn schedule_reads(&self, machine: Machine, scheduler: &mut Scheduler) {
+        for &socket in self.get_open_sockets(machine) {
+            if self.peek_packet(socket, scheduler.get_time()).is_some() {
+                let delay = scheduler.random.add_jitter(Duration::from_micros(5));
+                scheduler.schedule_after(delay, Event::Readable(socket));
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Work that touches live servers only, and so must succeed while others are dead.
+
+use varve_client::{Client, Error};
+use varve_proto::{DirectoryHandle, LayoutRequest, Name, NewFile, Node, ServerId, ServerSet};
+
+/// Servers beyond this count get no probe directory, which keeps large clusters cheap.
+const MAX_DIRECTORY_COUNT: usize = 5;
+
+/// Single directories in the root, one on each of the first servers.
+#[derive(Debug, Clone, Default)]
+pub struct Probe {
+    directories: Vec<DirectoryHandle>,
+}
+
+fn create_name(text: &str) -> Name {
+    Name::new(text).expect("the name is valid")
+}
+
+impl Probe {
+    pub async fn create_directories(client: &Client) -> Result<Self, Error> {
+        let mut directories = Vec::new();
+        for index in 0..client.get_server_count().min(MAX_DIRECTORY_COUNT) {
+            let layout = LayoutRequest::Servers(ServerId(index as u8).into());
+            directories.push(client.mkdir(&format!("/probe-{index}"), 0o755, layout).await?.handle);
+        }
+        Ok(Self { directories })
+    }
+
+    /// Runs the life cycle of a job: a striped directory, a file in it, and a move of both to
+    /// another server. The servers other than `live_servers` must be known to be down.
+    pub async fn run_job(&self, client: &Client, live_servers: ServerSet) -> Result<(), Error> {
+        let mut live_directories = self
+            .directories
+            .iter()
+            .filter(|directory| live_servers.contains_all(directory.servers));
+        let Some(&scratch) = live_directories.next() else { return Ok(()) };
+        let archive = live_directories.next_back().copied().unwrap_or(scratch);
+        let [job_name, file_name, link_name] = ["job", "output", "link"].map(create_name);
+
+        let job = client
+            .mkdir_at(scratch, job_name.clone(), 0o755, LayoutRequest::StripeCount(-1))
+            .await?
+            .handle;
+        assert!(live_servers.contains_all(job.servers), "{job:?} has a stripe on a dead server");
+        let file = client.create_at(job, file_name.clone(), NewFile::Regular, 0o644).await?.handle;
+        client.link_at(file, archive, link_name.clone()).await?;
+        assert_eq!(client.stat_at(archive, link_name.clone()).await?.link_count, 2);
+        let entries = client.read_directory_of(job).await?.collect_entries().await?;
+        assert_eq!(entries.iter().map(|entry| entry.node).collect::<Vec<_>>(), [Node::File(file)]);
+        client.rename_at((job, file_name.clone()), (archive, file_name.clone()), true).await?;
+        client.unlink_at(archive, file_name).await?;
+        client.unlink_at(archive, link_name).await?;
+        Ok(())
+    }
+}

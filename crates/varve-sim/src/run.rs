@@ -1,0 +1,230 @@
+//! One seeded run: a workload under random faults, then two phases of recovery, then the checks.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use varve_check::history::Recorder;
+use varve_check::linearizability::{CheckOptions, check_history};
+use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
+use varve_client::Client;
+use varve_proto::{LayoutRequest, Name, ServerId, ServerSet};
+use varve_txn::coverage::record_mark;
+
+use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
+use crate::config::ClusterConfig;
+use crate::disk::Disk;
+use crate::fault::Fault;
+use crate::injector::Injector;
+use crate::probe::Probe;
+use crate::random::RandomExt;
+use crate::scheduler::trace;
+
+/// Callers start beyond the concurrency after this long without progress, up to twice as many, so
+/// that work goes on while most of them wait for a faulty server.
+const STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What a run that passed has covered.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RunReport {
+    pub digest: u64,
+    pub operation_count: usize,
+    pub transaction_count: usize,
+    pub simulated_time: Duration,
+}
+
+struct Run {
+    random: Rng,
+    cluster: Cluster,
+    recorder: Recorder,
+    workload: Rc<Workload<Client>>,
+    /// `None` if the workload uses the root itself, where it would interfere.
+    probe: Option<Probe>,
+    tasks: Vec<Task<bool>>,
+}
+
+/// Runs `seed`, and panics on any violation.
+pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
+    let mut run = Run::start_run(seed, is_tracing);
+    let mut injector = Injector::new(run.random.fork(), &run.cluster);
+    let backup_server = run.draw_server();
+    let backup = run.cluster.get_disk(backup_server).copy_disk();
+
+    run.run_workload(&mut injector);
+    run.run_with_dead_servers(&mut injector);
+    run.run_with_all_servers();
+
+    let options =
+        CheckOptions { allows_full_disk: injector.can_fill_disks(), ..CheckOptions::default() };
+    let history = check_history(&run.recorder.get_history(), &options)
+        .unwrap_or_else(|error| panic!("{error}"));
+    run.cluster.check_stores();
+    if run.random.draw_one_in(8) {
+        run.check_old_disk(backup_server, backup);
+    }
+    RunReport {
+        digest: run.cluster.get_digest(),
+        operation_count: history.operation_count,
+        transaction_count: run.cluster.get_audit().iterate_transactions().count(),
+        simulated_time: Duration::from_nanos(run.cluster.get_time().0),
+    }
+}
+
+impl Run {
+    fn start_run(seed: u64, is_tracing: bool) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let config = ClusterConfig { is_tracing, ..ClusterConfig::draw_config(&mut random) };
+        if is_tracing {
+            println!("{config:#?}");
+        }
+        let mut cluster = Cluster::start_cluster(config);
+        let mut options = GeneratorOptions {
+            name_count: random.draw_from(&[2, 3, 4, 6]),
+            directory_count: random.draw_from(&[3, 6, 12]),
+            ..GeneratorOptions::default()
+        };
+        if !random.draw_one_in(8) {
+            options.large_name_count = 0;
+        }
+        if random.bool() {
+            // Root alone: more operations succeed.
+            options.users.truncate(1);
+        }
+        let base_name = Name::new("base").ok().filter(|_| !random.draw_one_in(4));
+        let workload_seed = random.u64(..);
+        let (recorder, workload, probe) = cluster.run_task(0, async move |client| {
+            let initial_state = read_initial_state(&client).await.expect("the cluster is healthy");
+            let recorder = Recorder::new(initial_state, || 0);
+            let mut probe = None;
+            if base_name.is_some() {
+                probe =
+                    Some(Probe::create_directories(&client).await.expect("the cluster is healthy"));
+            }
+            let workload = Workload::create_directories(
+                &client,
+                recorder.clone(),
+                base_name,
+                options,
+                workload_seed,
+            )
+            .await;
+            (recorder, Rc::new(workload.expect("the cluster is healthy")), probe)
+        });
+        Self { random, cluster, recorder, workload, probe, tasks: Vec::new() }
+    }
+
+    fn draw_server(&mut self) -> ServerId {
+        ServerId(self.random.u8(..self.cluster.get_config().server_count as u8))
+    }
+
+    fn start_operation(&mut self) {
+        let index = self.random.u32(..self.cluster.get_config().client_count as u32) as usize;
+        let timeout = Duration::from_millis(self.random.draw_from(&[30, 500, 3000, 3000]));
+        let workload = self.workload.clone();
+        self.tasks.push(self.cluster.spawn_task(index, async move |client| {
+            workload.run_operation(&client.with_timeout(timeout)).await
+        }));
+    }
+
+    /// Returns as soon as the last operation has started, so that the next phase interrupts some.
+    fn run_workload(&mut self, injector: &mut Injector) {
+        let concurrency = self.random.draw_from(&[2, 4, 6, 8]);
+        let mut remaining_count = self.random.draw_log_uniform(64, 400);
+        let mut start_time = self.cluster.get_time();
+        let mut stall_time = start_time;
+        while remaining_count > 0 {
+            let now = self.cluster.get_time();
+            self.tasks.retain(|task| !task.is_finished());
+            let limit = if now >= stall_time { concurrency * 2 } else { concurrency };
+            if now >= start_time && self.tasks.len() < limit {
+                self.start_operation();
+                remaining_count -= 1;
+                stall_time = now + STALL_TIMEOUT;
+                if self.random.draw_one_in(150) {
+                    // Lets leases run out.
+                    start_time =
+                        now + self.random.draw_duration(STALL_TIMEOUT, Duration::from_millis(1500));
+                }
+                continue;
+            }
+            let wake_times = [start_time, stall_time].into_iter().filter(|time| *time > now);
+            self.cluster.run_event(
+                wake_times.fold(injector.get_next_time(), Ord::min).min(now + STALL_TIMEOUT),
+            );
+            injector.inject_faults(&mut self.cluster);
+        }
+        let config = self.cluster.get_config();
+        let max_delay = (config.disk_latency + config.network_latency) * 8;
+        let delay = self.random.draw_duration(max_delay / 8, max_delay);
+        self.cluster.run_for(delay);
+    }
+
+    /// Some servers stay dead, and all else is healthy. The live ones must unlock and serve.
+    fn run_with_dead_servers(&mut self, injector: &mut Injector) {
+        let dead_count = self.random.draw_from(&[0, 1, 1, 2, 3]);
+        let dead_servers: ServerSet = (0..dead_count).map(|_| self.draw_server()).collect();
+        trace!(self.cluster.environment.scheduler, "phase: servers {dead_servers:?} stay dead");
+        for id in dead_servers.iter() {
+            self.cluster
+                .apply_fault(self.random.draw_from(&[Fault::KillServer(id), Fault::CutPower(id)]));
+        }
+        injector.repair_faults(&mut self.cluster, dead_servers);
+        if dead_servers.is_empty() {
+            return;
+        }
+        let live_servers = self.cluster.get_all_servers() - dead_servers;
+        self.cluster.wait_until_connected(live_servers);
+        if self.cluster.wait_until_unlocked(live_servers, PROGRESS_TIMEOUT) > 0 {
+            record_mark("undecidable_without_dead_servers");
+        }
+        if let Some(probe) = self.probe.clone() {
+            self.cluster.wait_until_down(dead_servers);
+            let result = self
+                .cluster
+                .run_task(0, async move |client| probe.run_job(&client, live_servers).await);
+            result.unwrap_or_else(|error| {
+                panic!("a job on servers {live_servers:?} failed: {error}")
+            });
+        }
+    }
+
+    /// All servers return. Every call must end, and every transaction must settle.
+    fn run_with_all_servers(&mut self) {
+        trace!(self.cluster.environment.scheduler, "phase: all servers return");
+        let servers = self.cluster.get_all_servers();
+        servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
+        let has_finished =
+            self.cluster.run_until(PROGRESS_TIMEOUT, |_| self.tasks.iter().all(Task::is_finished));
+        assert!(has_finished, "a call has outlasted its timeout");
+        if self.random.draw_one_in(4) {
+            // Whatever was acknowledged must be on the disks.
+            servers.iter().for_each(|id| self.cluster.apply_fault(Fault::CutPower(id)));
+            servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
+        }
+        self.cluster.wait_until_settled();
+        let workload = self.workload.clone();
+        let result =
+            self.cluster.run_task(0, async move |client| workload.finish_run(&client).await);
+        result.unwrap_or_else(|error| panic!("in a healthy cluster, {error}"));
+        self.cluster.wait_until_settled();
+    }
+
+    /// A server must refuse an old copy of its disk, and a newly formatted one.
+    fn check_old_disk(&mut self, id: ServerId, backup: Disk) {
+        trace!(self.cluster.environment.scheduler, "phase: server {id} gets an old disk");
+        let layout = LayoutRequest::Servers(id.into());
+        let result = self
+            .cluster
+            .run_task(0, async move |client| client.mkdir("/newer", 0o755, layout).await);
+        result.expect("the cluster is healthy");
+        let config = self.cluster.get_config().clone();
+        self.cluster.run_for(config.settings.heartbeat_interval * 2);
+        let disk = if self.random.bool() {
+            backup
+        } else {
+            Disk::format_disk(id, &config, Default::default())
+        };
+        self.cluster.check_disk_refusal(id, disk);
+        self.cluster.wait_until_settled();
+    }
+}

@@ -1,0 +1,200 @@
+//! A metadata server's machine: its disk and clock, and the life cycle of its process.
+
+mod connections;
+mod process;
+
+use std::time::Duration;
+
+use varve_core::{Config, Server};
+use varve_proto::ServerId;
+
+use self::process::Process;
+pub(crate) use self::process::ServerEvent;
+use crate::config::ClusterConfig;
+use crate::disk::{Disk, DiskSpace};
+use crate::environment::Environment;
+use crate::network::{Packet, SocketId};
+use crate::random::RandomExt;
+use crate::scheduler::{Event, Machine, trace};
+use crate::time::Clock;
+
+/// The longest time until the other end of a connection notices a power loss.
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// What outlasts a process.
+pub(crate) struct Host {
+    pub(crate) id: ServerId,
+    pub(crate) clock: Clock,
+    pub(crate) disk: Disk,
+    pub(crate) disk_latency: Duration,
+    pub(crate) disk_space: DiskSpace,
+    pub(crate) is_next_sync_failing: bool,
+    /// Count of processes started.
+    pub(crate) generation: u64,
+}
+
+pub(crate) struct ServerMachine {
+    pub(crate) host: Host,
+    /// Why the last process stopped by itself or did not start.
+    pub(crate) exit_cause: Option<ExitCause>,
+    process: Option<Process>,
+    /// `Some` while the process is paused: the events that wait for it.
+    deferred_events: Option<Vec<ServerEvent>>,
+}
+
+/// Why a server's process ended without being killed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ExitCause {
+    /// The log or the store could not be replayed.
+    StartFailed(String),
+    LogFailed(String),
+    /// The server found that its disk is old, empty or foreign.
+    Refused(String),
+}
+
+impl ServerMachine {
+    pub(crate) fn new(id: ServerId, clock: Clock, config: &ClusterConfig) -> Self {
+        let disk = Disk::format_disk(id, config, clock.get_wall_time(Default::default()));
+        let disk_latency = config.disk_latency;
+        let host = Host {
+            id,
+            clock,
+            disk,
+            disk_latency,
+            disk_space: DiskSpace::Ample,
+            is_next_sync_failing: false,
+            generation: 0,
+        };
+        Self { host, exit_cause: None, process: None, deferred_events: None }
+    }
+
+    pub(crate) fn get_server(&self) -> Option<&Server> {
+        self.process.as_ref().map(|process| &process.server)
+    }
+
+    pub(crate) fn get_log_bytes(&self) -> Option<u64> {
+        self.process.as_ref().map(Process::get_log_bytes)
+    }
+
+    pub(crate) fn start_process(&mut self, environment: &mut Environment) {
+        if self.process.is_some() {
+            return;
+        }
+        self.host.generation += 1;
+        self.exit_cause = None;
+        let config = Config {
+            server: self.host.id,
+            server_count: environment.config.server_count,
+            settings: environment.config.settings.clone(),
+        };
+        match Process::start_process(config, &self.host, environment) {
+            Ok(process) => {
+                self.process = Some(process);
+                self.run_process(environment, |_, _, _| Ok(()));
+            }
+            Err(cause) => self.exit_process(cause, environment),
+        }
+    }
+
+    /// Ends the process. Its last log write may have reached the page cache or the disk in part.
+    pub(crate) fn kill_process(&mut self, is_power_lost: bool, environment: &mut Environment) {
+        let Environment { scheduler, network, .. } = environment;
+        self.deferred_events = None;
+        if let Some(process) = self.process.take() {
+            process.interrupt_log_write(&self.host, &mut scheduler.random);
+        }
+        if is_power_lost {
+            self.host.disk.log.cut_power(scheduler.random.u64(..));
+        }
+        let max_delay = if is_power_lost { KEEPALIVE_TIMEOUT } else { Duration::from_micros(200) };
+        for socket in network.get_open_sockets(Machine::Server(self.host.id)).to_vec() {
+            let delay = scheduler.random.draw_duration(max_delay / 1000, max_delay);
+            network.abort_socket(socket, delay, scheduler);
+        }
+    }
+
+    fn exit_process(&mut self, cause: ExitCause, environment: &mut Environment) {
+        trace!(environment.scheduler, "server {} exits: {cause:?}", self.host.id);
+        self.kill_process(false, environment);
+        self.exit_cause = Some(cause);
+        environment.exited_servers.insert(self.host.id);
+    }
+
+    pub(crate) fn pause_process(&mut self) {
+        if self.process.is_some() {
+            self.deferred_events.get_or_insert_default();
+        }
+    }
+
+    /// The process sees its overdue timers and its sockets in a random order.
+    pub(crate) fn resume_process(&mut self, environment: &mut Environment) {
+        let Environment { scheduler, network, .. } = environment;
+        let Some(events) = self.deferred_events.take() else { return };
+        let (server, generation) = (self.host.id, self.host.generation);
+        for event in events {
+            let delay = scheduler.random.add_jitter(Duration::from_micros(5));
+            scheduler.schedule_after(delay, Event::Server { server, generation, event });
+        }
+        network.schedule_reads(Machine::Server(server), scheduler);
+    }
+
+    pub(crate) fn handle_event(&mut self, event: ServerEvent, environment: &mut Environment) {
+        match &mut self.deferred_events {
+            Some(events) => events.push(event),
+            None => self.run_process(environment, |process, host, environment| {
+                process.handle_event(event, host, environment)
+            }),
+        }
+    }
+
+    pub(crate) fn read_socket(&mut self, socket: SocketId, environment: &mut Environment) {
+        let Environment { scheduler, network, .. } = environment;
+        if self.process.is_none() {
+            if let Some(Packet::Connect | Packet::Close) =
+                network.receive_packet(socket, scheduler.get_time())
+            {
+                network.close_socket(socket, scheduler);
+            }
+        } else if self.deferred_events.is_none() {
+            self.run_process(environment, |process, host, environment| {
+                process.read_socket(socket, host, environment);
+                Ok(())
+            });
+        }
+    }
+
+    /// Runs one iteration of the process's event loop, with `handle_input` as its input.
+    fn run_process(
+        &mut self,
+        environment: &mut Environment,
+        handle_input: impl FnOnce(&mut Process, &mut Host, &mut Environment) -> Result<(), ExitCause>,
+    ) {
+        let Some(process) = &mut self.process else { return };
+        process.server.set_time(self.host.read_clocks(environment));
+        let result = handle_input(process, &mut self.host, environment)
+            .and_then(|()| process.finish_iteration(&self.host, environment));
+        if let Err(cause) = result {
+            self.exit_process(cause, environment);
+        }
+    }
+}
+
+impl Host {
+    fn read_clocks(&self, environment: &Environment) -> varve_core::Now {
+        let now = environment.scheduler.get_time();
+        varve_core::Now {
+            monotonic: self.clock.get_monotonic_time(now),
+            wall: self.clock.get_wall_time(now),
+        }
+    }
+
+    fn schedule_event(&self, delay: Duration, event: ServerEvent, environment: &mut Environment) {
+        let event = Event::Server { server: self.id, generation: self.generation, event };
+        environment.scheduler.schedule_after(delay, event);
+    }
+
+    fn schedule_disk_event(&self, event: ServerEvent, environment: &mut Environment) {
+        let delay = environment.scheduler.random.add_jitter(self.disk_latency);
+        self.schedule_event(delay, event, environment);
+    }
+}
