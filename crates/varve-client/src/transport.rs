@@ -9,10 +9,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use varve_net::{
-    ClusterConfig, ClusterFileError, ClusterId, ConnectError, Connection, Hello, Purpose, Role,
-    ServerAddress, ServerIdentity, TlsCredentials, append_frame_with,
+    ClusterConfig, ClusterFileError, ClusterId, Connection, Purpose, Role, ServerTable,
+    append_frame_with,
 };
 use varve_proto::{Credentials, MonotonicTime, ServerId};
 
@@ -36,8 +35,7 @@ impl Clock for BootClock {
 /// A cluster file with its client credentials loaded. It creates any number of independent clients.
 #[derive(Debug, Clone)]
 pub struct Connector {
-    config: Arc<ClusterConfig>,
-    credentials: TlsCredentials,
+    servers: Arc<ServerTable>,
 }
 
 impl Client {
@@ -54,15 +52,22 @@ impl Connector {
 
     /// Presents the credentials of `role`. A server's machine may have only its own.
     pub fn with_role(config: ClusterConfig, role: Role) -> Result<Self, ClusterFileError> {
-        Ok(Self { credentials: config.load_credentials(role)?, config: Arc::new(config) })
+        let credentials = config.load_credentials(role)?;
+        Ok(Self { servers: ServerTable::new(config, credentials) })
     }
 
     pub fn from_cluster_file(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
         Self::new(ClusterConfig::load_file(path.as_ref())?)
     }
 
+    /// Returns the cluster file as it was read.
     pub fn get_cluster_config(&self) -> &ClusterConfig {
-        &self.config
+        self.servers.get_file_config()
+    }
+
+    /// Returns the addresses of all servers, including those that the cluster file lacks.
+    pub fn get_server_table(&self) -> &Arc<ServerTable> {
+        &self.servers
     }
 
     /// Returns a client that acts as this process's effective user and groups. It connects to each
@@ -72,11 +77,12 @@ impl Connector {
     /// Outside a tokio runtime that has I/O and time enabled.
     pub fn create_client(&self, options: ClientOptions) -> Client {
         let data_service = Arc::new(DataService::new(self.clone(), options.clone()));
+        let cluster = self.servers.get_config();
         let config = EngineConfig {
-            cluster_id: self.config.cluster_id.0,
-            initial_server_count: self.config.initial_server_count,
-            server_count: self.config.metadata_servers.len(),
-            root_squash: self.config.root_squash,
+            cluster_id: cluster.cluster_id.0,
+            initial_server_count: cluster.initial_server_count,
+            server_count: cluster.metadata_servers.len(),
+            root_squash: cluster.root_squash,
             seed: ClusterId::generate_random().0,
             options,
         };
@@ -136,34 +142,15 @@ impl Connector {
     }
 
     async fn connect_server(&self, server: ServerId) -> Result<Connection, Disconnection> {
-        let Some(entry) = self.config.get_server(server.into()) else {
-            return Err(Disconnection::Rejected("it is not in the cluster file".into()));
-        };
-        self.connect_to(server.into(), Purpose::Client).await.map_err(|error| {
-            let reason = format!("{}: {error}", entry.address).into();
+        let address = self.servers.find_address(server.into()).await;
+        let address = address.map_err(|error| Disconnection::Failed(error.to_string().into()))?;
+        self.servers.connect_server(server.into(), Purpose::Client).await.map_err(|error| {
+            let reason = format!("{address}: {error}").into();
             match error.is_misconfiguration() {
                 true => Disconnection::Rejected(reason),
                 false => Disconnection::Failed(reason),
             }
         })
-    }
-
-    /// Returns the configuration with every server that is known now.
-    pub(crate) fn get_current_config(&self) -> Arc<ClusterConfig> {
-        self.config.clone()
-    }
-
-    /// Connects without a timeout.
-    pub(crate) async fn connect_to(
-        &self,
-        server: ServerAddress,
-        purpose: Purpose,
-    ) -> Result<Connection, ConnectError> {
-        let entry = self.config.get_server(server);
-        let entry = entry.ok_or_else(|| io::Error::other("it is not in the cluster file"))?;
-        let hello = Hello { expected: ServerIdentity::new(&self.config, server), purpose };
-        let socket = TcpStream::connect(&entry.address).await?;
-        Connection::start_connection(socket, &self.credentials, hello).await
     }
 }
 

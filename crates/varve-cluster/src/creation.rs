@@ -17,7 +17,7 @@ use crate::{LocalCluster, PortRange};
 
 pub const DEFAULT_BASE_PORT: u16 = 7400;
 /// Linux takes the ports of outgoing connections from here upwards.
-const FIRST_EPHEMERAL_PORT: u16 = 32768;
+pub(crate) const FIRST_EPHEMERAL_PORT: u16 = 32768;
 const STAGING_FILE_NAME: &str = "cluster.toml.incomplete";
 
 /// The parameters of a new cluster.
@@ -115,7 +115,11 @@ impl LocalCluster {
         self.run_format_command(&self.get_config_path(), server.into())
     }
 
-    fn run_format_command(&self, config_path: &Path, server: ServerAddress) -> anyhow::Result<()> {
+    pub(crate) fn run_format_command(
+        &self,
+        config_path: &Path,
+        server: ServerAddress,
+    ) -> anyhow::Result<()> {
         let index_option = match server.kind {
             ServerKind::Metadata => "--server",
             ServerKind::Data => "--data-server",

@@ -4,6 +4,7 @@
 //! block, and may be called from within an async runtime.
 
 mod creation;
+mod growth;
 mod local_cluster;
 mod mounts;
 mod ports;

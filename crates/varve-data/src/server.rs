@@ -10,7 +10,9 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
-use varve_net::{ClusterConfig, Connection, Role, ServerAddress, ServerIdentity, TlsCredentials};
+use varve_net::{
+    ClusterConfig, Connection, Role, ServerAddress, ServerIdentity, ServerTable, TlsCredentials,
+};
 
 use crate::connection::Service;
 use crate::store::Store;
@@ -60,6 +62,7 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
             move || service.store.run_checkpoints()
         });
         let identity = ServerIdentity::new(&config, server);
+        tokio::spawn(ServerTable::new(config.clone(), credentials.clone()).announce_server(server));
         tokio::spawn(accept_connections(listener, credentials, identity, service.clone()));
         tokio::select! {
             result = checkpoints => result?.with_context(|| format!("{server} stopped")),

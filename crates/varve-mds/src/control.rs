@@ -16,11 +16,12 @@ use parking_lot::Mutex;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
-use varve_net::{ClusterConfig, Connection, Purpose, Role, ServerIdentity, TlsCredentials};
+use varve_net::{Connection, Purpose, Role, ServerIdentity, ServerTable};
 use varve_proto::ServerId;
+use varve_proto::limits::MAX_SERVER_COUNT;
 
 use self::peers::PeerLink;
-use crate::directory::{ServerDirectory, get_server_address};
+use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
 use crate::event_loop::TlsSocket;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
@@ -38,9 +39,10 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// State that the control tasks share.
 struct Control {
-    config: ClusterConfig,
+    servers: Arc<ServerTable>,
     server: ServerId,
-    credentials: TlsCredentials,
+    /// Locked while it is written and its value is passed on, so both happen in the same order.
+    closure_marker: Mutex<ClosureMarker>,
     is_fault_injection_enabled: bool,
     /// By server index.
     links: Vec<PeerLink>,
@@ -69,12 +71,14 @@ impl ControlThreads {
         let config = &options.config;
         let volumes = [directory.store_directory.clone(), directory.log_directory.clone()];
         inbox.push_event(measure_disk_space(&volumes)?);
+        let closure_marker = ClosureMarker::new(&options.directory);
+        inbox.push_event(Event::SetClosed(closure_marker.read_value()?));
         let control = Arc::new(Control {
-            config: config.clone(),
+            servers: ServerTable::new(config.clone(), config.load_credentials(Role::Server)?),
             server: options.server,
-            credentials: config.load_credentials(Role::Server)?,
+            closure_marker: Mutex::new(closure_marker),
             is_fault_injection_enabled: options.is_fault_injection_enabled,
-            links: config.metadata_servers.iter().map(|_| PeerLink::default()).collect(),
+            links: (0..MAX_SERVER_COUNT).map(|_| PeerLink::default()).collect(),
             inbox,
             metrics,
             store: OnceLock::new(),
@@ -91,7 +95,8 @@ impl ControlThreads {
             let listener = bind_listener(address)?;
             tokio::spawn(control.clone().accept_connections(listener, Control::serve_metrics));
         }
-        control.start_peer_tasks();
+        tokio::spawn(control.clone().start_peer_tasks());
+        tokio::spawn(control.servers.clone().announce_server(options.server.into()));
         tokio::spawn(control.clone().accept_connections(listener, Control::serve_connection));
         tokio::spawn(poll_disk_space(volumes, control.inbox.clone()));
         Ok(Self { _runtime: runtime, control })
@@ -147,15 +152,17 @@ impl Control {
 
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         set_connection_timeout(&socket, CLIENT_TIMEOUT)?;
-        let identity = ServerIdentity::new(&self.config, self.server);
+        let identity = ServerIdentity::new(self.servers.get_file_config(), self.server);
+        let credentials = self.servers.get_credentials();
         let (connection, purpose) =
-            match Connection::accept_connection(socket, &self.credentials, &identity).await {
+            match Connection::accept_connection(socket, credentials, &identity).await {
                 // The other end gave up, or only probed the port.
                 Err(error) if !error.is_misconfiguration() => return Ok(()),
                 result => result?,
             };
         match purpose {
             Purpose::Peer(peer) => self.accept_peer(peer, connection).await?,
+            Purpose::ServerList => self.servers.answer_exchange(connection).await?,
             Purpose::Admin => self.serve_administrator(connection).await,
             _ => self
                 .inbox

@@ -157,6 +157,34 @@ fn read_identity(directory: &Path) -> Result<Identity> {
     toml::from_str(&text).with_context(describe_damage)
 }
 
+/// An empty file that exists while the server is closed to new directories.
+pub(crate) struct ClosureMarker {
+    directory: PathBuf,
+}
+
+impl ClosureMarker {
+    const FILE_NAME: &str = "closed";
+
+    pub(crate) fn new(directory: &Path) -> Self {
+        Self { directory: directory.into() }
+    }
+
+    pub(crate) fn read_value(&self) -> Result<bool> {
+        let path = self.directory.join(Self::FILE_NAME);
+        path.try_exists().with_context(|| format!("cannot stat {path:?}"))
+    }
+
+    pub(crate) fn write_value(&self, is_closed: bool) -> Result<()> {
+        let path = self.directory.join(Self::FILE_NAME);
+        if is_closed {
+            File::create(&path).with_context(|| format!("cannot create {path:?}"))?;
+        } else if self.read_value()? {
+            fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+        }
+        sync_directory(&self.directory)
+    }
+}
+
 /// A directory that belongs to the expected server, locked until this value is dropped.
 pub(crate) struct ServerDirectory {
     pub store_directory: PathBuf,

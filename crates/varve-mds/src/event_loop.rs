@@ -219,6 +219,8 @@ impl EventLoop {
                 self.disk_space = (free_bytes, total_bytes);
                 self.report_disk_space();
             }
+            Event::ServerCount(server_count) => self.server.raise_server_count(server_count),
+            Event::SetClosed(is_closed) => self.server.set_closed(is_closed),
             Event::GetReport(reply) => drop(reply.send(Report {
                 status: self.server.get_status(),
                 is_serving: self.server.is_serving(),

@@ -32,6 +32,9 @@ pub(crate) enum Event {
         free_bytes: u64,
         total_bytes: u64,
     },
+    /// The count of metadata servers whose addresses are known.
+    ServerCount(usize),
+    SetClosed(bool),
     GetReport(oneshot::Sender<Report>),
     SetFaults(Faults, oneshot::Sender<()>),
     /// Answered once the store holds every change that preceded this event.

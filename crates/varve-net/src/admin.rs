@@ -50,6 +50,8 @@ pub enum AdminRequest {
     OpenSnapshot,
     /// Reads the snapshot's keys from `start` up to, but excluding, `end`. Answered by `Page`.
     ScanSnapshot { start: Vec<u8>, end: Vec<u8> },
+    /// Durably closes the server to new directories, or opens it.
+    SetClosed(bool),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

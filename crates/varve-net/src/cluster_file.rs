@@ -212,7 +212,7 @@ impl ClusterConfig {
         TlsCredentials::load_file(&self.get_credentials_path(role), role)
     }
 
-    fn validate(&self) -> Result<(), String> {
+    pub(crate) fn validate(&self) -> Result<(), String> {
         let server_count = self.metadata_servers.len();
         if !(1..=MAX_SERVER_COUNT).contains(&server_count) {
             return Err(format!(

@@ -57,6 +57,8 @@ pub enum Purpose {
     Admin,
     /// The client protocol of a data server.
     Data,
+    /// One exchange of address lists with a metadata server: see [`crate::ServerTable`].
+    ServerList,
 }
 
 /// What both ends must agree on about the server that accepts a connection.
@@ -152,7 +154,7 @@ impl ServerIdentity {
                 peer.to_index() < varve_proto::limits::MAX_SERVER_COUNT && server != peer.into()
             }
             Purpose::Admin => true,
-            Purpose::Client => server.kind == ServerKind::Metadata,
+            Purpose::Client | Purpose::ServerList => server.kind == ServerKind::Metadata,
             Purpose::Data => server.kind == ServerKind::Data,
         };
         is_supported.then_some(purpose).ok_or(HelloRefusal::UnsupportedPurpose { server, purpose })

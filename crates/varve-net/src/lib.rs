@@ -11,6 +11,7 @@ mod cluster_file;
 mod credentials;
 mod frame;
 mod hello;
+mod server_table;
 mod stream;
 
 pub use admin::*;
@@ -19,4 +20,5 @@ pub use cluster_file::*;
 pub use credentials::*;
 pub use frame::*;
 pub use hello::*;
+pub use server_table::*;
 pub use stream::*;

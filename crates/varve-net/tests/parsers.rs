@@ -130,7 +130,7 @@ proptest! {
         let payload = &mut frame[FRAME_HEADER_BYTES..];
         mutate_bytes(payload, &mutations);
         let result = expected.answer_hello(payload, Role::Client, &mut reply);
-        prop_assert!(matches!(result, Ok(Purpose::Client) | Err(_)));
+        prop_assert!(matches!(result, Ok(Purpose::Client | Purpose::ServerList) | Err(_)));
         prop_assert_eq!(parse_hello_reply(&reply[FRAME_HEADER_BYTES..]), result.map(|_| ()));
     }
 

@@ -70,7 +70,7 @@ impl DataPool {
     }
 
     pub(super) fn get_server_count(&self) -> u16 {
-        self.connector.get_current_config().data_servers.len() as u16
+        self.connector.get_server_table().get_config().data_servers.len() as u16
     }
 
     pub(super) fn add_jitter(&self, delay: Duration) -> Duration {
@@ -235,7 +235,7 @@ impl LinkKeeper {
             if matches!(*self.link.borrow(), Link::Up(_)) {
                 (since, delay) = (Instant::now(), MIN_RECONNECT_DELAY);
             }
-            let config = self.connector.get_current_config();
+            let config = self.connector.get_server_table().get_config();
             let entry = config.get_server(ServerAddress::from_data_index(self.server));
             let address = entry.map_or("unknown address", |entry| &entry.address);
             let reason = format!("{address}: {error}").into();
@@ -249,7 +249,7 @@ impl LinkKeeper {
 
     async fn run_connection(&self, generation: u64) -> ConnectError {
         let server = ServerAddress::from_data_index(self.server);
-        let handshake = self.connector.connect_to(server, Purpose::Data);
+        let handshake = self.connector.get_server_table().connect_server(server, Purpose::Data);
         let stream = match tokio::time::timeout(self.silence_timeout, handshake).await {
             Ok(Ok(connection)) => connection.stream,
             Ok(Err(error)) => return error,

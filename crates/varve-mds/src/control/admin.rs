@@ -57,6 +57,18 @@ impl Control {
                 reply.await.context(STOPPING_MESSAGE)?;
                 Ok(AdminResponse::Done)
             }
+            AdminRequest::SetClosed(is_closed) => {
+                tokio::task::block_in_place(|| {
+                    let marker = self.closure_marker.lock();
+                    marker.write_value(is_closed)?;
+                    self.inbox.push_event(Event::SetClosed(is_closed));
+                    anyhow::Ok(())
+                })?;
+                tracing::info!(is_closed, "changed whether the server takes new directories");
+                // Events are handled in order, so the report follows the change.
+                self.get_report().await?;
+                Ok(AdminResponse::Done)
+            }
             AdminRequest::OpenSnapshot => {
                 self.inbox.request_reply(Event::WriteCheckpoint).await.context(STOPPING_MESSAGE)?;
                 let store = self.get_store().context(STOPPING_MESSAGE)?;

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -37,20 +37,27 @@ pub(super) struct PeerLink {
 }
 
 impl Control {
-    pub(super) fn start_peer_tasks(self: &Arc<Self>) {
-        for peer in (0..self.links.len()).map(|index| ServerId(index as u8)) {
-            if peer < self.server {
-                tokio::spawn(self.clone().maintain_connection(peer));
-            } else if peer > self.server {
-                tokio::spawn(self.clone().request_connections(peer));
+    /// Starts one task for each peer, including those that are added later.
+    pub(super) async fn start_peer_tasks(self: Arc<Self>) {
+        let mut config = self.servers.watch_config();
+        let mut started_count = 0;
+        loop {
+            let server_count = config.borrow_and_update().metadata_servers.len();
+            self.inbox.push_event(Event::ServerCount(server_count));
+            for peer in (started_count..server_count).map(|index| ServerId(index as u8)) {
+                if peer < self.server {
+                    tokio::spawn(self.clone().maintain_connection(peer));
+                } else if peer > self.server {
+                    tokio::spawn(self.clone().request_connections(peer));
+                }
             }
+            started_count = server_count;
+            config.changed().await.expect("the table outlives this task");
         }
     }
 
     pub(super) async fn accept_peer(&self, peer: ServerId, connection: Connection) -> Result<()> {
-        let link = self.links.get(peer.to_index());
-        let link =
-            link.with_context(|| format!("the cluster file has no metadata server {peer}"))?;
+        let link = &self.links[peer.to_index()];
         if peer < self.server {
             link.request.notify_one();
         } else {
@@ -124,7 +131,8 @@ impl Control {
     }
 
     async fn connect_socket(&self, peer: ServerId) -> io::Result<TcpStream> {
-        let address = &self.config.metadata_servers[peer.to_index()].address;
+        let config = self.servers.get_config();
+        let address = &config.metadata_servers[peer.to_index()].address;
         let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         set_connection_timeout(&socket, PEER_TIMEOUT)?;
         Ok(socket)
@@ -135,9 +143,10 @@ impl Control {
         peer: ServerId,
         socket: io::Result<TcpStream>,
     ) -> Result<Connection, ConnectError> {
-        let expected = ServerIdentity::new(&self.config, peer);
+        let expected = ServerIdentity::new(self.servers.get_file_config(), peer);
         let hello = Hello { expected, purpose: Purpose::Peer(self.server) };
-        let handshake = Connection::start_connection(socket?, &self.credentials, hello);
+        let handshake =
+            Connection::start_connection(socket?, self.servers.get_credentials(), hello);
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
     }
 }

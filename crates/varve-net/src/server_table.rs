@@ -1,0 +1,224 @@
+//! The addresses of all servers, including those added after this process read its cluster file.
+//!
+//! The lists of servers only grow, so a longer list is a newer one. Every server periodically
+//! exchanges its lists with a metadata server, and clients ask when they need to. What is learned is
+//! not stored: a process that restarts with an old cluster file learns it again.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use varve_proto::ServerId;
+use varve_proto::codec::{decode_value, encode_value};
+
+use crate::{
+    ClusterConfig, ClusterId, ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, Role,
+    ServerAddress, ServerEntry, ServerIdentity, ServerKind, TlsCredentials, get_peer_role,
+};
+
+/// Bound on one exchange, after which the next metadata server is asked.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Minimum interval between searches for the address of a server that is not in the cluster file.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// Age at which a learned address is read again before use, because it may have been corrected.
+const ADDRESS_LIFETIME: Duration = Duration::from_secs(10);
+const METADATA_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// Longer, because there may be thousands of data servers.
+const DATA_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The one frame in each direction of a connection with [`Purpose::ServerList`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct ServerLists {
+    /// Set by a server that connects. Its own address is authoritative.
+    sender: Option<ServerAddress>,
+    metadata_addresses: Vec<String>,
+    data_addresses: Vec<String>,
+}
+
+/// A cluster's configuration, extended at run time. Entries of the cluster file never change.
+#[derive(Debug)]
+pub struct ServerTable {
+    file: ClusterConfig,
+    current: watch::Sender<Arc<ClusterConfig>>,
+    credentials: TlsCredentials,
+    /// When the last search ended. It is locked during a search, so concurrent callers share one.
+    search_time: Mutex<Option<Instant>>,
+}
+
+impl ServerTable {
+    pub fn new(config: ClusterConfig, credentials: TlsCredentials) -> Arc<Self> {
+        let current = watch::Sender::new(Arc::new(config.clone()));
+        Arc::new(Self { file: config, current, credentials, search_time: Mutex::default() })
+    }
+
+    /// Returns the cluster file as it was read.
+    pub fn get_file_config(&self) -> &ClusterConfig {
+        &self.file
+    }
+
+    /// Returns the cluster file plus the servers learned so far.
+    pub fn get_config(&self) -> Arc<ClusterConfig> {
+        self.current.borrow().clone()
+    }
+
+    pub fn watch_config(&self) -> watch::Receiver<Arc<ClusterConfig>> {
+        self.current.subscribe()
+    }
+
+    pub fn get_credentials(&self) -> &TlsCredentials {
+        &self.credentials
+    }
+
+    /// Returns the address of `server`, from the metadata servers if the cluster file lacks it.
+    pub async fn find_address(&self, server: ServerAddress) -> io::Result<String> {
+        if self.file.get_server(server).is_none() {
+            let is_known = || self.current.borrow().get_server(server).is_some();
+            let max_age = if is_known() { ADDRESS_LIFETIME } else { SEARCH_INTERVAL };
+            self.search_servers(max_age, is_known).await;
+        }
+        let address = self.current.borrow().get_server(server).map(|entry| entry.address.clone());
+        address.ok_or_else(|| {
+            io::Error::other(format!("neither the cluster file nor any server lists {server}"))
+        })
+    }
+
+    /// Learns of added servers, unless that was done within `max_age`.
+    pub async fn refresh_config(&self, max_age: Duration) -> Arc<ClusterConfig> {
+        self.search_servers(max_age, || true).await;
+        self.get_config()
+    }
+
+    /// Connects to `server`, within [`HANDSHAKE_TIMEOUT`] once its address is known.
+    pub async fn connect_server(
+        &self,
+        server: ServerAddress,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectError> {
+        let hello = Hello { expected: ServerIdentity::new(&self.file, server), purpose };
+        Connection::connect_server(&self.find_address(server).await?, &self.credentials, hello)
+            .await
+    }
+
+    /// Answers a connection with [`Purpose::ServerList`]. Only servers can extend this table.
+    pub async fn answer_exchange(&self, mut connection: Connection) -> io::Result<()> {
+        let role = get_peer_role(connection.stream.get_ref().1);
+        let exchange = async {
+            let lists: ServerLists =
+                decode_value(connection.read_required_frame().await?).map_err(io::Error::other)?;
+            if role == Role::Server {
+                self.merge_lists(&lists, |server| Some(server) == lists.sender)?;
+            }
+            connection.write_frame(&encode_value(&self.create_lists(None))).await
+        };
+        timeout(HANDSHAKE_TIMEOUT, exchange).await?
+    }
+
+    /// Runs for the life of the server `own`, once it listens. Exchanges lists with all metadata
+    /// servers at once, and from then on with one after another.
+    pub async fn announce_server(self: Arc<Self>, own: ServerAddress) {
+        let interval = match own.kind {
+            ServerKind::Metadata => METADATA_ANNOUNCEMENT_INTERVAL,
+            ServerKind::Data => DATA_ANNOUNCEMENT_INTERVAL,
+        };
+        let mut exchanges = JoinSet::new();
+        for server in self.list_metadata_servers().filter(|&server| server != own) {
+            let table = self.clone();
+            exchanges.spawn(async move { table.exchange_lists(server, Some(own)).await });
+        }
+        exchanges.join_all().await;
+        loop {
+            for server in self.list_metadata_servers() {
+                sleep(interval).await;
+                // Peer connections and the status report the servers that cannot be reached.
+                let _ = self.exchange_lists(server, Some(own)).await;
+            }
+        }
+    }
+
+    /// Asks metadata servers in turn, until one has answered and `is_found` holds.
+    async fn search_servers(&self, max_age: Duration, is_found: impl Fn() -> bool) {
+        let mut search_time = self.search_time.lock().await;
+        if search_time.is_some_and(|time| time.elapsed() < max_age) {
+            return;
+        }
+        for server in self.list_metadata_servers() {
+            if self.exchange_lists(server, None).await.is_ok() && is_found() {
+                break;
+            }
+        }
+        *search_time = Some(Instant::now());
+    }
+
+    /// Starts at a random server, to spread the load of many clients.
+    fn list_metadata_servers(&self) -> impl Iterator<Item = ServerAddress> + use<> {
+        let server_count = self.current.borrow().metadata_servers.len();
+        let first_index = ClusterId::generate_random().0 as usize % server_count;
+        (first_index..server_count).chain(0..first_index).map(|index| ServerId(index as u8).into())
+    }
+
+    async fn exchange_lists(
+        &self,
+        server: ServerAddress,
+        own: Option<ServerAddress>,
+    ) -> Result<(), ConnectError> {
+        let config = self.get_config();
+        let address = &config.get_server(server).expect("the lists only grow").address;
+        let hello =
+            Hello { expected: ServerIdentity::new(&config, server), purpose: Purpose::ServerList };
+        let request = own.map_or_else(ServerLists::default, |_| self.create_lists(own));
+        let exchange = async {
+            let mut connection =
+                Connection::connect_server(address, &self.credentials, hello).await?;
+            connection.write_frame(&encode_value(&request)).await?;
+            let lists =
+                decode_value(connection.read_required_frame().await?).map_err(io::Error::other)?;
+            // A server hears of corrected addresses from their owners; a client, only from here.
+            Ok(self.merge_lists(&lists, |_| own.is_none())?)
+        };
+        timeout(EXCHANGE_TIMEOUT, exchange).await.map_err(io::Error::from)?
+    }
+
+    fn create_lists(&self, sender: Option<ServerAddress>) -> ServerLists {
+        let config = self.get_config();
+        let [metadata_addresses, data_addresses] = [&config.metadata_servers, &config.data_servers]
+            .map(|entries| entries.iter().map(|entry| entry.address.clone()).collect());
+        ServerLists { sender, metadata_addresses, data_addresses }
+    }
+
+    /// Appends the servers that are new, and replaces the learned ones that `is_replaced` selects.
+    fn merge_lists(
+        &self,
+        lists: &ServerLists,
+        is_replaced: impl Fn(ServerAddress) -> bool,
+    ) -> io::Result<()> {
+        let mut result = Ok(());
+        self.current.send_if_modified(|current| {
+            let mut merged = ClusterConfig::clone(current);
+            for (kind, entries, addresses) in [
+                (ServerKind::Metadata, &mut merged.metadata_servers, &lists.metadata_addresses),
+                (ServerKind::Data, &mut merged.data_servers, &lists.data_addresses),
+            ] {
+                let file_count = self.file.get_servers(kind).len();
+                for (index, address) in (0..=u16::MAX).zip(addresses).skip(file_count) {
+                    match entries.get_mut(usize::from(index)) {
+                        None => entries.push(ServerEntry::new(address)),
+                        Some(entry) if is_replaced(ServerAddress { kind, index }) => {
+                            entry.address.clone_from(address);
+                        }
+                        Some(_) => {}
+                    }
+                }
+            }
+            if merged == **current {
+                return false;
+            }
+            result = merged.validate().map(|()| *current = Arc::new(merged));
+            result.is_ok()
+        });
+        result.map_err(|cause| io::Error::other(format!("invalid list of servers: {cause}")))
+    }
+}

@@ -1,0 +1,84 @@
+//! Learning of added servers from a metadata server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use varve_net::*;
+use varve_proto::ServerId;
+
+const ADDED_SERVER: ServerAddress = ServerAddress { kind: ServerKind::Data, index: 0 };
+
+/// Returns a cluster whose one metadata server only exchanges lists, and that server's table.
+async fn start_cluster() -> (TempDir, ClusterConfig, Arc<ServerTable>) {
+    let directory = tempfile::tempdir().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let entry = ServerEntry::new(listener.local_addr().unwrap().to_string());
+    let path = directory.path().join(CLUSTER_FILE_NAME);
+    let config = ClusterConfig::new(vec![entry], Vec::new()).create_files(&path).unwrap();
+    let table = create_table(&config, Role::Server, None);
+    let (identity, served) = (ServerIdentity::new(&config, ServerId(0)), table.clone());
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let accepted =
+                Connection::accept_connection(socket, served.get_credentials(), &identity);
+            let _ = served.answer_exchange(accepted.await.unwrap().0).await;
+        }
+    });
+    (directory, config, table)
+}
+
+fn create_table(
+    config: &ClusterConfig,
+    role: Role,
+    added_address: Option<&str>,
+) -> Arc<ServerTable> {
+    let data_servers = added_address.into_iter().map(ServerEntry::new).collect();
+    ServerTable::new(
+        ClusterConfig { data_servers, ..config.clone() },
+        config.load_credentials(role).unwrap(),
+    )
+}
+
+#[tokio::test]
+async fn client_learns_an_announced_address_and_its_correction() {
+    let (_directory, config, server_table) = start_cluster().await;
+    let client_table = create_table(&config, Role::Client, None);
+    let error = client_table.find_address(ADDED_SERVER).await.unwrap_err();
+    assert!(error.to_string().contains("lists data server 0"), "{error}");
+    let mut changes = server_table.watch_config();
+    for address in ["127.0.0.1:1", "127.0.0.1:2"] {
+        let table = create_table(&config, Role::Server, Some(address));
+        let announcement = tokio::spawn(table.announce_server(ADDED_SERVER));
+        changes.changed().await.unwrap();
+        announcement.abort();
+        client_table.refresh_config(Duration::ZERO).await;
+        assert_eq!(client_table.find_address(ADDED_SERVER).await.unwrap(), address);
+    }
+    let new_table = create_table(&config, Role::Client, None);
+    assert_eq!(new_table.find_address(ADDED_SERVER).await.unwrap(), "127.0.0.1:2");
+}
+
+#[tokio::test]
+async fn client_credentials_and_invalid_addresses_add_no_server() {
+    let (_directory, config, server_table) = start_cluster().await;
+    for (role, address, is_added) in [
+        (Role::Client, "127.0.0.1:1", false),
+        (Role::Server, "no port", false),
+        (Role::Server, "127.0.0.1:1", true),
+    ] {
+        let hello = Hello {
+            expected: ServerIdentity::new(&config, ServerId(0)),
+            purpose: Purpose::ServerList,
+        };
+        let (server, credentials) =
+            (&config.metadata_servers[0], config.load_credentials(role).unwrap());
+        let mut connection =
+            Connection::connect_server(&server.address, &credentials, hello).await.unwrap();
+        let lists = (Some(ADDED_SERVER), Vec::<String>::new(), vec![address]);
+        connection.write_frame(&varve_proto::codec::encode_value(&lists)).await.unwrap();
+        connection.read_frame().await.unwrap();
+        assert_eq!(server_table.get_config().get_server(ADDED_SERVER).is_some(), is_added);
+    }
+}
