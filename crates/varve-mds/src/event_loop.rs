@@ -225,6 +225,7 @@ impl EventLoop {
                 status: self.server.get_status(),
                 is_serving: self.server.is_serving(),
                 client_connection_count: self.connections.get_client_count(),
+                latencies: self.server.get_latency_histograms(),
             })),
             Event::SetFaults(faults, reply) => {
                 self.faults = faults;

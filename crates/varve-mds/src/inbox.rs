@@ -4,7 +4,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use varve_core::StoreResult;
+use varve_core::{LatencyHistogram, StoreResult};
 use varve_net::Faults;
 use varve_proto::{LogPosition, ServerId, ServerStatus};
 
@@ -49,6 +49,7 @@ pub(crate) struct Report {
     pub status: ServerStatus,
     pub is_serving: bool,
     pub client_connection_count: usize,
+    pub latencies: Vec<LatencyHistogram>,
 }
 
 #[derive(Default)]

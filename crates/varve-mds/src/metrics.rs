@@ -3,11 +3,14 @@
 use std::fmt;
 
 use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use varve_core::LatencyHistogram;
 use varve_proto::{ServerCounters, ServerId};
 
 use crate::inbox::Report;
@@ -47,6 +50,8 @@ impl Metrics {
         self.register_runtime(&mut registry);
         register_gauges(&mut registry, &report, store);
         register_counters(&mut registry, &report.status.counters);
+        let help = "Time from the arrival of a request until its reply may be sent";
+        registry.register("operation_seconds", help, OperationLatencies(report.latencies));
         let mut text = String::new();
         encode(&mut text, &registry)?;
         Ok(text)
@@ -65,6 +70,31 @@ impl Metrics {
         registry.register("log_allocated_bytes", help, self.log_allocated_bytes.clone());
         let help = "Connections refused for their credentials, version or cluster ID";
         registry.register("refused_connections", help, self.refused_connections.clone());
+    }
+}
+
+#[derive(Debug)]
+struct OperationLatencies(Vec<LatencyHistogram>);
+
+impl EncodeMetric for OperationLatencies {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        for histogram in &self.0 {
+            let labels =
+                [("operation", histogram.operation), ("participants", histogram.participants)];
+            let buckets: Vec<_> = (histogram.iterate_buckets())
+                .map(|(bound, count)| {
+                    (bound.map_or(f64::INFINITY, |bound| bound.as_secs_f64()), count)
+                })
+                .collect();
+            let sum = histogram.total_nanoseconds as f64 / 1e9;
+            let mut family = encoder.encode_family(&labels)?;
+            family.encode_histogram::<NoLabelSet>(sum, histogram.get_count(), &buckets, None)?;
+        }
+        Ok(())
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }
 
