@@ -8,8 +8,7 @@ use varve_proto::{
 
 use crate::{Changed, Client, Created, Error};
 
-/// The identity that servers give to root under `root_squash`.
-static NOBODY: Credentials = Credentials { uid: 65534, gid: 65534, groups: Vec::new(), job_id: 0 };
+static NOBODY: Credentials = Credentials::NOBODY;
 
 #[inline]
 pub(crate) fn extract_attributes(output: QueryOutput) -> Result<Attributes, Error> {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use varve_proto::{Query, QueryOutput, ServerId, ServerSet, ServerStatus};
+use varve_proto::{
+    Activity, DirectoryHandle, InodeId, Query, QueryOutput, ServerId, ServerSet, ServerStatus,
+};
 
 use crate::engine::Work;
 use crate::{Client, Error};
@@ -33,6 +35,28 @@ impl Client {
     /// Returns the status of `server`, retrying until the timeout.
     pub async fn get_server_status(&self, server: ServerId) -> Result<ServerStatus, Error> {
         extract_status(self.query(Query::GetStatus { server }).await?)
+    }
+
+    /// Returns samples of the requests that `server` has received in the last few seconds.
+    pub async fn get_server_activity(&self, server: ServerId) -> Result<Activity, Error> {
+        match self.query(Query::GetActivity { server }).await? {
+            QueryOutput::Activity(activity) => Ok(*activity),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
+    /// Returns the handle of the directory `inode`, and the inode of its parent.
+    pub async fn locate_directory(
+        &self,
+        inode: InodeId,
+    ) -> Result<(DirectoryHandle, InodeId), Error> {
+        if inode == InodeId::ROOT {
+            return Ok((self.get_root(), inode));
+        }
+        match self.query(Query::LocateDirectory { inode }).await? {
+            QueryOutput::Location { directory, parent } => Ok((directory, parent)),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
     }
 
     /// Asks all metadata servers at once, and returns their results in index order. A server fails

@@ -18,7 +18,6 @@ use crate::decision::Prepared;
 use crate::latency::RequestTimer;
 use crate::message::RefusalCause;
 use crate::placement::Placer;
-use crate::server::check_credentials;
 use crate::session::check_request_id;
 use crate::task::Task;
 use crate::{ConnectionId, ProtocolError, RequestRecord, Server, TransactionRecord};
@@ -66,9 +65,10 @@ impl Server {
         id: RequestId,
         bytes: &[u8],
     ) -> Result<(), ProtocolError> {
-        let body: ChangeBody = decode_value(bytes)?;
+        let mut body: ChangeBody = decode_value(bytes)?;
         check_request_id(id)?;
-        check_credentials(&body.credentials)?;
+        self.activity.count_change(&body.credentials, &body.change);
+        self.admit_caller(connection, &mut body.credentials)?;
         if body.change.get_coordinator() != self.id {
             return Err(ProtocolError::WrongServer(self.id));
         }

@@ -4,6 +4,8 @@
 //! drive the same code. A driver restores a [`Server`] with [`Replay`], and then repeats: set the
 //! time, hand over frames and completions, and take the log batch, frames and store requests.
 
+mod activity;
+mod caller;
 mod checkpoint;
 mod coordinator;
 mod decision;

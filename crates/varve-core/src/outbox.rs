@@ -117,6 +117,9 @@ pub(crate) struct Outbox {
     now: MonotonicTime,
     lazy_flush_delay: Duration,
     batch_start_time: MonotonicTime,
+    /// Since when the log has been writing without a completion, or `NEVER`.
+    write_start_time: MonotonicTime,
+    last_write_duration: Duration,
     /// In the order of their positions.
     held: VecDeque<HeldMessage>,
     held_bytes: Vec<u8>,
@@ -138,6 +141,8 @@ impl Outbox {
                 ready: Vec::new(),
             },
             batch: Vec::new(),
+            write_start_time: MonotonicTime::NEVER,
+            last_write_duration: Duration::ZERO,
             taken: position,
             durable: position,
             awaited: position,
@@ -261,6 +266,9 @@ impl Outbox {
     pub(crate) fn set_durable_position(&mut self, position: LogPosition) {
         assert!(position <= self.taken, "position {position:?} was never handed to the log");
         self.durable = self.durable.max(position);
+        self.last_write_duration = self.now - self.write_start_time;
+        self.write_start_time =
+            if self.durable < self.taken { self.now } else { MonotonicTime::NEVER };
         let mut start = 0;
         while let Some(message) = self.held.pop_front_if(|message| message.position <= position) {
             self.queues
@@ -268,6 +276,10 @@ impl Outbox {
             start += message.byte_count;
         }
         self.held_bytes.drain(..start);
+    }
+
+    pub(crate) fn get_log_latency(&self) -> Duration {
+        self.last_write_duration.max(self.now - self.write_start_time)
     }
 
     /// Returns when the pending records must be written.
@@ -283,6 +295,9 @@ impl Outbox {
 
     pub(crate) fn take_log_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
         self.taken = self.get_end_position();
+        if self.durable < self.taken {
+            self.write_start_time = self.write_start_time.min(self.now);
+        }
         self.batch_start_time = self.now;
         batch.clear();
         std::mem::swap(&mut self.batch, batch);

@@ -1,6 +1,6 @@
 //! Reads of entries and inodes. A read of a locked key waits for the outcome.
 
-use varve_namespace::{ReadError, get_entry_lock, get_inode_lock};
+use varve_namespace::{ReadError, get_entry_lock, get_inode_lock, get_position_lock};
 use varve_proto::{
     Attributes, Credentials, DirectoryHandle, Errno, FileKind, MonotonicTime, Name, Node, Query,
     QueryOutput, Refusal, ServerId, ServerMessage,
@@ -186,6 +186,15 @@ impl Server {
             Query::RenewHolds { holder, inodes, .. } => {
                 self.namespace.holds.renew_holds(*holder, inodes);
                 QueryOutput::Done
+            }
+            Query::GetActivity { .. } => {
+                QueryOutput::Activity(Box::new(self.activity.get_activity(self.now.monotonic)))
+            }
+            Query::LocateDirectory { inode } => {
+                add_read(*inode);
+                locks.insert(get_position_lock(*inode), LockMode::Read);
+                let parent = self.namespace.get_position(*inode)?.parent;
+                QueryOutput::Location { directory: self.namespace.get_handle(*inode)?, parent }
             }
             Query::GetStatus { .. } => QueryOutput::Status(Box::new(self.get_status())),
         };

@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use varve_namespace::Namespace;
 use varve_proto::codec::decode_next;
-use varve_proto::limits::MAX_GROUP_COUNT;
 use varve_proto::{
-    ClientMessage, Credentials, InodeId, LogPosition, MonotonicTime, RequestId, ServerCounters,
-    ServerId, ServerMessage, ServerStatus, Timestamp, TransactionId,
+    ClientMessage, InodeId, LogPosition, MonotonicTime, RequestId, ServerCounters, ServerId,
+    ServerMessage, ServerStatus, Timestamp, TransactionId,
 };
 use varve_txn::{Engine, LockTable, Release, WaiterId};
 
+use crate::activity::ActivitySampler;
 use crate::checkpoint::{Checkpointer, ServerState};
 use crate::coordinator::RunningRequest;
 use crate::decision::Prepared;
@@ -74,6 +74,9 @@ pub struct Server {
     /// Running median of the time for which a transaction holds its locks here.
     pub(crate) typical_lock_time: Duration,
 
+    /// The clients that root squash does not apply to.
+    pub(crate) administrators: FxHashSet<ConnectionId>,
+    pub(crate) activity: ActivitySampler,
     pub(crate) counters: ServerCounters,
     pub(crate) latencies: Latencies,
     pub(crate) fatal_error: Option<FatalError>,
@@ -108,6 +111,8 @@ impl Server {
             watches: Watches::default(),
             recent_writes: RecentWrites::default(),
             typical_lock_time: Duration::from_millis(1),
+            administrators: FxHashSet::default(),
+            activity: ActivitySampler::new(),
             counters: ServerCounters::default(),
             latencies: Latencies::new(),
             fatal_error: None,
@@ -145,6 +150,7 @@ impl Server {
         if !self.is_serving() {
             return;
         }
+        self.activity.advance_window(self.now.monotonic);
         self.engine.handle_tick(&mut self.outbox);
         self.tasks.wake_expired(self.now.monotonic);
         self.run_ready_work();
@@ -168,6 +174,7 @@ impl Server {
     pub fn disconnect_client(&mut self, connection: ConnectionId) {
         self.outbox.set_connected(Destination::Client(connection), false);
         self.leases.mark_disconnected(connection);
+        self.administrators.remove(&connection);
     }
 
     /// Handles a frame. Call it only once `is_serving` is true.
@@ -198,8 +205,9 @@ impl Server {
             ClientMessage::Change { tag, id, body } => {
                 self.receive_change(connection, tag, id, body)?
             }
-            ClientMessage::Query { tag, credentials, query } => {
-                check_credentials(&credentials)?;
+            ClientMessage::Query { tag, mut credentials, query } => {
+                self.activity.count_query(&credentials, &query);
+                self.admit_caller(connection, &mut credentials)?;
                 if !query.get_servers().contains(self.id) {
                     return Err(ProtocolError::WrongServer(self.id));
                 }
@@ -392,6 +400,8 @@ impl Server {
             directory_count: counts.directory_count,
             free_bytes: membership.get_usage(self.id).free_bytes,
             total_bytes: membership.total_bytes,
+            is_full: membership.is_full(self.id),
+            log_latency_microseconds: self.outbox.get_log_latency().as_micros() as u64,
             request_rate: membership.get_usage(self.id).request_rate,
             undecided_count: engine.undecided_count,
             in_doubt_count: engine.in_doubt_count,
@@ -410,17 +420,4 @@ impl Server {
             },
         }
     }
-}
-
-#[inline]
-pub(crate) fn check_credentials(credentials: &Credentials) -> Result<(), ProtocolError> {
-    let value = credentials.groups.len();
-    if value > MAX_GROUP_COUNT {
-        return Err(ProtocolError::LimitExceeded {
-            name: "the count of supplementary groups",
-            value,
-            limit: MAX_GROUP_COUNT,
-        });
-    }
-    Ok(())
 }

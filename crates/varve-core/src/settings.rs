@@ -13,9 +13,11 @@ pub struct Config {
     pub settings: Settings,
 }
 
-/// Timeouts and bounds. They affect speed and progress, never correctness.
+/// Policy, timeouts and bounds. The last two affect speed and progress, never correctness.
 #[derive(Debug, Clone)]
 pub struct Settings {
+    /// Treat the root user of clients other than administrators as `Credentials::NOBODY`.
+    pub root_squash: bool,
     pub engine: EngineSettings,
     pub cache: CacheLimits,
     pub heartbeat_interval: Duration,
@@ -60,6 +62,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
+            root_squash: false,
             engine: EngineSettings::default(),
             cache: CacheLimits { frozen_bytes: 512 << 20, frozen_generation_count: 3 },
             heartbeat_interval: Duration::from_millis(100),

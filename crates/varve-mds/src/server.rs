@@ -136,7 +136,7 @@ fn recover_state(
     let config = Config {
         server: options.server,
         server_count: options.config.metadata_servers.len(),
-        settings: options.settings.clone(),
+        settings: Settings { root_squash: options.config.root_squash, ..options.settings.clone() },
     };
     let mut replay =
         Replay::load_checkpoint(config, store).context("cannot load the checkpoint")?;

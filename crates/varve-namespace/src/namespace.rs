@@ -71,6 +71,11 @@ impl Namespace {
         if inode.kind == file.kind { Ok(inode) } else { Err(Errno::ESTALE.into()) }
     }
 
+    /// Returns the handle of a directory whose home is this server.
+    pub fn get_handle(&mut self, directory: InodeId) -> Result<DirectoryHandle, ReadError> {
+        Ok(self.cache.get_value(StripeKey(directory))?.ok_or(Errno::ENOENT)?.handle)
+    }
+
     pub fn get_position(&mut self, directory: InodeId) -> Result<Position, ReadError> {
         let stripe = self.cache.get_value(StripeKey(directory))?;
         Ok(stripe.and_then(|stripe| stripe.position).ok_or(Errno::ENOENT)?)

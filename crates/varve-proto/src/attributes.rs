@@ -27,6 +27,9 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// The identity of a client's root user under root squash.
+    pub const NOBODY: Self = Self { uid: 65534, gid: 65534, groups: Vec::new(), job_id: 0 };
+
     pub fn new(uid: u32, gid: u32, groups: Vec<u32>) -> Self {
         Self { uid, gid, groups, job_id: 0 }
     }

@@ -3,6 +3,7 @@
 //! Every type is encoded with `postcard`, so the order of fields and variants is part of the
 //! format: add variants at the end, and change [`WIRE_VERSION`] or [`DISK_VERSION`] otherwise.
 
+mod activity;
 mod attributes;
 mod change;
 pub mod codec;
@@ -21,6 +22,7 @@ mod server_set;
 mod status;
 mod time;
 
+pub use activity::*;
 pub use attributes::*;
 pub use change::*;
 pub use data_layout::*;

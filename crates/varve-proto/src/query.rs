@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, DirectoryEntry, DirectoryHandle, FileHandle, FileState, HolderId, InodeId, Name,
-    Node, Permissions, ServerId, ServerSet, ServerStatus,
+    Activity, Attributes, DirectoryEntry, DirectoryHandle, FileHandle, FileState, HolderId,
+    InodeId, Name, Node, Permissions, ServerId, ServerSet, ServerStatus,
 };
 
 /// A snapshot of one large stripe, held by its server while clients page through it.
@@ -60,6 +60,10 @@ pub enum Query {
     /// Extends `holder`'s locks on `server`, and the holds on `inodes`, by one term. Returns
     /// `Done`, which proves nothing about a hold that had lapsed.
     RenewHolds { server: ServerId, holder: HolderId, inodes: Vec<InodeId> },
+    /// Returns `Activity`.
+    GetActivity { server: ServerId },
+    /// Returns `Location`.
+    LocateDirectory { inode: InodeId },
 }
 
 impl Query {
@@ -76,8 +80,12 @@ impl Query {
             Self::ReadLink { file } => file.inode.get_home().into(),
             Self::OpenListing { directory } => Node::Directory(*directory).get_home_servers(),
             Self::ReadListing { listing, .. } => listing.server.into(),
-            Self::GetFileState { inode, .. } => inode.get_home().into(),
-            Self::GetStatus { server } | Self::RenewHolds { server, .. } => (*server).into(),
+            Self::GetFileState { inode, .. } | Self::LocateDirectory { inode } => {
+                inode.get_home().into()
+            }
+            Self::GetStatus { server }
+            | Self::GetActivity { server }
+            | Self::RenewHolds { server, .. } => (*server).into(),
         }
     }
 }
@@ -111,4 +119,9 @@ pub enum QueryOutput {
     Status(Box<ServerStatus>),
     FileState(Box<FileState>),
     Done,
+    Activity(Box<Activity>),
+    Location {
+        directory: DirectoryHandle,
+        parent: InodeId,
+    },
 }

@@ -40,6 +40,10 @@ pub struct ServerStatus {
     pub directory_count: u64,
     pub free_bytes: u64,
     pub total_bytes: u64,
+    /// Free space is below the reserve, so growth is refused.
+    pub is_full: bool,
+    /// Duration of the latest write of the update log, or of the current one if that is longer.
+    pub log_latency_microseconds: u64,
     /// Client requests per second, over the last second.
     pub request_rate: u64,
     /// Prepared transactions without an outcome.

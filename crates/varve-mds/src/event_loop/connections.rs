@@ -88,8 +88,11 @@ impl Connections {
     }
 
     pub(super) fn add_client(&mut self, server: &mut Server, socket: Box<TlsSocket>) {
-        let destination = Destination::Client(server.connect_client());
-        self.add_connection(server, destination, socket, None);
+        let connection = server.connect_client();
+        if socket.get_peer_role() == varve_net::Role::Server {
+            server.mark_administrator(connection);
+        }
+        self.add_connection(server, Destination::Client(connection), socket, None);
     }
 
     pub(super) fn add_peer(

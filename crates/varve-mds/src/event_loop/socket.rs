@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use mio::net::TcpStream;
-use varve_net::{Connection, FrameDecoder, TlsStream};
+use varve_net::{Connection, FrameDecoder, Role, TlsStream, get_peer_role};
 
 pub(crate) struct TlsSocket {
     pub(super) stream: TcpStream,
@@ -30,6 +30,10 @@ impl TlsSocket {
         let mut socket = Box::new(Self { stream, tls, decoder: connection.decoder });
         socket.decrypt_records()?;
         Ok(socket)
+    }
+
+    pub(super) fn get_peer_role(&self) -> Role {
+        get_peer_role(&self.tls)
     }
 
     /// Makes one `read` call, through `scratch`. Returns the count of bytes that it yielded, which

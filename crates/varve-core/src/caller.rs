@@ -1,0 +1,35 @@
+//! The identity under which a client's request runs.
+
+use varve_proto::Credentials;
+use varve_proto::limits::MAX_GROUP_COUNT;
+
+use crate::{ConnectionId, ProtocolError, Server};
+
+impl Server {
+    /// Exempts `connection` from root squash. It must have presented the server credentials.
+    pub fn mark_administrator(&mut self, connection: ConnectionId) {
+        self.administrators.insert(connection);
+    }
+
+    /// Checks the credentials that a client asserts, and applies root squash to them. Transaction
+    /// records carry the result, so all participants check the same identity.
+    #[inline]
+    pub(crate) fn admit_caller(
+        &self,
+        connection: ConnectionId,
+        caller: &mut Credentials,
+    ) -> Result<(), ProtocolError> {
+        let value = caller.groups.len();
+        if value > MAX_GROUP_COUNT {
+            let name = "the count of supplementary groups";
+            return Err(ProtocolError::LimitExceeded { name, value, limit: MAX_GROUP_COUNT });
+        }
+        if self.settings.root_squash
+            && caller.is_root()
+            && !self.administrators.contains(&connection)
+        {
+            *caller = Credentials { job_id: caller.job_id, ..Credentials::NOBODY };
+        }
+        Ok(())
+    }
+}
