@@ -36,6 +36,8 @@ enum Command {
     Mds(varve_mds::MdsArgs),
     /// Run one data server in the foreground
     Data(varve_data::DataArgs),
+    /// Mount the file system with FUSE
+    Mount(varve_fuse::MountArgs),
     #[command(flatten)]
     File(file::FileCommand),
     /// List a tree, or search it, in parallel
@@ -72,6 +74,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Replay(args) => varve_bench::run_replay(args),
         Command::FaultRun(args) => varve_bench::run_fault_scenario(args),
         Command::Chaos(args) => varve_bench::run_chaos(args),
+        Command::Mount(args) => varve_fuse::run_mount(args),
         Command::Completions(args) => manual::run_completions(args, Command::command()),
         Command::Manual(args) => manual::run_manual(args, Command::command()),
     };

@@ -1,0 +1,142 @@
+//! Reading directories.
+//!
+//! The offset after an entry is its name's hash plus a constant. It stays valid when other entries
+//! change, and `seekdir` costs one page per stripe in a directory of any size.
+
+use std::collections::VecDeque;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use fuser::{FileHandle as HandleNumber, FileType, FopenFlags, INodeNo};
+use varve_client::{Client, DirectoryReader, Error};
+use varve_proto::{ACCESS_READ, DirectoryHandle, Name};
+
+use crate::caller::Caller;
+use crate::convert::{convert_inode, get_file_type};
+use crate::mount::Mount;
+use crate::reply::Opened;
+
+/// The offset after `.`.
+const DOT_OFFSET: u64 = 1;
+/// The offset after `..`, at which the names start.
+const NAMES_OFFSET: u64 = 2;
+/// Bytes of a `fuse_dirent` without its name.
+const ENTRY_HEADER_BYTES: usize = 24;
+
+#[derive(Clone)]
+pub(crate) struct ListedEntry {
+    pub(crate) number: INodeNo,
+    pub(crate) next_offset: u64,
+    pub(crate) file_type: FileType,
+    /// `None` for `.` and `..`.
+    name: Option<Name>,
+}
+
+impl ListedEntry {
+    pub(crate) fn get_name(&self) -> &OsStr {
+        OsStr::from_bytes(match &self.name {
+            Some(name) => name.as_bytes(),
+            None if self.next_offset == DOT_OFFSET => b".",
+            None => b"..",
+        })
+    }
+
+    fn get_size(&self) -> usize {
+        (ENTRY_HEADER_BYTES + self.get_name().len()).next_multiple_of(8)
+    }
+}
+
+pub(crate) struct OpenDirectory {
+    /// Acts as the process that opened the directory.
+    client: Client,
+    directory: DirectoryHandle,
+    reader: Option<DirectoryReader>,
+    /// The entries from `start_offset` to `end_offset`. The kernel drops those of a reply that do
+    /// not fit in the caller's buffer, and asks for them again.
+    window: VecDeque<ListedEntry>,
+    start_offset: u64,
+    /// Where `reader` continues.
+    end_offset: u64,
+}
+
+impl OpenDirectory {
+    /// Moves the window's start to `offset`. Offset 0 takes a new snapshot.
+    async fn seek_to_offset(&mut self, offset: u64, parent: INodeNo) -> Result<(), Error> {
+        let is_in_window = (self.start_offset..=self.end_offset).contains(&offset);
+        let reader = match &mut self.reader {
+            Some(_) if offset > 0 && is_in_window => None,
+            Some(reader) if offset > 0 => Some(reader),
+            reader => Some(reader.insert(self.client.read_directory_of(self.directory).await?)),
+        };
+        if let Some(reader) = reader {
+            reader.seek_to_hash(offset.saturating_sub(NAMES_OFFSET));
+            let own_number = convert_inode(self.directory.inode);
+            let dots = [(own_number, DOT_OFFSET), (parent, NAMES_OFFSET)];
+            self.window = VecDeque::from(dots.map(|(number, next_offset)| ListedEntry {
+                number,
+                next_offset,
+                file_type: FileType::Directory,
+                name: None,
+            }));
+            self.end_offset = offset.max(NAMES_OFFSET);
+        }
+        self.window.drain(..self.window.partition_point(|entry| entry.next_offset <= offset));
+        self.start_offset = offset;
+        Ok(())
+    }
+
+    async fn fill_window(&mut self, buffer_size: usize) -> Result<(), Error> {
+        let reader = self.reader.as_mut().expect("seek_to_offset took a snapshot");
+        let mut window_size: usize = self.window.iter().map(ListedEntry::get_size).sum();
+        while window_size < buffer_size
+            && let Some(entry) = reader.read_entry().await?
+        {
+            // Names with equal hashes get consecutive offsets, so that a reply may end between them.
+            self.end_offset = self.end_offset.max(entry.name.get_hash() + NAMES_OFFSET) + 1;
+            let entry = ListedEntry {
+                number: convert_inode(entry.node.get_inode()),
+                next_offset: self.end_offset,
+                file_type: get_file_type(&entry.node),
+                name: Some(entry.name),
+            };
+            window_size += entry.get_size();
+            self.window.push_back(entry);
+        }
+        Ok(())
+    }
+}
+
+impl Mount {
+    pub(crate) async fn open_directory(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+    ) -> Result<Opened, Error> {
+        let directory = OpenDirectory {
+            client: self.check_access(caller, number, ACCESS_READ).await?,
+            directory: self.get_directory(number)?,
+            reader: None,
+            window: VecDeque::new(),
+            start_offset: 0,
+            end_offset: 0,
+        };
+        let handle = self.directories.insert_handle(directory.into());
+        Ok(Opened { handle, flags: FopenFlags::empty() })
+    }
+
+    /// Returns the entries at `offset`: enough to fill `buffer_size` bytes, or all.
+    pub(crate) async fn read_directory(
+        &self,
+        number: INodeNo,
+        handle: HandleNumber,
+        offset: u64,
+        buffer_size: usize,
+    ) -> Result<Vec<ListedEntry>, Error> {
+        let parent = self.inodes.lock().get_parent(number);
+        let directory = self.directories.get_handle(handle)?;
+        let mut directory = directory.lock().await;
+        directory.seek_to_offset(offset, parent).await?;
+        directory.fill_window(buffer_size).await?;
+        Ok(directory.window.iter().cloned().collect())
+    }
+}

@@ -1,0 +1,181 @@
+//! Open files and their data.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{
+    FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, OpenAccMode, OpenFlags, WriteFlags,
+};
+use varve_client::{Client, Error, File, OpenOptions};
+use varve_proto::{Errno, FileHandle, FileKind, LockClass, Node};
+
+use crate::caller::Caller;
+use crate::convert::convert_attributes;
+use crate::mount::Mount;
+use crate::namespace::{Location, report_stale_inode};
+use crate::reply::Opened;
+
+/// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
+const OPEN_FOR_EXECUTION: i32 = 0x20;
+
+pub(crate) struct OpenFile {
+    pub(crate) file: File,
+    is_writable: bool,
+}
+
+/// How one write request is carried out.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteMode {
+    is_append: bool,
+    is_synchronous: bool,
+}
+
+impl WriteMode {
+    pub(crate) fn new(flags: OpenFlags, write_flags: WriteFlags) -> Self {
+        // The kernel writes mapped pages back through any writable handle.
+        let flags = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) { 0 } else { flags.0 };
+        Self { is_append: flags & libc::O_APPEND != 0, is_synchronous: flags & libc::O_DSYNC != 0 }
+    }
+
+    /// Returns whether the write only fills a buffer, and may be repeated.
+    pub(crate) fn is_buffered(self) -> bool {
+        !self.is_append && !self.is_synchronous
+    }
+}
+
+fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
+    OpenOptions {
+        read: flags.acc_mode() != OpenAccMode::O_WRONLY,
+        write: flags.acc_mode() != OpenAccMode::O_RDONLY,
+        truncate: flags.0 & libc::O_TRUNC != 0,
+        execute: flags.0 & OPEN_FOR_EXECUTION != 0,
+    }
+}
+
+async fn open_regular_file(
+    client: &Client,
+    file: FileHandle,
+    flags: OpenFlags,
+) -> Result<File, Error> {
+    let options = convert_open_flags(flags);
+    client.open_file(file, options).await.map_err(report_stale_inode)
+}
+
+impl Mount {
+    fn register_file(&self, file: File, flags: OpenFlags) -> Opened {
+        let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
+        // The page cache would put appended bytes at the kernel's idea of the end of the file.
+        let bypasses_cache = flags.0 & (libc::O_APPEND | libc::O_DIRECT) != 0;
+        let handle = OpenFile { file, is_writable };
+        Opened {
+            handle: self.files.insert_handle(handle),
+            flags: if bypasses_cache { FopenFlags::FOPEN_DIRECT_IO } else { FopenFlags::empty() },
+        }
+    }
+
+    pub(crate) async fn open_file(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+        flags: OpenFlags,
+    ) -> Result<Opened, Error> {
+        let (client, file) = (self.create_client(caller)?, self.get_file(number)?);
+        Ok(self.register_file(open_regular_file(&client, file, flags).await?, flags))
+    }
+
+    /// Creates and opens a file that the kernel has just found absent.
+    pub(crate) async fn create_file(
+        &self,
+        caller: Caller,
+        location: Location,
+        mode: u16,
+        flags: OpenFlags,
+    ) -> Result<(FileAttr, Opened), Error> {
+        let (client, (parent, name)) =
+            (self.create_client(caller)?, self.resolve_location(location)?);
+        let options = convert_open_flags(flags);
+        let (file, attributes) = loop {
+            match client.create_open_file(parent, name.clone(), mode, options).await {
+                Err(error) if error == Errno::EEXIST && flags.0 & libc::O_EXCL == 0 => {}
+                result => break result?,
+            }
+            // Another node created the name in between.
+            let open_existing = async {
+                let node = client.lookup_at(parent, name.clone()).await?;
+                let Node::File(file @ FileHandle { kind: FileKind::Regular, .. }) = node else {
+                    return Ok(None);
+                };
+                let file = open_regular_file(&client, file, flags).await?;
+                Ok::<_, Error>(Some((file, self.read_attributes(&client, node).await?)))
+            };
+            match open_existing.await {
+                Ok(Some(opened)) => break opened,
+                // The kernel repeats its lookup, and handles the other types itself.
+                Ok(None) => return Err(Errno::ESTALE.into()),
+                Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => {}
+                Err(error) => return Err(error),
+            }
+        };
+        Ok((convert_attributes(&attributes), self.register_file(file, flags)))
+    }
+
+    pub(crate) async fn read_file(
+        &self,
+        handle: HandleNumber,
+        offset: u64,
+        length: u32,
+    ) -> Result<Bytes, Error> {
+        self.files.get_handle(handle)?.file.read_at(offset, length as usize).await
+    }
+
+    pub(crate) async fn write_file(
+        &self,
+        handle: HandleNumber,
+        offset: u64,
+        data: &[u8],
+        mode: WriteMode,
+    ) -> Result<u32, Error> {
+        let file = &self.files.get_handle(handle)?.file;
+        if mode.is_append {
+            file.append(data).await?;
+        } else {
+            file.write_at(offset, data).await?;
+        }
+        if mode.is_synchronous {
+            file.sync().await?;
+        }
+        Ok(data.len() as u32)
+    }
+
+    pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {
+        self.files.get_handle(handle)?.file.sync().await
+    }
+
+    /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
+    pub(crate) async fn flush_file(&self, handle: HandleNumber, owner: u64) -> Result<(), Error> {
+        let open_file = self.files.get_handle(handle)?;
+        let sync_result = if open_file.is_writable { open_file.file.sync().await } else { Ok(()) };
+        let unlock_result = open_file.file.release_locks(LockClass::Range, owner).await;
+        sync_result.and(unlock_result)
+    }
+
+    /// Ends a handle after its last `close` and `munmap`: syncs the pages that were written since,
+    /// and releases its `flock` and open file description locks. Nobody waits for the result.
+    pub(crate) async fn release_file(&self, handle: HandleNumber) {
+        let _running_release = self.running_releases.read().await;
+        let open_file = self.files.remove_handle(handle).and_then(Arc::into_inner);
+        // Otherwise a request still uses the file, whose drop does the same in the background.
+        let Some(OpenFile { file, .. }) = open_file else { return };
+        let inode = file.get_handle().inode.0;
+        if let Err(error) = file.close().await {
+            tracing::warn!(inode, %error, "cannot sync or unlock a closed file");
+        }
+    }
+
+    /// Ends the handles whose release the unmount discarded, and waits for all releases.
+    pub(crate) async fn release_all_files(&self) {
+        let handles = self.files.list_numbers().into_iter();
+        futures::future::join_all(handles.map(|handle| self.release_file(handle))).await;
+        drop(self.running_releases.write().await);
+    }
+}

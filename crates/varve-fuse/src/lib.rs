@@ -1,0 +1,20 @@
+//! The mount: an adapter between the kernel's FUSE requests and [`varve_client`].
+//!
+//! The kernel caches no entry and no attribute, so each system call reaches this process, and
+//! through it either a server or a lease. The servers and this crate check permissions.
+
+mod adapter;
+mod caller;
+mod command;
+mod convert;
+mod directory;
+mod dispatch;
+mod file;
+mod inode_table;
+mod lock;
+mod mount;
+mod namespace;
+mod reply;
+mod xattr;
+
+pub use command::{MountArgs, run_mount};

@@ -1,0 +1,74 @@
+//! `flock` and `fcntl` locks, which hold across nodes.
+
+use std::time::Duration;
+
+use fuser::{FileHandle as HandleNumber, INodeNo, LockType};
+use varve_client::Error;
+use varve_proto::{Errno, FileLock, LockClass, LockMode, LockRequest};
+
+use crate::dispatch::Interrupt;
+use crate::file::OpenFile;
+use crate::mount::Mount;
+
+/// The kernel reports the end of an `flock` lock only after `close` has returned. So a
+/// non-blocking request waits this long, or HDF5 would fail to open a file that was just closed.
+const FLOCK_RELEASE_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {
+    match lock_type {
+        LockType::Read => Some(LockMode::Shared),
+        LockType::Write => Some(LockMode::Exclusive),
+        LockType::Unlock => None,
+    }
+}
+
+impl OpenFile {
+    async fn set_flock_without_waiting(&self, request: LockRequest) -> Result<(), Error> {
+        let timeout = tokio::time::sleep(FLOCK_RELEASE_TIMEOUT);
+        match self.file.wait_for_lock(request, timeout).await {
+            // A slow server can use up the timeout too, so one attempt decides.
+            Err(error) if error == Errno::EINTR => self.file.set_lock(request).await,
+            result => result,
+        }
+    }
+}
+
+impl Mount {
+    pub(crate) async fn find_lock_conflict(
+        &self,
+        handle: HandleNumber,
+        request: LockRequest,
+    ) -> Result<Option<FileLock>, Error> {
+        self.files.get_handle(handle)?.file.find_lock_conflict(request).await
+    }
+
+    /// Locks or unlocks. With `interrupt`, waits until the lock is free or a signal arrives.
+    pub(crate) async fn set_lock(
+        &self,
+        number: INodeNo,
+        handle: HandleNumber,
+        request: LockRequest,
+        interrupt: Option<Interrupt>,
+    ) -> Result<(), Error> {
+        let open_file = self.files.get_handle(handle)?;
+        if request.mode.is_none() {
+            return open_file.file.set_lock(request).await;
+        }
+        match (interrupt, request.class) {
+            (Some(interrupt), _) => {
+                open_file.file.wait_for_lock(request, interrupt.wait_for_signal()).await?;
+            }
+            (None, LockClass::Flock) => open_file.set_flock_without_waiting(request).await?,
+            (None, LockClass::Range) => open_file.file.set_lock(request).await?,
+        }
+        self.invalidate_page_cache(number).await
+    }
+
+    /// Lets the holder of a lock read what earlier holders wrote.
+    async fn invalidate_page_cache(&self, number: INodeNo) -> Result<(), Error> {
+        let notifier = self.notifier.get().expect("it is set before the first request").clone();
+        // The kernel waits for reads in flight and writes dirty pages, which this process serves.
+        let invalidation = tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0));
+        invalidation.await.ok().and_then(Result::ok).ok_or(Errno::EIO.into())
+    }
+}

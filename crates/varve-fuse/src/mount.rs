@@ -1,0 +1,93 @@
+//! The state of one mount.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use fuser::{FileHandle as HandleNumber, INodeNo, Notifier};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use varve_client::Client;
+use varve_proto::{DirectoryHandle, Errno, FileHandle, Node};
+
+use crate::caller::Caller;
+use crate::directory::OpenDirectory;
+use crate::file::OpenFile;
+use crate::inode_table::InodeTable;
+
+/// What all requests share. Its operations are in the modules named after their subject.
+pub(crate) struct Mount {
+    pub(crate) client: Client,
+    pub(crate) inodes: Mutex<InodeTable>,
+    pub(crate) files: HandleTable<OpenFile>,
+    pub(crate) directories: HandleTable<tokio::sync::Mutex<OpenDirectory>>,
+    /// Each release holds this shared, so that the end of the mount can wait for all.
+    pub(crate) running_releases: tokio::sync::RwLock<()>,
+    /// Set before the first request.
+    pub(crate) notifier: OnceLock<Notifier>,
+}
+
+impl Mount {
+    pub(crate) fn new(client: Client) -> Self {
+        Self {
+            inodes: Mutex::new(InodeTable::new(client.get_root())),
+            client,
+            files: HandleTable::new(),
+            directories: HandleTable::new(),
+            running_releases: Default::default(),
+            notifier: OnceLock::new(),
+        }
+    }
+
+    /// Returns a client that acts as `caller`.
+    pub(crate) fn create_client(&self, caller: Caller) -> Result<Client, Errno> {
+        Ok(self.client.with_credentials(caller.read_credentials()?))
+    }
+
+    pub(crate) fn get_node(&self, number: INodeNo) -> Node {
+        self.inodes.lock().get_node(number)
+    }
+
+    pub(crate) fn get_directory(&self, number: INodeNo) -> Result<DirectoryHandle, Errno> {
+        match self.get_node(number) {
+            Node::Directory(directory) => Ok(directory),
+            Node::File(_) => Err(Errno::ENOTDIR),
+        }
+    }
+
+    pub(crate) fn get_file(&self, number: INodeNo) -> Result<FileHandle, Errno> {
+        match self.get_node(number) {
+            Node::File(file) => Ok(file),
+            Node::Directory(_) => Err(Errno::EISDIR),
+        }
+    }
+}
+
+/// Open files or directories, by the number that the kernel knows them under.
+pub(crate) struct HandleTable<T> {
+    handles: Mutex<FxHashMap<u64, Arc<T>>>,
+    next_number: AtomicU64,
+}
+
+impl<T> HandleTable<T> {
+    fn new() -> Self {
+        Self { handles: Mutex::default(), next_number: AtomicU64::new(1) }
+    }
+
+    pub(crate) fn insert_handle(&self, handle: T) -> HandleNumber {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        self.handles.lock().insert(number, Arc::new(handle));
+        HandleNumber(number)
+    }
+
+    pub(crate) fn get_handle(&self, number: HandleNumber) -> Result<Arc<T>, Errno> {
+        self.handles.lock().get(&number.0).cloned().ok_or(Errno::EBADF)
+    }
+
+    pub(crate) fn remove_handle(&self, number: HandleNumber) -> Option<Arc<T>> {
+        self.handles.lock().remove(&number.0)
+    }
+
+    pub(crate) fn list_numbers(&self) -> Vec<HandleNumber> {
+        self.handles.lock().keys().copied().map(HandleNumber).collect()
+    }
+}

@@ -1,0 +1,91 @@
+//! Extended attributes.
+
+use fuser::{INodeNo, XattrFlags};
+use varve_client::Error;
+use varve_proto::{AttributeChanges, Errno, XattrChange};
+
+use crate::caller::Caller;
+use crate::mount::Mount;
+use crate::namespace::report_stale_inode;
+
+/// A directory's default layout. It is not listed, so that archivers do not copy it.
+const DEFAULT_STRIPE_COUNT_NAME: &[u8] = b"user.varve.default_stripe_count";
+/// The kernel reads this before writes. The mount is `nosuid`, so it could have no effect.
+const CAPABILITY_NAME: &[u8] = b"security.capability";
+/// Access control lists, which `ls` and `cp` ask for.
+const SYSTEM_PREFIX: &[u8] = b"system.";
+
+pub(crate) fn convert_xattr_change(value: &[u8], flags: XattrFlags) -> XattrChange {
+    if flags.contains(XattrFlags::XATTR_CREATE) {
+        XattrChange::Create(value.into())
+    } else if flags.contains(XattrFlags::XATTR_REPLACE) {
+        XattrChange::Replace(value.into())
+    } else {
+        XattrChange::Set(value.into())
+    }
+}
+
+/// The attribute always exists, and its removal restores single directories.
+fn parse_stripe_count(change: &XattrChange) -> Result<i16, Errno> {
+    match change {
+        XattrChange::Set(value) | XattrChange::Replace(value) => {
+            let text = str::from_utf8(value).map_err(|_| Errno::EINVAL)?;
+            text.trim().parse().map_err(|_| Errno::EINVAL)
+        }
+        XattrChange::Create(_) => Err(Errno::EEXIST),
+        XattrChange::Remove => Ok(1),
+    }
+}
+
+impl Mount {
+    pub(crate) async fn get_xattr(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+        name: Vec<u8>,
+    ) -> Result<Vec<u8>, Error> {
+        let node = self.get_node(number);
+        let result = match name.as_slice() {
+            CAPABILITY_NAME => Err(Errno::ENODATA.into()),
+            name if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP.into()),
+            DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {
+                let attributes = self.create_client(caller)?.get_attributes_of(node).await;
+                attributes.map(|attributes| attributes.default_stripe_count.to_string().into())
+            }
+            name => self.create_client(caller)?.get_xattr_of(node, name).await,
+        };
+        result.map_err(report_stale_inode)
+    }
+
+    pub(crate) async fn list_xattrs(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+    ) -> Result<Vec<u8>, Error> {
+        let client = self.client.with_credentials(caller.get_primary_credentials());
+        let names = client.list_xattrs_of(self.get_node(number)).await;
+        let names = names.map_err(report_stale_inode)?.into_iter();
+        Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
+    }
+
+    pub(crate) async fn change_xattr(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+        name: Vec<u8>,
+        change: XattrChange,
+    ) -> Result<(), Error> {
+        let (client, node) = (self.create_client(caller)?, self.get_node(number));
+        let result = match name.as_slice() {
+            CAPABILITY_NAME => Err(Errno::EOPNOTSUPP.into()),
+            DEFAULT_STRIPE_COUNT_NAME if !node.is_directory() => Err(Errno::ENOTDIR.into()),
+            DEFAULT_STRIPE_COUNT_NAME => {
+                let default_stripe_count = Some(parse_stripe_count(&change)?);
+                let changes = AttributeChanges { default_stripe_count, ..Default::default() };
+                client.set_attributes_of(node, changes).await
+            }
+            name => client.change_xattr_of(node, name, change).await,
+        };
+        result.map(drop).map_err(report_stale_inode)
+    }
+}
