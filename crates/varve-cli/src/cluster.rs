@@ -20,6 +20,8 @@ pub(crate) enum ClusterCommand {
     Stop(DirectoryArgs),
     /// Stop each server gracefully and start it again, one at a time
     Restart(DirectoryArgs),
+    /// Add servers while the cluster runs, and return when all serve
+    Grow(GrowArgs),
 }
 
 #[derive(clap::Args)]
@@ -52,9 +54,25 @@ pub(crate) struct StartArgs {
     mount_point: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("counts").required(true).multiple(true))]
+pub(crate) struct GrowArgs {
+    #[command(flatten)]
+    location: DirectoryArgs,
+    /// The new total of metadata servers
+    #[arg(long = "metadata-servers", group = "counts", value_name = "N")]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_SERVER_COUNT as u64))]
+    metadata_server_count: Option<usize>,
+    /// The new total of data servers
+    #[arg(long = "data-servers", group = "counts", value_name = "M")]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(..=MAX_DATA_SERVER_COUNT as u64))]
+    data_server_count: Option<usize>,
+}
+
 pub(crate) fn run_cluster(command: ClusterCommand) -> anyhow::Result<()> {
     match command {
         ClusterCommand::Start(args) => start_cluster(args),
+        ClusterCommand::Grow(args) => grow_cluster(&args),
         ClusterCommand::Stop(args) => args.open_cluster()?.stop_all(),
         ClusterCommand::Restart(args) => restart_cluster(&args.open_cluster()?),
     }
@@ -94,6 +112,21 @@ fn start_cluster(args: StartArgs) -> anyhow::Result<()> {
     if let Some(mount_point) = &args.mount_point {
         cluster.mount_cluster(mount_point)?;
     }
+    report_serving(&cluster)
+}
+
+fn grow_cluster(args: &GrowArgs) -> anyhow::Result<()> {
+    let cluster = args.location.open_cluster()?;
+    let config = cluster.load_config()?;
+    cluster.grow_cluster(
+        args.metadata_server_count.unwrap_or(config.metadata_servers.len()),
+        args.data_server_count.unwrap_or(config.data_servers.len()),
+    )?;
+    report_serving(&cluster)
+}
+
+fn report_serving(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let config = cluster.load_config()?;
     eprintln!(
         "{} metadata servers and {} data servers are serving. Cluster file: {}",
         config.metadata_servers.len(),

@@ -3,6 +3,7 @@
 mod client;
 mod cluster;
 mod file;
+mod growth;
 mod manual;
 mod setup;
 mod text;
@@ -32,6 +33,12 @@ enum Command {
     Init(setup::InitArgs),
     /// Format the directory of one server
     Format(setup::FormatArgs),
+    /// Add servers to a cluster file
+    Grow(growth::GrowArgs),
+    /// Keep new directories off a metadata server
+    CloseServer(growth::ClosureArgs),
+    /// Let a closed metadata server take new directories again
+    OpenServer(growth::ClosureArgs),
     /// Run one metadata server in the foreground
     Mds(varve_mds::MdsArgs),
     /// Run one data server in the foreground
@@ -68,6 +75,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Init(args) => setup::run_init(args),
         Command::Format(args) => setup::run_format(args),
+        Command::Grow(args) => growth::run_grow(args),
+        Command::CloseServer(args) => growth::run_set_closed(args, true),
+        Command::OpenServer(args) => growth::run_set_closed(args, false),
         Command::Mds(args) => varve_mds::run_server(args),
         Command::Data(args) => varve_data::run_data_server(args),
         Command::Bench(args) => varve_bench::run_bench(args),

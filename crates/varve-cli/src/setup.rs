@@ -61,7 +61,10 @@ pub(crate) fn run_init(args: InitArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn create_entry(address: &str, metrics_port_offset: Option<u16>) -> anyhow::Result<ServerEntry> {
+pub(crate) fn create_entry(
+    address: &str,
+    metrics_port_offset: Option<u16>,
+) -> anyhow::Result<ServerEntry> {
     let mut entry = ServerEntry::new(address.trim());
     if let Some(offset) = metrics_port_offset {
         let metrics_address = entry.address.rsplit_once(':').and_then(|(host, port)| {

@@ -49,6 +49,10 @@ pub struct ServerTable {
     search_time: Mutex<Option<Instant>>,
 }
 
+fn is_stale(search_time: Option<Instant>, max_age: Duration) -> bool {
+    search_time.is_none_or(|time| time.elapsed() >= max_age)
+}
+
 impl ServerTable {
     pub fn new(config: ClusterConfig, credentials: TlsCredentials) -> Arc<Self> {
         let current = watch::Sender::new(Arc::new(config.clone()));
@@ -90,6 +94,14 @@ impl ServerTable {
     pub async fn refresh_config(&self, max_age: Duration) -> Arc<ClusterConfig> {
         self.search_servers(max_age, || true).await;
         self.get_config()
+    }
+
+    /// Like [`Self::refresh_config`], but in a task of its own.
+    pub fn start_refresh(self: &Arc<Self>, max_age: Duration) {
+        if self.search_time.try_lock().is_ok_and(|time| is_stale(*time, max_age)) {
+            let table = self.clone();
+            tokio::spawn(async move { table.refresh_config(max_age).await });
+        }
     }
 
     /// Connects to `server`, within [`HANDSHAKE_TIMEOUT`] once its address is known.
@@ -142,7 +154,7 @@ impl ServerTable {
     /// Asks metadata servers in turn, until one has answered and `is_found` holds.
     async fn search_servers(&self, max_age: Duration, is_found: impl Fn() -> bool) {
         let mut search_time = self.search_time.lock().await;
-        if search_time.is_some_and(|time| time.elapsed() < max_age) {
+        if !is_stale(*search_time, max_age) {
             return;
         }
         for server in self.list_metadata_servers() {

@@ -23,6 +23,8 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// Bound on the wait for a silent server when all are asked.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Age at which the list of data servers is read again, so that new files use added servers.
+const SERVER_LIST_LIFETIME: Duration = Duration::from_secs(10);
 
 /// When a call gives up. `None` is never.
 pub(super) type Deadline = Option<Instant>;
@@ -170,6 +172,7 @@ impl DataPool {
             }
             convert_link(server, &link.borrow())
         };
+        self.connector.get_server_table().start_refresh(SERVER_LIST_LIFETIME);
         join_all((0..self.get_server_count()).map(get_status)).await
     }
 

@@ -1,0 +1,94 @@
+//! `varve grow`, `varve close-server` and `varve open-server`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use varve_net::{
+    AdminConnection, AdminRequest, ClusterConfig, Role, ServerAddress, ServerKind, ServerTable,
+};
+use varve_proto::ServerId;
+
+use crate::setup::create_entry;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("servers").required(true).multiple(true))]
+pub(crate) struct GrowArgs {
+    /// The cluster file to extend
+    #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+    /// Addresses of the new metadata servers
+    #[arg(long, group = "servers", num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT")]
+    metadata_servers: Vec<String>,
+    /// Addresses of the new data servers
+    #[arg(long, group = "servers", num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT")]
+    data_servers: Vec<String>,
+    /// Export each new server's Prometheus metrics on its host, at its port plus this offset
+    #[arg(long, value_name = "OFFSET", value_parser = clap::value_parser!(u16).range(1..))]
+    metrics_port_offset: Option<u16>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ClosureArgs {
+    /// The cluster file. The command needs the server credentials
+    #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+    /// The metadata server's index
+    #[arg(value_name = "INDEX")]
+    server: u8,
+}
+
+fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
+pub(crate) fn run_grow(args: GrowArgs) -> anyhow::Result<()> {
+    let mut config = ClusterConfig::load_file(&args.config)?;
+    // An outdated file would give a new server the index of an existing one.
+    let table = ServerTable::new(config.clone(), config.load_credentials(Role::Client)?);
+    let running = create_runtime()?.block_on(table.refresh_config(Duration::ZERO));
+    ensure!(
+        *running == config,
+        "{} is outdated: the running cluster has {} metadata servers and {} data servers",
+        args.config.display(),
+        running.metadata_servers.len(),
+        running.data_servers.len()
+    );
+    let mut report = String::new();
+    for (kind, entries, addresses) in [
+        (ServerKind::Metadata, &mut config.metadata_servers, &args.metadata_servers),
+        (ServerKind::Data, &mut config.data_servers, &args.data_servers),
+    ] {
+        for address in addresses {
+            let server = ServerAddress { kind, index: entries.len() as u16 };
+            entries.push(create_entry(address, args.metrics_port_offset)?);
+            report += &format!("Added {server} at {}.\n", address.trim());
+        }
+    }
+    config.save_file(&args.config)?;
+    eprintln!(
+        "{report}Copy {} to each new server, then format and start it.",
+        args.config.display()
+    );
+    Ok(())
+}
+
+pub(crate) fn run_set_closed(args: ClosureArgs, is_closed: bool) -> anyhow::Result<()> {
+    let (config, server) = (ClusterConfig::load_file(&args.config)?, ServerId(args.server));
+    let credentials = config.load_credentials(Role::Server)?;
+    let table = ServerTable::new(config, credentials.clone());
+    let send_request = async {
+        table.find_address(server.into()).await?;
+        let config = table.get_config();
+        let mut connection = AdminConnection::connect_server(&config, &credentials, server).await?;
+        anyhow::Ok(connection.send_request(&AdminRequest::SetClosed(is_closed)).await?)
+    };
+    create_runtime()?
+        .block_on(async { tokio::time::timeout(REQUEST_TIMEOUT, send_request).await? })
+        .with_context(|| format!("cannot configure metadata server {server}"))?;
+    let state = if is_closed { "closed" } else { "open" };
+    eprintln!("Metadata server {server} is {state} to new directories.");
+    Ok(())
+}
