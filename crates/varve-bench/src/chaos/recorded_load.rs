@@ -1,20 +1,18 @@
 //! Groups of callers that contend on few names, and whose histories are recorded and checked.
 
-use std::rc::Rc;
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use tokio::task::JoinSet;
 use varve_check::history::{History, Recorder};
-use varve_check::model::InitialState;
-use varve_check::workload::{GeneratorOptions, Workload};
+use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
 use varve_client::{Client, ClientOptions, Connector};
-use varve_proto::{Name, Node};
+use varve_proto::Name;
 
 use crate::names::{derive_key, generate_random_key};
 use crate::threads::{ThreadGroup, choose_thread_count, reserve_descriptors};
@@ -27,6 +25,9 @@ const CALLER_TIMEOUTS: [Duration; 4] = [
     Duration::from_secs(5),
     Duration::from_secs(20),
 ];
+/// A group moves to a new directory after this many operations without a final answer, because
+/// each unknown outcome widens the checker's search.
+const MAX_UNANSWERED_COUNT: usize = 150;
 /// Keeps a caller whose calls fail at once from filling the history.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
@@ -37,7 +38,6 @@ struct SharedState {
     group_count: usize,
     thread_count: usize,
     seed: u64,
-    run_key: u64,
     ready_thread_count: AtomicUsize,
     is_stopping: AtomicBool,
     histories: Mutex<Vec<History>>,
@@ -65,7 +65,6 @@ impl RecordedLoad {
             group_count,
             thread_count,
             seed,
-            run_key: generate_random_key(),
             ready_thread_count: AtomicUsize::new(0),
             is_stopping: AtomicBool::new(false),
             histories: Mutex::default(),
@@ -89,67 +88,70 @@ impl RecordedLoad {
     }
 }
 
+/// The callers of one base directory, and their record.
+struct Group {
+    workload: Workload<Client>,
+    recorder: Recorder,
+}
+
 async fn run_groups(shared: Arc<SharedState>, thread_index: usize) -> anyhow::Result<()> {
     let clients = CALLER_TIMEOUTS.map(|timeout| {
-        shared
-            .connector
-            .create_client(ClientOptions { timeout: Some(timeout), ..Default::default() })
+        let options = ClientOptions { timeout: Some(timeout), ..ClientOptions::default() };
+        shared.connector.create_client(options)
     });
     let setup_client = clients[0].with_timeout(shared.timeout);
-    let group_indexes = (thread_index..shared.group_count).step_by(shared.thread_count);
-    let groups =
-        try_join_all(group_indexes.map(|index| create_group(&shared, &setup_client, index)))
-            .await?;
+    let keys = (thread_index..shared.group_count).step_by(shared.thread_count);
+    let keys: Vec<u64> = keys.map(|index| derive_key(shared.seed, index as u64)).collect();
+    let first_groups =
+        try_join_all(keys.iter().map(|key| create_group(&setup_client, *key))).await?;
     shared.ready_thread_count.fetch_add(1, Relaxed);
 
-    let mut callers = JoinSet::new();
-    for (workload, _) in &groups {
-        for client in &clients {
-            let (shared, workload, client) = (shared.clone(), workload.clone(), client.clone());
-            callers.spawn_local(async move {
-                while !shared.is_stopping.load(Relaxed) {
-                    if workload.run_operation(&client).await {
-                        // An answer from the cache involves no I/O.
-                        tokio::task::coop::consume_budget().await;
-                    } else {
-                        tokio::time::sleep(RETRY_DELAY).await;
-                    }
+    let run_successive_groups = async |(key, first_group): (&u64, Group)| {
+        let mut groups = vec![first_group];
+        while let Some(group) = groups.last()
+            && run_callers(&shared, group, &clients).await
+        {
+            groups.push(create_group(&setup_client, derive_key(*key, groups.len() as u64)).await?);
+        }
+        let deadline = Instant::now() + shared.timeout;
+        for group in groups {
+            while let Err(error) = group.workload.finish_run(&setup_client).await {
+                if Instant::now() > deadline {
+                    return Err(error).context("cannot read the final state");
                 }
-            });
-        }
-    }
-    callers.join_all().await;
-
-    let deadline = Instant::now() + shared.timeout;
-    let finish_group = async |(workload, recorder): &(Rc<Workload<Client>>, Recorder)| {
-        while let Err(error) = workload.finish_run(&setup_client).await {
-            if Instant::now() > deadline {
-                return Err(error).context("cannot read the final state");
+                tokio::time::sleep(RETRY_DELAY).await;
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            shared.histories.lock().push(group.recorder.get_history());
         }
-        shared.histories.lock().push(recorder.get_history());
         Ok(())
     };
-    try_join_all(groups.iter().map(finish_group)).await?;
-    futures::future::join_all(clients.iter().map(Client::close)).await;
+    try_join_all(keys.iter().zip(first_groups).map(run_successive_groups)).await?;
+    join_all(clients.iter().map(Client::close)).await;
     Ok(())
 }
 
-async fn create_group(
-    shared: &SharedState,
-    client: &Client,
-    group_index: usize,
-) -> anyhow::Result<(Rc<Workload<Client>>, Recorder)> {
-    let root = client.get_root();
-    let root_permissions = client.get_permissions_of(Node::Directory(root)).await?;
-    let initial_state =
-        InitialState { root, root_permissions, server_count: client.get_server_count() };
-    let recorder = Recorder::new(initial_state, || 0);
-    let name = Name::new(format!("chaos-{:x}-{group_index}", shared.run_key))?;
-    let (options, seed) =
-        (GeneratorOptions::default(), derive_key(shared.seed, group_index as u64));
-    let workload =
-        Workload::create_directories(client, recorder.clone(), Some(name), options, seed);
-    Ok((Rc::new(workload.await.context("cannot make the directories of the load")?), recorder))
+/// Returns true if the group's history is full, and false if the load is stopping.
+async fn run_callers(shared: &SharedState, group: &Group, clients: &[Client]) -> bool {
+    let unanswered_count = Cell::new(0);
+    let run_caller = async |client| {
+        while !shared.is_stopping.load(Relaxed) && unanswered_count.get() < MAX_UNANSWERED_COUNT {
+            if group.workload.run_operation(client).await {
+                // An answer from the cache involves no I/O.
+                tokio::task::coop::consume_budget().await;
+            } else {
+                unanswered_count.update(|count| count + 1);
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    };
+    join_all(clients.iter().map(run_caller)).await;
+    !shared.is_stopping.load(Relaxed)
+}
+
+async fn create_group(client: &Client, seed: u64) -> anyhow::Result<Group> {
+    let recorder = Recorder::new(read_initial_state(client).await?, || 0);
+    let name = Some(Name::new(format!("chaos-{:x}", generate_random_key()))?);
+    let options = GeneratorOptions::default();
+    let result = Workload::create_directories(client, recorder.clone(), name, options, seed).await;
+    Ok(Group { workload: result.context("cannot make the directories of the load")?, recorder })
 }
