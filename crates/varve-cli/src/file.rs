@@ -5,7 +5,7 @@ mod change_runner;
 mod create;
 mod inspect;
 mod layout;
-mod mode;
+pub(crate) mod mode;
 mod names;
 mod remove;
 mod request_file;

@@ -2,6 +2,7 @@
 
 mod client;
 mod cluster;
+mod copy;
 mod file;
 mod growth;
 mod manual;
@@ -47,6 +48,10 @@ enum Command {
     Mount(varve_fuse::MountArgs),
     #[command(flatten)]
     File(file::FileCommand),
+    /// Copy files into, out of or within the cluster
+    Cp(copy::CpArgs),
+    /// Write files to stdout
+    Cat(copy::CatArgs),
     /// List a tree, or search it, in parallel
     Find(tree::find::FindArgs),
     /// Sum the sizes and count the inodes of trees, in parallel
@@ -69,6 +74,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     let result = match command {
         // These print their own errors, and continue.
         Command::File(command) => return file::run_file_command(command),
+        Command::Cp(args) => return copy::run_cp(args),
+        Command::Cat(args) => return copy::run_cat(args),
         Command::Find(args) => return tree::find::run_find(args),
         Command::Du(args) => return tree::du::run_du(args),
 

@@ -9,7 +9,7 @@ use varve_proto::{Attributes, MODE_MASK, MODE_SETGID, MODE_SETUID, MODE_STICKY};
 use crate::text::describe_type;
 
 /// Returns the process's umask. Call it before other threads start: reading it sets it.
-pub(super) fn read_umask() -> u16 {
+pub(crate) fn read_umask() -> u16 {
     let umask = rustix::process::umask(Mode::empty());
     rustix::process::umask(umask);
     umask.bits() as u16

@@ -1,0 +1,263 @@
+//! `varve cp` and `varve cat`: file contents without a mount.
+
+use std::ffi::{OsStr, OsString};
+use std::fs;
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use tokio::task::spawn_blocking;
+use varve_client::{Client, File, OpenOptions, Symlinks};
+use varve_proto::{Errno, Node, STRIPE_UNIT_BYTES};
+
+use crate::client::{ClientArgs, Failures};
+use crate::file::mode::read_umask;
+use crate::text::{StdoutClosed, VarvePath, escape_bytes};
+
+const CLUSTER_PREFIX: &[u8] = b"varve:";
+const CHUNK_BYTES: usize = STRIPE_UNIT_BYTES as usize;
+/// Threads for TLS, which limits one connection to 1 or 2 GB/s.
+const THREAD_COUNT: usize = 4;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example: varve cp input.nc varve:/scratch/")]
+pub(crate) struct CpArgs {
+    /// A local file, varve:PATH for a file in the cluster, or - for stdin
+    #[arg(required = true, value_name = "SOURCE")]
+    sources: Vec<Location>,
+    /// A local file or directory, varve:PATH for one in the cluster, or - for stdout
+    target: Location,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct CatArgs {
+    /// Files in the cluster
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<VarvePath>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Clone)]
+enum Location {
+    Local(PathBuf),
+    Cluster(VarvePath),
+    StandardStream,
+}
+
+impl From<OsString> for Location {
+    fn from(text: OsString) -> Self {
+        match text.as_bytes().strip_prefix(CLUSTER_PREFIX) {
+            Some(path) => Self::Cluster(VarvePath(path.into())),
+            None if text == "-" => Self::StandardStream,
+            None => Self::Local(text.into()),
+        }
+    }
+}
+
+impl std::fmt::Display for Location {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Local(path) => formatter.write_str(&escape_bytes(path.as_os_str().as_bytes())),
+            Self::Cluster(path) => write!(formatter, "varve:{path}"),
+            Self::StandardStream => formatter.write_str("-"),
+        }
+    }
+}
+
+impl Location {
+    async fn is_directory(&self, client: &Client) -> anyhow::Result<bool> {
+        match self {
+            Self::Local(path) => Ok(path.is_dir()),
+            Self::Cluster(path) => match client.resolve_path(path, Symlinks::Follow).await {
+                Err(error) if error == Errno::ENOENT => Ok(false),
+                result => Ok(result.with_context(|| self.to_string())?.is_directory()),
+            },
+            Self::StandardStream => Ok(false),
+        }
+    }
+
+    /// Returns the location of `source`'s last component in this directory.
+    fn join_source_name(&self, source: &Self) -> anyhow::Result<Self> {
+        let name = match source {
+            Self::Local(path) => path.file_name().map(OsStr::as_bytes),
+            Self::Cluster(path) => Some(path.split_last().1),
+            Self::StandardStream => None,
+        };
+        let name =
+            name.with_context(|| format!("{source} has no file name to create in {self}"))?;
+        Ok(match self {
+            Self::Local(path) => Self::Local(path.join(OsString::from_vec(name.into()))),
+            Self::Cluster(path) => Self::Cluster(path.join_name(name)),
+            Self::StandardStream => Self::StandardStream,
+        })
+    }
+}
+
+/// An open source or target. Local calls run on another thread, so that signals are handled.
+enum Stream {
+    Local(Arc<fs::File>),
+    Cluster(File),
+}
+
+impl Stream {
+    /// Returns the stream and its permission bits.
+    async fn open_source(client: &Client, location: &Location) -> anyhow::Result<(Self, u16)> {
+        match location {
+            Location::Local(path) => {
+                let file = open_local_file(path, fs::File::options().read(true)).await?;
+                let metadata = file.metadata()?;
+                ensure!(!metadata.is_dir(), Errno::EISDIR);
+                Ok((Self::Local(file), metadata.mode() as u16 & 0o777))
+            }
+            Location::Cluster(path) => {
+                let file = client.open(path, OpenOptions::READ).await?;
+                let permissions = client.get_permissions_of(Node::File(file.get_handle())).await?;
+                Ok((Self::Cluster(file), permissions.mode & 0o777))
+            }
+            Location::StandardStream => Ok((Self::from_descriptor(io::stdin())?, 0o666)),
+        }
+    }
+
+    fn from_descriptor(stream: impl AsFd) -> io::Result<Self> {
+        Ok(Self::Local(Arc::new(stream.as_fd().try_clone_to_owned()?.into())))
+    }
+
+    /// Creates or empties the target. A new file gets `mode`.
+    async fn open_target(
+        client: &Client,
+        location: &Location,
+        source: &Self,
+        mode: u16,
+    ) -> anyhow::Result<Self> {
+        let path = match location {
+            Location::Local(path) => {
+                let mut options = fs::File::options();
+                options.write(true).create(true).truncate(true).mode(mode.into());
+                return Ok(Self::Local(open_local_file(path, &options).await?));
+            }
+            Location::StandardStream => return Ok(Self::from_descriptor(io::stdout())?),
+            Location::Cluster(path) => path,
+        };
+        let file = match client.create_and_open(path, mode).await {
+            Err(error) if error == Errno::EEXIST => client.open(path, OpenOptions::WRITE).await?,
+            result => return Ok(Self::Cluster(result?)),
+        };
+        if matches!(source, Self::Cluster(source) if source.get_handle() == file.get_handle()) {
+            bail!("source and target are the same file");
+        }
+        file.truncate(0).await?;
+        Ok(Self::Cluster(file))
+    }
+
+    /// Returns the next bytes, or none at the end.
+    async fn read_chunk(&self, offset: u64) -> anyhow::Result<Bytes> {
+        let file = match self {
+            Self::Cluster(file) => return Ok(file.read_at(offset, CHUNK_BYTES).await?),
+            Self::Local(file) => file.clone(),
+        };
+        let read_chunk = move || {
+            let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+            (&*file).take(CHUNK_BYTES as u64).read_to_end(&mut chunk).map(|_| chunk.into())
+        };
+        Ok(spawn_blocking(read_chunk).await??)
+    }
+
+    async fn write_chunk(&self, offset: u64, chunk: Bytes) -> anyhow::Result<()> {
+        let file = match self {
+            Self::Cluster(file) => return Ok(file.write_at(offset, &chunk).await?),
+            Self::Local(file) => file.clone(),
+        };
+        match spawn_blocking(move || (&*file).write_all(&chunk)).await? {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
+            result => Ok(result?),
+        }
+    }
+
+    async fn close_stream(self) -> anyhow::Result<()> {
+        match self {
+            Self::Cluster(file) => Ok(file.close().await?),
+            Self::Local(_) => Ok(()),
+        }
+    }
+}
+
+async fn open_local_file(path: &Path, options: &fs::OpenOptions) -> anyhow::Result<Arc<fs::File>> {
+    let (path, options) = (path.to_owned(), options.clone());
+    Ok(Arc::new(spawn_blocking(move || options.open(path)).await??))
+}
+
+async fn copy_file(
+    client: &Client,
+    source: &Location,
+    target: &Location,
+    umask: u16,
+) -> anyhow::Result<()> {
+    let (name_source, name_target) = (|| source.to_string(), || target.to_string());
+    let (reader, mode) = Stream::open_source(client, source).await.with_context(name_source)?;
+    // An unreadable source leaves the target as it is.
+    let mut chunk = reader.read_chunk(0).await.with_context(name_source)?;
+    let writer = Stream::open_target(client, target, &reader, mode & !umask)
+        .await
+        .with_context(name_target)?;
+    let mut offset = 0;
+    while !chunk.is_empty() {
+        let next_offset = offset + chunk.len() as u64;
+        let (written, next_chunk) =
+            tokio::join!(writer.write_chunk(offset, chunk), reader.read_chunk(next_offset));
+        written.with_context(name_target)?;
+        (offset, chunk) = (next_offset, next_chunk.with_context(name_source)?);
+    }
+    writer.close_stream().await.with_context(name_target)
+}
+
+fn copy_files(
+    args: &ClientArgs,
+    sources: &[Location],
+    target: &Location,
+) -> anyhow::Result<ExitCode> {
+    let (failures, umask) = (Failures::default(), read_umask());
+    args.run_with_clients(THREAD_COUNT, async |clients| {
+        let client = &clients[0];
+        let is_directory = target.is_directory(client).await?;
+        let is_stream = matches!(target, Location::StandardStream);
+        ensure!(is_directory || is_stream || sources.len() == 1, "{target}: {}", Errno::ENOTDIR);
+        for source in sources {
+            let target = if is_directory { &target.join_source_name(source)? } else { target };
+            match copy_file(client, source, target, umask).await {
+                Err(error) if error.is::<StdoutClosed>() => return Err(error),
+                result => failures.check_result(result),
+            };
+        }
+        Ok(())
+    })?;
+    Ok(failures.get_exit_code())
+}
+
+pub(crate) fn run_cp(args: CpArgs) -> anyhow::Result<ExitCode> {
+    let is_local = |location: &&Location| !matches!(location, Location::Cluster(_));
+    if let Some(source) = args.sources.iter().find(is_local).filter(|_| is_local(&&args.target)) {
+        let message = format!(
+            "neither {source} nor {} is in the cluster: write a cluster path as varve:PATH\n",
+            args.target
+        );
+        clap::Error::raw(clap::error::ErrorKind::InvalidValue, message).exit();
+    }
+    copy_files(&args.client, &args.sources, &args.target)
+}
+
+pub(crate) fn run_cat(args: CatArgs) -> anyhow::Result<ExitCode> {
+    let convert_path = |path: VarvePath| {
+        Location::Cluster(VarvePath(path.0.strip_prefix(CLUSTER_PREFIX).unwrap_or(&path.0).into()))
+    };
+    let sources: Vec<_> = args.paths.into_iter().map(convert_path).collect();
+    copy_files(&args.client, &sources, &Location::StandardStream)
+}

@@ -1,0 +1,46 @@
+//! `varve cp` and `varve cat`.
+
+use std::fs;
+
+use crate::support::*;
+
+#[test]
+fn cp_copies_into_within_and_out_of_the_cluster() {
+    let cluster = start_cluster(3);
+    let get_path = |name| cluster.get_scratch_path(name).into_os_string().into_string().unwrap();
+    let (large, small, output) = (get_path("large"), get_path("small"), get_path("output"));
+    let contents = generate_bytes(1, 20 * MIB + 17);
+    fs::write(&large, &contents).unwrap();
+    fs::write(&small, "text\r\n").unwrap();
+    cluster.run_successfully(["mkdir", "/run"]);
+    cluster.run_successfully(["cp", &large, &small, "varve:/run"]);
+    cluster.run_successfully(["cp", "varve:/run/large", "varve:/copy"]);
+    cluster.run_successfully(["cp", "varve:/copy", &output]);
+    assert_same_bytes(&fs::read(&output).unwrap(), &contents, "round trip");
+
+    cluster.run_successfully(["cp", &small, "varve:/copy"]);
+    cluster.run_successfully(["cp", "-", "varve:/empty"]);
+    let text = cluster.run_successfully(["cat", "/copy", "/empty", "varve:/run/small"]);
+    assert_eq!(text, "text\r\ntext\r\n");
+}
+
+#[test]
+fn cp_and_cat_name_the_cause_and_keep_the_target() {
+    let cluster = start_cluster(1);
+    let local = cluster.get_scratch_path("local").into_os_string().into_string().unwrap();
+    fs::write(&local, "text").unwrap();
+    cluster.run_successfully(["cp", &local, "varve:/file"]);
+    let expect_failure = |arguments: &[&str], exit_code, texts: &[&str]| {
+        cluster.run_command(arguments).expect_failure(exit_code, texts);
+    };
+    expect_failure(&["cp", &local, "/file"], 2, &["varve:PATH"]);
+    expect_failure(&["cp", "varve:/missing", "varve:/file"], 1, &["/missing", "ENOENT"]);
+    expect_failure(&["cp", "varve:/", "varve:/file"], 1, &["EISDIR"]);
+    expect_failure(&["cp", "varve:/file", "varve:/"], 1, &["same file"]);
+    expect_failure(&["cp", &local, &local, "varve:/file"], 1, &["ENOTDIR"]);
+    assert_eq!(cluster.run_successfully(["cat", "/file"]), "text");
+
+    cluster.kill_server(get_data_server(0)).unwrap();
+    expect_failure(&["cp", "--timeout", "5", "varve:/file", &local], 75, &["data server 0"]);
+    assert_eq!(fs::read(&local).unwrap(), b"text");
+}

@@ -1,0 +1,95 @@
+//! Power loss, full disks and failing disks. These tests need root and loop devices.
+
+use std::fs;
+
+use varve_client::OpenOptions;
+use varve_net::ServerAddress;
+use varve_proto::Errno;
+
+use crate::crashes::check_writes_across_crashes;
+use crate::loop_disk::{LoopDisk, Mount, has_loop_devices};
+use crate::support::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closed_files_survive_power_loss_of_every_server() {
+    if !has_loop_devices() {
+        return;
+    }
+    let cluster = create_cluster(2);
+    let create_disk = |server: ServerAddress| {
+        let image = cluster.get_scratch_path(format!("{server}.img"));
+        (
+            server,
+            LoopDisk::replace_directory(&cluster.get_server_directory(server), image, 4096 * MIB),
+        )
+    };
+    let disks: Vec<_> = cluster.list_servers().unwrap().into_iter().map(create_disk).collect();
+    cluster.start_all().unwrap();
+    check_writes_across_crashes(&cluster, |servers| {
+        cluster.kill_servers(servers).unwrap();
+        for (server, disk) in disks.iter().filter(|(server, _)| servers.contains(server)) {
+            let canary = cluster.get_server_directory(*server).join("unsynced");
+            fs::write(&canary, b"unsynced").unwrap();
+            disk.cut_power();
+            assert_eq!(fs::read(&canary).unwrap_or_default(), b"", "unsynced data must be lost");
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_disk_gives_enospc_until_a_truncation_frees_space() {
+    if !has_loop_devices() {
+        return;
+    }
+    let cluster = create_cluster(1);
+    let directory = cluster.get_server_directory(get_data_server(0));
+    let _disk = LoopDisk::replace_directory(&directory, cluster.get_scratch_path("img"), 128 * MIB);
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    let contents = generate_bytes(1, 4 * MIB);
+    let file = client.create_and_open("/large", 0o644).await.unwrap();
+    let mut synced_size = 0;
+    let error = loop {
+        file.write_at(synced_size, &contents).await.unwrap();
+        match file.sync().await {
+            Ok(()) => synced_size += contents.len() as u64,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error, Errno::ENOSPC);
+    assert_eq!(client.stat("/large").await.unwrap().size, synced_size);
+    let last_offset = synced_size - contents.len() as u64;
+    assert_same_bytes(&file.read_at(last_offset, 8 * MIB).await.unwrap(), &contents, "last sync");
+
+    file.truncate(0).await.unwrap();
+    let has_space = async || client.get_data_space().await.free_bytes > 32 * MIB as u64;
+    wait_until("the cut frees space", has_space).await;
+    write_file(&client, "/next", &contents).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
+    if !has_loop_devices() {
+        return;
+    }
+    let (cluster, server) = (create_cluster(1), get_data_server(0));
+    // Once the tmpfs under the image is full, the device fails writes to new blocks.
+    let backing = cluster.get_scratch_path("tmpfs");
+    let _tmpfs = Mount::create_tmpfs(&backing, 64 * MIB);
+    let directory = cluster.get_server_directory(server);
+    let _disk = LoopDisk::replace_directory(&directory, backing.join("img"), 512 * MIB);
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/file", b"before").await.unwrap();
+    assert!(fs::write(backing.join("filler"), vec![1; 64 * MIB]).is_err());
+
+    let file =
+        client.with_timeout(5 * SHORT_TIMEOUT).open("/file", OpenOptions::WRITE).await.unwrap();
+    file.write_at(0, &generate_bytes(1, MIB)).await.unwrap();
+    file.sync().await.unwrap_err();
+    wait_until("the server stops", async || cluster.get_pid(server).is_none()).await;
+    let log = fs::read_to_string(cluster.get_log_path(server)).unwrap();
+    assert!(log.contains("fsync of object"), "{log}");
+    assert_eq!(client.stat("/file").await.unwrap().size, 6);
+}

@@ -1,0 +1,95 @@
+//! A real ext4 file system on a loop device, for power loss, a full disk and write errors.
+
+use std::fs;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use varve_cluster::testing::CommandOutput;
+
+/// `EXT4_IOC_SHUTDOWN`, and its flag that writes nothing more, not even the file system's journal.
+const SHUTDOWN_REQUEST: libc::c_ulong = 0x8004_587d;
+const SHUTDOWN_WITHOUT_FLUSH: u32 = 2;
+
+fn run_successfully(command: &mut Command) {
+    CommandOutput::capture(command).expect_success();
+}
+
+/// Returns whether this process can mount loop devices. If not, prints why the test is skipped.
+pub(crate) fn has_loop_devices() -> bool {
+    let directory = tempfile::tempdir().unwrap();
+    let script = "truncate -s 8M image && mkfs.ext4 -q image && mkdir mount && \
+                  mount -o loop image mount && umount mount";
+    let output =
+        CommandOutput::capture(Command::new("sh").args(["-c", script]).current_dir(&directory));
+    if output.exit_code != Some(0) {
+        eprintln!("skipped: cannot mount ext4 on a loop device: {}", output.stderr);
+    }
+    output.exit_code == Some(0)
+}
+
+/// Unmounts when dropped, lazily, because servers may still be running.
+pub(crate) struct Mount(PathBuf);
+
+impl Mount {
+    pub(crate) fn create_tmpfs(directory: &Path, byte_count: usize) -> Self {
+        fs::create_dir(directory).unwrap();
+        let options = format!("size={byte_count}");
+        run_successfully(
+            Command::new("mount").args(["-t", "tmpfs", "-o", &options, "tmpfs"]).arg(directory),
+        );
+        Self(directory.into())
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
+    }
+}
+
+pub(crate) struct LoopDisk {
+    image: PathBuf,
+    mount: Mount,
+}
+
+impl LoopDisk {
+    /// Moves the contents of `directory` to a new file system in `image`, and mounts it there.
+    pub(crate) fn replace_directory(directory: &Path, image: PathBuf, byte_count: usize) -> Self {
+        fs::File::create_new(&image).unwrap().set_len(byte_count as u64).unwrap();
+        let options = ["-q", "-b", "4096", "-m", "0", "-E", "lazy_journal_init=1", "-d"];
+        run_successfully(Command::new("mkfs.ext4").args(options).arg(directory).arg(&image));
+        fs::remove_dir_all(directory).unwrap();
+        fs::create_dir(directory).unwrap();
+        let disk = Self { image, mount: Mount(directory.into()) };
+        disk.mount_image();
+        disk
+    }
+
+    fn mount_image(&self) {
+        let mut command = Command::new("mount");
+        run_successfully(
+            command.args(["-o", "loop,noinit_itable"]).arg(&self.image).arg(&self.mount.0),
+        );
+    }
+
+    /// Discards everything that has not reached the device. No process may be using the disk.
+    pub(crate) fn cut_power(&self) {
+        let path = &self.mount.0;
+        let directory = fs::File::open(path).unwrap();
+        let parent_device = fs::metadata(path.parent().unwrap()).unwrap().dev();
+        assert_ne!(directory.metadata().unwrap().dev(), parent_device, "{path:?} is not mounted");
+        // SAFETY: the request reads one `u32` through the pointer.
+        let status = unsafe {
+            libc::ioctl(directory.as_raw_fd(), SHUTDOWN_REQUEST, &SHUTDOWN_WITHOUT_FLUSH)
+        };
+        assert_eq!(status, 0, "{}", std::io::Error::last_os_error());
+        drop(directory);
+        // Another test's child process may briefly hold a copy of the descriptor.
+        varve_cluster::testing::wait_until("the disk is unmounted", || {
+            CommandOutput::capture(Command::new("umount").arg(path)).exit_code == Some(0)
+        });
+        self.mount_image();
+    }
+}

@@ -1,0 +1,10 @@
+//! File data, end to end: real server processes, and clients in this process.
+
+mod commands;
+mod crashes;
+mod disk_faults;
+mod locks;
+mod loop_disk;
+mod reclaim;
+mod semantics;
+mod support;
