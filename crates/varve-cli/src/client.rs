@@ -8,9 +8,10 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_client::{Client, ClientOptions, Connector};
+use varve_net::{ClusterConfig, Role};
 
 const EXIT_FAILURE: u8 = 1;
-pub(crate) const EXIT_RETRYABLE: u8 = 75;
+const EXIT_RETRYABLE: u8 = 75;
 /// Shells report a process that a signal ended as this value plus the signal's number.
 const EXIT_SIGNAL_BASE: u8 = 128;
 
@@ -23,6 +24,9 @@ pub(crate) struct ClientArgs {
     /// How long each operation is retried
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
     pub timeout: Duration,
+    /// Connect with the server credentials, to which root squash does not apply
+    #[arg(long)]
+    admin: bool,
 }
 
 pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {
@@ -32,13 +36,27 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {
 }
 
 impl ClientArgs {
+    pub(crate) fn create_connector(&self) -> anyhow::Result<Connector> {
+        let mut config = ClusterConfig::load_file(&self.config)?;
+        config.root_squash &= !self.admin;
+        Ok(Connector::with_role(config, if self.admin { Role::Server } else { Role::Client })?)
+    }
+
     /// Runs `command` with one client, on this thread.
     pub(crate) fn run_with_client<T>(
         &self,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
+        self.run_with_connector(&self.create_connector()?, command)
+    }
+
+    pub(crate) fn run_with_connector<T>(
+        &self,
+        connector: &Connector,
+        command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        self.run_on_runtime(runtime, 1, async |clients| command(&clients[0]).await)
+        self.run_on_runtime(runtime, connector, 1, async |clients| command(&clients[0]).await)
     }
 
     /// Runs `command` on `thread_count` threads, with as many clients. A client connects at its
@@ -50,17 +68,17 @@ impl ClientArgs {
     ) -> anyhow::Result<T> {
         let runtime =
             Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-        self.run_on_runtime(runtime, thread_count, command)
+        self.run_on_runtime(runtime, &self.create_connector()?, thread_count, command)
     }
 
     /// Closes the clients, and so their sessions, also after SIGINT or SIGTERM.
     fn run_on_runtime<T>(
         &self,
         runtime: Runtime,
+        connector: &Connector,
         client_count: usize,
         command: impl AsyncFnOnce(&[Client]) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let connector = Connector::from_cluster_file(&self.config)?;
         // Without a cache a command holds no lease, so even SIGKILL delays no other client.
         let options =
             ClientOptions { timeout: Some(self.timeout), cache_capacity: 0, ..Default::default() };

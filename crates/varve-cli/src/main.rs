@@ -5,11 +5,15 @@ mod cluster;
 mod copy;
 mod file;
 mod growth;
+mod log_dump;
 mod manual;
 mod setup;
+mod status;
 mod text;
+mod top;
 mod tree;
 mod users;
+mod watch;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -56,6 +60,13 @@ enum Command {
     Find(tree::find::FindArgs),
     /// Sum the sizes and count the inodes of trees, in parallel
     Du(tree::du::DuArgs),
+    /// Show which servers are down, slow, full or in doubt
+    Status(status::StatusArgs),
+    /// Show the busiest jobs, users and directories
+    Top(top::TopArgs),
+    /// Inspect update logs
+    #[command(subcommand)]
+    Log(log_dump::LogCommand),
     /// Measure throughput and latency under a synthetic workload
     Bench(varve_bench::BenchArgs),
     /// Replay a recorded workload, and check every answer
@@ -87,6 +98,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::OpenServer(args) => growth::run_set_closed(args, false),
         Command::Mds(args) => varve_mds::run_server(args),
         Command::Data(args) => varve_data::run_data_server(args),
+        Command::Status(args) => status::run_status(args),
+        Command::Top(args) => top::run_top(args),
+        Command::Log(command) => log_dump::run_log(command),
         Command::Bench(args) => varve_bench::run_bench(args),
         Command::Replay(args) => varve_bench::run_replay(args),
         Command::FaultRun(args) => varve_bench::run_fault_scenario(args),

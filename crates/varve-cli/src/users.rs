@@ -9,3 +9,9 @@ pub(crate) fn parse_group(text: &str) -> Result<u32, String> {
     let gid = text.parse().ok().or_else(|| Some(uzers::get_group_by_name(text)?.gid()));
     gid.ok_or_else(|| format!("there is no group {text:?}"))
 }
+
+/// Returns the user's name, or else the number.
+pub(crate) fn format_user(uid: u32) -> String {
+    let user = uzers::get_user_by_uid(uid);
+    user.map_or(uid.to_string(), |user| crate::text::escape_bytes(user.name().as_encoded_bytes()))
+}

@@ -139,6 +139,11 @@ fn lock_directory(path: &Path) -> Result<File> {
     }
 }
 
+/// Returns the server that `directory` belongs to. Fails if its disk version is unknown.
+pub fn read_server_id(directory: &Path) -> Result<ServerId> {
+    Ok(ServerId(read_identity(directory)?.server))
+}
+
 fn read_identity(directory: &Path) -> Result<Identity> {
     let path = directory.join(IDENTITY_FILE_NAME);
     let text = match fs::read_to_string(&path) {

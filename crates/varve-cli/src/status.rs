@@ -1,0 +1,236 @@
+//! `varve status`.
+
+use std::time::Duration;
+
+use indicatif::{BinaryBytes, HumanCount};
+use serde::Serialize;
+use varve_client::{Cause, Client, Connector, Error};
+use varve_net::{ServerAddress, ServerEntry, ServerKind};
+use varve_proto::{DataServerStatus, ServerStatus};
+
+use crate::client::ClientArgs;
+use crate::text::{align_columns, join_servers, write_stdout};
+use crate::watch::IntervalArgs;
+
+/// A write of the update log that takes this long makes a server slow. A healthy one takes 1 ms.
+const SLOW_LOG_MICROSECONDS: u64 = 100_000;
+
+#[derive(clap::Args)]
+pub(crate) struct StatusArgs {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Refresh until interrupted
+    #[arg(long, conflicts_with = "json")]
+    watch: bool,
+    /// Exit with status 1 if there is any problem
+    #[arg(long, conflicts_with = "watch")]
+    check: bool,
+    #[command(flatten)]
+    interval: IntervalArgs,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(Serialize)]
+struct Report {
+    healthy: bool,
+    /// One sentence each.
+    problems: Vec<String>,
+    servers: Vec<Row<ServerStatus>>,
+    data_servers: Vec<Row<DataServerStatus>>,
+}
+
+#[derive(Serialize)]
+struct Row<Status> {
+    index: u16,
+    address: String,
+    /// `up` or `down`.
+    state: &'static str,
+    /// For a server that is up: any of `slow`, `full`, `in doubt`, `cut off` and `closed`.
+    conditions: Vec<&'static str>,
+    #[serde(serialize_with = "serialize_error", skip_serializing_if = "Option::is_none")]
+    error: Option<Error>,
+    #[serde(flatten)]
+    status: Option<Status>,
+}
+
+fn serialize_error<S: serde::Serializer>(
+    error: &Option<Error>,
+    output: S,
+) -> Result<S::Ok, S::Error> {
+    error.as_ref().map(describe_cause).serialize(output)
+}
+
+fn describe_cause(error: &Error) -> String {
+    match error {
+        Error::NotApplied { cause, .. } | Error::DataUnavailable { cause, .. } => match cause {
+            Cause::Unreachable(reason) => reason.to_string(),
+            cause => format!("it {cause}"),
+        },
+        error => error.to_string(),
+    }
+}
+
+pub(crate) fn run_status(args: StatusArgs) -> anyhow::Result<()> {
+    let connector = args.client.create_connector()?;
+    args.client.run_with_connector(&connector, async |client| {
+        if args.watch {
+            let create_text = async || Ok(format_report(&collect_report(&connector, client).await));
+            return args.interval.watch_report(create_text).await;
+        }
+        let report = collect_report(&connector, client).await;
+        write_stdout(match args.json {
+            true => serde_json::to_string(&report)? + "\n",
+            false => format_report(&report),
+        })?;
+        let mut errors = report.servers.iter().filter_map(|row| row.error.as_ref());
+        if let Some(error) = errors.find(|error| !error.is_retryable()) {
+            return Err(error.clone().into());
+        }
+        anyhow::ensure!(report.healthy || !args.check, "the cluster is not healthy");
+        Ok(())
+    })
+}
+
+async fn collect_report(connector: &Connector, client: &Client) -> Report {
+    // The refresh reveals servers that the cluster file lacks.
+    let config = connector.get_server_table().refresh_config(Duration::ZERO).await;
+    let (statuses, data_statuses) =
+        futures::join!(client.get_cluster_status(), client.get_data_server_statuses());
+    let mut report = Report {
+        healthy: false,
+        problems: Vec::new(),
+        servers: create_rows(&config.metadata_servers, statuses),
+        data_servers: create_rows(&config.data_servers, data_statuses),
+    };
+    report.find_problems();
+    report
+}
+
+fn create_rows<Status>(
+    entries: &[ServerEntry],
+    results: Vec<Result<Status, Error>>,
+) -> Vec<Row<Status>> {
+    let create_row = |(index, result): (usize, Result<Status, Error>)| Row {
+        index: index as u16,
+        address: entries.get(index).map_or("unknown".into(), |entry| entry.address.clone()),
+        state: if result.is_ok() { "up" } else { "down" },
+        conditions: Vec::new(),
+        error: result.as_ref().err().cloned(),
+        status: result.ok(),
+    };
+    results.into_iter().enumerate().map(create_row).collect()
+}
+
+impl Report {
+    fn find_problems(&mut self) {
+        let is_up: Vec<_> = self.servers.iter().map(|row| row.status.is_some()).collect();
+        for row in &mut self.servers {
+            let conditions = row.status.iter().flat_map(|status| list_conditions(status, &is_up));
+            let conditions = conditions.collect();
+            row.record_conditions(ServerKind::Metadata, conditions, &mut self.problems);
+            // An administrator's choice, and so not a problem.
+            row.conditions
+                .extend(row.status.iter().filter(|status| status.is_closed).map(|_| "closed"));
+        }
+        for row in &mut self.data_servers {
+            let is_full = row.status.is_some_and(|status| status.free_bytes == 0);
+            let conditions = is_full.then(|| ("full", "it refuses writes".into()));
+            row.record_conditions(ServerKind::Data, Vec::from_iter(conditions), &mut self.problems);
+        }
+        self.healthy = self.problems.is_empty();
+    }
+}
+
+/// Returns each condition of a metadata server with its details.
+fn list_conditions(status: &ServerStatus, is_up: &[bool]) -> Vec<(&'static str, String)> {
+    let mut conditions = Vec::new();
+    if status.log_latency_microseconds >= SLOW_LOG_MICROSECONDS {
+        let milliseconds = status.log_latency_microseconds / 1000;
+        conditions.push(("slow", format!("a write of its update log takes {milliseconds} ms")));
+    }
+    if status.is_full {
+        let free_space = BinaryBytes(status.free_bytes);
+        conditions.push(("full", format!("it refuses new files, with {free_space} free")));
+    }
+    if status.in_doubt_count > 0 {
+        let (count, peers) = (status.in_doubt_count, join_servers(&status.awaited_peers));
+        conditions.push(("in doubt", format!("{count} transactions wait for servers {peers}")));
+    }
+    let mut peers = status.unreachable_peers.clone();
+    peers.retain(|peer| is_up.get(peer.to_index()) == Some(&true));
+    if !peers.is_empty() {
+        conditions.push(("cut off", format!("it cannot reach servers {}", join_servers(&peers))));
+    }
+    conditions
+}
+
+impl<Status> Row<Status> {
+    fn record_conditions(
+        &mut self,
+        kind: ServerKind,
+        conditions: Vec<(&'static str, String)>,
+        problems: &mut Vec<String>,
+    ) {
+        let server = ServerAddress { kind, index: self.index };
+        self.conditions.extend(conditions.iter().map(|(name, _)| name));
+        let failure = self.error.as_ref().map(|error| ("down", describe_cause(error)));
+        for (name, details) in failure.into_iter().chain(conditions) {
+            problems.push(format!("{server} is {name}: {details}"));
+        }
+    }
+
+    fn format_line(
+        &self,
+        column_count: usize,
+        format_status: impl Fn(&Status) -> String,
+    ) -> String {
+        let state = [&[self.state], &self.conditions[..]].concat().join(", ");
+        let details =
+            self.status.as_ref().map_or(vec!["-"; column_count].join("\t"), format_status);
+        format!("{}\t{}\t{state}\t{details}\n", self.index, self.address)
+    }
+}
+
+fn format_space(free_bytes: u64, total_bytes: u64) -> String {
+    let percent = u128::from(free_bytes) * 100 / u128::from(total_bytes.max(1));
+    format!("{} ({percent}%)", BinaryBytes(free_bytes))
+}
+
+fn format_report(report: &Report) -> String {
+    let mut table = String::from(
+        "METADATA\tADDRESS\tSTATE\tFREE\tFILES\tDIRECTORIES\tREQUESTS/S\tLOG WRITE\tIN DOUBT\n",
+    );
+    table.extend(report.servers.iter().map(|row| row.format_line(6, format_metadata_status)));
+    if !report.data_servers.is_empty() {
+        table += "\nDATA\tADDRESS\tSTATE\tFREE\tREAD\tWRITTEN\n";
+        table.extend(report.data_servers.iter().map(|row| row.format_line(3, format_data_status)));
+    }
+    let mut text = align_columns(&table) + "\n";
+    if report.healthy {
+        text += "All servers are healthy.\n";
+    }
+    text.extend(report.problems.iter().map(|problem| format!("{problem}\n")));
+    text
+}
+
+fn format_metadata_status(status: &ServerStatus) -> String {
+    let in_doubt = match status.in_doubt_count {
+        0 => "0".into(),
+        count => format!("{count} (for {})", join_servers(&status.awaited_peers)),
+    };
+    format!(
+        "{}\t{}\t{}\t{}\t{:.1} ms\t{in_doubt}",
+        format_space(status.free_bytes, status.total_bytes),
+        HumanCount(status.file_count),
+        HumanCount(status.directory_count),
+        HumanCount(status.request_rate),
+        status.log_latency_microseconds as f64 / 1e3,
+    )
+}
+
+fn format_data_status(status: &DataServerStatus) -> String {
+    let space = format_space(status.free_bytes, status.total_bytes);
+    format!("{space}\t{}\t{}", BinaryBytes(status.read_bytes), BinaryBytes(status.written_bytes))
+}
