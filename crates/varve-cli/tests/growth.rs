@@ -93,7 +93,7 @@ fn running_client_uses_added_metadata_servers_without_an_error() {
 fn servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server() {
     let (cluster, runtime) = (TestCluster::start(VARVE, 3, 0), Runtime::new().unwrap());
     let (path, old_config) = (cluster.get_config_path(), cluster.load_config().unwrap());
-    let (absent, added) = (ServerId(1), ServerId(3));
+    let (absent, added) = (ServerId(2), ServerId(3));
     cluster.kill_server(absent).unwrap();
     let address = format!("127.0.0.1:{}", cluster.get_spare_port(0));
     cluster.run_successfully(["grow", "--metadata-servers", &address]);
@@ -104,7 +104,7 @@ fn servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server() {
     let new_config = ClusterConfig::load_file(&path).unwrap();
     old_config.save_file(&path).unwrap();
     cluster.start_server(absent).unwrap();
-    cluster.run_successfully(["mkdir", "--servers", "1", "/on-absent"]);
+    cluster.run_successfully(["mkdir", "--servers", "2", "/on-absent"]);
     let client = create_client(&runtime, &path);
     runtime.block_on(async {
         client.create("/on-absent/file", 0o644).await.unwrap();
