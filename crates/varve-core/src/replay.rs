@@ -1,8 +1,8 @@
 //! Restart: load the checkpoint, replay the log, and lock what is in doubt.
 
-use varve_namespace::{LoadedValue, StoreReader};
-use varve_proto::LogPosition;
+use varve_namespace::{Action, LoadedValue, StoreKey, StoreReader};
 use varve_proto::codec::decode_next;
+use varve_proto::{LogPosition, ServerId};
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockSet, Outcome};
 
@@ -25,6 +25,23 @@ impl Replay {
             replay.apply_record(decode_next(&mut records)?, store)?;
         }
         Ok(replay)
+    }
+
+    /// Visits the keys that `server` may read (`true`) or create (`false`) when it replays
+    /// `records`, so that a driver can prefetch them. As a mere hint, it ignores malformed records.
+    pub fn visit_keys(server: ServerId, mut records: &[u8], mut visit: impl FnMut(StoreKey, bool)) {
+        while let Ok(record) = decode_next(&mut records) {
+            let LogRecord::Transaction(record) = record else { continue };
+            for action in record.iterate_updates(server) {
+                match action {
+                    Action::PutInode { id, .. } => visit(StoreKey::Inode(*id), false),
+                    Action::CreateDirectory(directory) => {
+                        visit(StoreKey::Stripe(directory.handle.inode), false)
+                    }
+                    _ => action.get_modified_key().into_iter().for_each(|key| visit(key, true)),
+                }
+            }
+        }
     }
 
     /// Returns the position of the next record to replay.

@@ -17,6 +17,7 @@ mod inbox;
 mod log_thread;
 mod metrics;
 mod reclaim;
+mod recovery;
 mod server;
 mod store;
 mod system;

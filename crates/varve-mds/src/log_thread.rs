@@ -1,10 +1,10 @@
 //! The thread that appends to the update log, one batch at a time.
 
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
 use varve_log::{DirectoryStorage, LogError, LogWriter, Segment, SegmentPlan};
 use varve_net::Faults;
 use varve_proto::LogPosition;
@@ -38,9 +38,9 @@ impl LogThread {
         inbox: Arc<Inbox>,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
-        let (commands, command_receiver) = unbounded();
-        let (plans, plan_receiver) = unbounded::<SegmentPlan<DirectoryStorage>>();
-        let (segment_sender, segments) = unbounded();
+        let (commands, command_receiver) = channel();
+        let (plans, plan_receiver) = channel::<SegmentPlan<DirectoryStorage>>();
+        let (segment_sender, segments) = channel();
         let mut threads = ThreadGroup::default();
         threads.spawn_thread("log-prepare", move || {
             for plan in plan_receiver {

@@ -3,11 +3,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
-use varve_core::{Config, Replay, Server, Settings};
-use varve_log::{DirectoryStorage, LogWriter};
+use varve_core::Settings;
 use varve_net::ClusterConfig;
 use varve_proto::ServerId;
 
@@ -18,8 +16,9 @@ use crate::inbox::{Event, Inbox};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::reclaim::ReclaimThread;
+use crate::recovery::recover_state;
 use crate::store::{Store, StoreWorkers};
-use crate::system::{generate_random_number, read_clocks, spawn_thread};
+use crate::system::spawn_thread;
 
 pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
 
@@ -125,33 +124,4 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     // Closes the listener before the slower teardown of the store and the cache.
     drop(control);
     result
-}
-
-fn recover_state(
-    options: &ServerOptions,
-    directory: &ServerDirectory,
-    store: &Store,
-) -> Result<(Server, LogWriter<DirectoryStorage>)> {
-    let start_time = Instant::now();
-    let config = Config {
-        server: options.server,
-        server_count: options.config.metadata_servers.len(),
-        settings: Settings { root_squash: options.config.root_squash, ..options.settings.clone() },
-    };
-    let mut replay =
-        Replay::load_checkpoint(config, store).context("cannot load the checkpoint")?;
-    let checkpoint = replay.get_position();
-    let storage = DirectoryStorage::new(&directory.log_directory);
-    let log = LogWriter::open(storage, checkpoint, |records| {
-        anyhow::Ok(replay.apply_records(records, store)?)
-    })
-    .with_context(|| format!("cannot replay the update log {:?}", directory.log_directory))?;
-    let server = replay.start_server(read_clocks(), generate_random_number()?, store)?;
-    tracing::info!(
-        server = %options.server,
-        replayed_bytes = log.get_position().0 - checkpoint.0,
-        milliseconds = start_time.elapsed().as_millis(),
-        "replayed the update log"
-    );
-    Ok((server, log))
 }

@@ -1,0 +1,148 @@
+//! Restores the state machine from the checkpoint and the update log.
+//!
+//! Replay is sequential, and reads each key that it modifies from the store. With a cold cache,
+//! those reads would dominate the restart, so other threads fetch the keys ahead of it.
+
+use std::cell::RefCell;
+use std::collections::hash_map::Entry;
+use std::io;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use varve_core::{Config, Replay, ScanVisitor, Server, ServerState, Settings, StoreReader};
+use varve_log::{DirectoryStorage, LogError, LogWriter};
+use varve_namespace::StoreKey;
+use varve_proto::ServerId;
+
+use crate::directory::ServerDirectory;
+use crate::server::ServerOptions;
+use crate::store::Store;
+use crate::system::{generate_random_number, read_clocks};
+
+/// The threads mostly wait for the disk, so their count is its queue depth.
+const PREFETCH_THREAD_COUNT: usize = 16;
+/// Log batches are joined into chunks of at least this size.
+const CHUNK_BYTES: usize = 128 << 10;
+
+type Values = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+/// Returns the state machine, and the log at its end.
+pub(crate) fn recover_state(
+    options: &ServerOptions,
+    directory: &ServerDirectory,
+    store: &Store,
+) -> Result<(Server, LogWriter<DirectoryStorage>)> {
+    let start_time = Instant::now();
+    let state = ServerState::read_from_store(store).context("cannot load the checkpoint")?;
+    let log_directory = &directory.log_directory;
+    let describe_failure = || format!("cannot replay the update log {log_directory:?}");
+    // The first chunk holds the checkpoint's unsettled transactions, and the others the log.
+    let mut chunks = vec![state.records, Vec::new()];
+    let log = LogWriter::open(DirectoryStorage::new(log_directory), state.position, |records| {
+        match chunks.last_mut().filter(|chunk| chunk.len() < CHUNK_BYTES) {
+            Some(chunk) => chunk.extend_from_slice(records),
+            None => chunks.push(records.to_vec()),
+        }
+        Ok::<_, LogError>(())
+    })
+    .with_context(describe_failure)?;
+    let read_time = start_time.elapsed();
+
+    let config = Config {
+        server: options.server,
+        server_count: options.config.metadata_servers.len(),
+        settings: Settings { root_squash: options.config.root_squash, ..options.settings.clone() },
+    };
+    let server = replay_chunks(config, store, &chunks).with_context(describe_failure)?;
+    tracing::info!(
+        server = %options.server,
+        replayed_bytes = log.get_position().0 - state.position.0,
+        read_milliseconds = read_time.as_millis(),
+        total_milliseconds = start_time.elapsed().as_millis(),
+        "replayed the update log"
+    );
+    Ok((server, log))
+}
+
+fn replay_chunks(config: Config, store: &Store, chunks: &[Vec<u8>]) -> Result<Server> {
+    let (senders, receivers): (Vec<_>, Vec<_>) = chunks.iter().map(|_| sync_channel(1)).unzip();
+    let jobs = Mutex::new(chunks.iter().zip(senders).enumerate());
+    let prefetcher = Prefetcher { server: config.server, store, first_uses: Mutex::default() };
+    std::thread::scope(|scope| {
+        for _ in 0..PREFETCH_THREAD_COUNT.min(chunks.len()) {
+            scope.spawn(|| {
+                while let Some((index, (chunk, sender))) = { jobs.lock().next() } {
+                    prefetcher.fetch_chunk(index, chunk, &sender);
+                }
+            });
+        }
+        let store = PrefetchedStore { store, values: RefCell::default() };
+        store.receive_values(&receivers[0]);
+        let mut replay = Replay::load_checkpoint(config, &store)?;
+        for (chunk, receiver) in chunks.iter().zip(&receivers).skip(1) {
+            store.receive_values(receiver);
+            replay.apply_records(chunk, &store)?;
+        }
+        Ok(replay.start_server(read_clocks(), generate_random_number()?, &store)?)
+    })
+}
+
+struct Prefetcher<'a> {
+    server: ServerId,
+    store: &'a Store,
+    /// For each key, the lowest index of a chunk that is known to fetch or create it.
+    first_uses: Mutex<FxHashMap<StoreKey, usize>>,
+}
+
+impl Prefetcher<'_> {
+    /// Sends the values of the keys that the chunk reads and no earlier one is known to use.
+    fn fetch_chunk(&self, index: usize, chunk: &[u8], sender: &SyncSender<Values>) {
+        let mut uses = FxHashMap::default();
+        Replay::visit_keys(self.server, chunk, |key, is_read| {
+            uses.entry(key).or_insert(is_read);
+        });
+        let mut keys = Vec::new();
+        let mut first_uses = self.first_uses.lock();
+        for (key, is_read) in uses {
+            match first_uses.entry(key) {
+                Entry::Occupied(entry) if *entry.get() < index => {}
+                entry => {
+                    keys.extend(is_read.then(|| entry.key().encode()));
+                    entry.insert_entry(index);
+                }
+            }
+        }
+        drop(first_uses);
+        let values = self.store.get_values(keys.iter().map(Vec::as_slice));
+        // Replay repeats a failed read, and reports the error if it needs the key.
+        let pairs = keys.into_iter().zip(values);
+        let pairs =
+            pairs.filter_map(|(key, value)| Some((key, value.ok()?.map(|value| value.to_vec()))));
+        let _ = sender.send(pairs.collect());
+    }
+}
+
+/// The store, which does not change during replay, behind the values fetched from it.
+struct PrefetchedStore<'a> {
+    store: &'a Store,
+    values: RefCell<FxHashMap<Vec<u8>, Option<Vec<u8>>>>,
+}
+
+impl PrefetchedStore<'_> {
+    fn receive_values(&self, receiver: &Receiver<Values>) {
+        self.values.borrow_mut().extend(receiver.recv().unwrap_or_default());
+    }
+}
+
+impl StoreReader for PrefetchedStore<'_> {
+    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.values.borrow_mut().remove(key).map_or_else(|| self.store.get_value(key), Ok)
+    }
+
+    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
+        self.store.scan_range(start, end, visit)
+    }
+}
