@@ -19,6 +19,7 @@ mod membership;
 mod message;
 mod outbox;
 mod participant;
+mod pending_work;
 mod placement;
 mod query;
 mod rank_repair;

@@ -192,6 +192,11 @@ impl Server {
         if let Some(Err(error)) =
             heartbeat.remembered.map(|mark| self.incarnations.check_mark(peer, mark))
         {
+            // A starting peer may itself be on a wrong disk, and must not stop every serving one.
+            // If it passes its own check, it repeats the evidence before it sends any work.
+            if self.is_serving() && !heartbeat.is_serving {
+                return record_mark("evidence_of_starting_peer_deferred");
+            }
             record_mark("old_disk_refused");
             self.fatal_error = Some(error);
             self.membership.reachable = ServerSet::EMPTY;

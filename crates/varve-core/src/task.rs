@@ -47,6 +47,10 @@ pub(crate) struct Tasks {
 }
 
 impl Tasks {
+    pub(crate) fn get_count(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
         self.timers.peek().map_or(MonotonicTime::NEVER, |Reverse((deadline, _))| *deadline)
     }

@@ -61,6 +61,10 @@ pub(crate) struct Watch {
 }
 
 impl Watches {
+    pub(crate) fn get_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub(crate) fn start_watch(&mut self, locks: LockSet) -> Watch {
         let mut version_sum = 0;
         for (key, _) in locks.iter() {

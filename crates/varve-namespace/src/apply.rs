@@ -81,8 +81,9 @@ impl Namespace {
         time: Timestamp,
     ) -> &mut Stripe {
         let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
-        stripe.version =
-            stripe.version.wrapping_add(mix_bits(mix_bits(InodeId::new(id, id.coordinator).0)));
+        // The ID of a record that a crash has lost is used again, but not with the same time.
+        let hash = mix_bits(mix_bits(InodeId::new(id, id.coordinator).0) ^ time.0 as u64);
+        stripe.version = stripe.version.wrapping_add(hash);
         stripe.times.change = stripe.times.change.max(time);
         stripe
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use varve_core::{ServerState, StoreReader};
+use varve_core::{Server, ServerState, Settings, StoreReader};
 use varve_proto::{ServerId, ServerSet};
 
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT};
@@ -66,17 +66,28 @@ impl Cluster {
         self.get_audit().find_undecided(live_servers).len()
     }
 
-    /// Waits until all servers have decided and forgotten every transaction.
+    /// Waits until all servers have finished every request and forgotten every transaction.
     pub fn wait_until_settled(&mut self) {
         let servers = self.get_all_servers();
         self.wait_until_connected(servers);
-        self.wait_until_unlocked(servers, PROGRESS_TIMEOUT);
         self.wait_until(PROGRESS_TIMEOUT, |cluster| {
-            servers.iter().try_for_each(|id| match cluster.get_status(id).unsettled_count {
-                0 => Ok(()),
-                count => Err(format!("server {id} has {count} unsettled transactions")),
-            })
+            servers.iter().try_for_each(|id| cluster.check_idle(id))
         });
+        let undecided = self.get_audit().find_undecided(servers);
+        assert!(undecided.is_empty(), "forgotten without a durable outcome: {undecided:?}");
+    }
+
+    fn check_idle(&self, id: ServerId) -> Result<(), String> {
+        let status = self.get_status(id);
+        let counts = [
+            ("locked keys", status.locked_key_count as usize),
+            ("unsettled transactions", status.unsettled_count as usize),
+        ];
+        let pending_work = self.get_server(id).into_iter().flat_map(Server::count_pending_work);
+        match counts.into_iter().chain(pending_work).find(|&(_, count)| count > 0) {
+            Some((name, count)) => Err(format!("server {id} has {count} {name}")),
+            None => Ok(()),
+        }
     }
 
     /// Writes a checkpoint on each server of a settled cluster, and runs fsck on the stores.
@@ -109,6 +120,8 @@ impl Cluster {
         self.apply_fault(Fault::KillServer(id));
         self.run_for(Duration::from_millis(1));
         self.wait_until_connected(peers);
+        // A shorter timeout can end before a peer has connected.
+        self.environment.config.settings.start_timeout = Settings::default().start_timeout;
         let own_disk = self.replace_disk(id, disk);
         self.apply_fault(Fault::StartServer(id));
         self.run_until(PROGRESS_TIMEOUT, |cluster| {

@@ -36,7 +36,7 @@ impl ClientMachine {
         let monotonic_time = Arc::new(AtomicU64::new(0));
         let seed = environment.scheduler.random.u64(..);
         let config = EngineConfig {
-            options: environment.config.client_options.clone(),
+            options: environment.config.client_options[index].clone(),
             ..EngineConfig::new(environment.config.server_count, seed)
         };
         let shared_time = monotonic_time.clone();

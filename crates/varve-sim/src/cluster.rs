@@ -58,7 +58,7 @@ impl Cluster {
         let servers = (ServerSet::from_count(config.server_count).iter())
             .map(|id| ServerMachine::new(id, draw_clock(&mut environment), &config))
             .collect();
-        let clients = (0..config.client_count)
+        let clients = (0..config.get_client_count())
             .map(|index| ClientMachine::new(index, draw_clock(&mut environment), &mut environment))
             .collect();
         let mut cluster = Self { environment, servers, clients };

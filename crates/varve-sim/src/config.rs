@@ -14,9 +14,9 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 pub struct ClusterConfig {
     pub seed: u64,
     pub server_count: usize,
-    pub client_count: usize,
     pub settings: Settings,
-    pub client_options: ClientOptions,
+    /// One for each client.
+    pub client_options: Vec<ClientOptions>,
     /// The least one-way latency. The actual one is up to twice this, as for the next two.
     pub network_latency: Duration,
     pub disk_latency: Duration,
@@ -34,9 +34,8 @@ impl ClusterConfig {
         Self {
             seed,
             server_count,
-            client_count: 2,
             settings: Settings::default(),
-            client_options: ClientOptions::default(),
+            client_options: vec![ClientOptions::default(); 2],
             network_latency: Duration::from_micros(100),
             disk_latency: Duration::from_micros(500),
             pacing_delay: Duration::ZERO,
@@ -44,6 +43,10 @@ impl ClusterConfig {
             segment_bytes: 16 << 10,
             is_tracing: false,
         }
+    }
+
+    pub fn get_client_count(&self) -> usize {
+        self.client_options.len()
     }
 
     /// Returns a random configuration in which a healthy cluster can still make progress.
@@ -58,16 +61,16 @@ impl ClusterConfig {
             _ => random.u32(17..=64),
         };
         let mut config = Self::new(server_count as usize, random.u64(..));
-        config.client_count = random.u32(2..=4) as usize;
+        config.client_options =
+            (0..random.u32(2..=4)).map(|_| draw_client_options(random)).collect();
+        // Client 0 makes the calls that must succeed, so it never fails them early.
+        config.client_options[0].unreachable_timeout = None;
         config.network_latency = random.draw_duration(MILLISECOND / 50, MILLISECOND);
         config.disk_latency = random.draw_duration(MILLISECOND / 20, MILLISECOND * 4);
         config.pacing_delay = random.draw_from(&[0, 0, 1, 10]) * Duration::from_micros(50);
         // Two clocks then differ by up to the 5% that leases allow.
         config.max_drift_ppm = random.draw_from(&[0, 100, 24_000]);
         config.segment_bytes = random.draw_from(&[256, 1024, 4096, 4096]);
-        config.client_options.cache_capacity = random.draw_from(&[0, 2, 1000, 1000, 1000]);
-        config.client_options.unreachable_timeout =
-            random.draw_one_in(8).then_some(MILLISECOND * 1500);
         let round_trip = (config.network_latency + config.disk_latency + config.pacing_delay) * 4;
         if random.draw_one_in(2) {
             draw_timeouts(&mut config.settings, round_trip, random);
@@ -76,6 +79,14 @@ impl ClusterConfig {
             draw_bounds(&mut config.settings, random);
         }
         config
+    }
+}
+
+fn draw_client_options(random: &mut Rng) -> ClientOptions {
+    ClientOptions {
+        cache_capacity: random.draw_from(&[0, 2, 1000, 1000, 1000, 1000]),
+        unreachable_timeout: random.draw_one_in(4).then_some(MILLISECOND * 500),
+        ..ClientOptions::default()
     }
 }
 

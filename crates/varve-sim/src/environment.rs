@@ -23,7 +23,11 @@ impl Environment {
     pub(crate) fn new(config: ClusterConfig) -> Self {
         Self {
             scheduler: Scheduler::new(config.seed, config.is_tracing),
-            network: Network::new(config.server_count, config.client_count, config.network_latency),
+            network: Network::new(
+                config.server_count,
+                config.get_client_count(),
+                config.network_latency,
+            ),
             audit: LogAudit::default(),
             exited_servers: ServerSet::EMPTY,
             last_log_write: Default::default(),

@@ -164,11 +164,11 @@ impl Injector {
     fn draw_faults(&mut self, cluster: &Cluster, writer: ServerId) -> Vec<(Fault, Option<Fault>)> {
         let (config, random) = (cluster.get_config(), &mut self.random);
         let machines: Vec<_> = (cluster.get_all_servers().iter().map(Machine::Server))
-            .chain((0..config.client_count).map(Machine::Client))
+            .chain((0..config.get_client_count()).map(Machine::Client))
             .collect();
         let id =
             if random.bool() { writer } else { ServerId(random.u8(..config.server_count as u8)) };
-        let client = random.u32(..config.client_count as u32) as usize;
+        let client = random.u32(..config.get_client_count() as u32) as usize;
         let mut ends = [Machine::Server(id), random.draw_from(&machines)];
         ends.rotate_left(random.draw_from(&[0, 1]));
         let [source, destination] = ends;

@@ -21,7 +21,7 @@ impl Probe {
         let mut directories = Vec::new();
         for index in 0..client.get_server_count().min(MAX_DIRECTORY_COUNT) {
             let layout = LayoutRequest::Servers(ServerId(index as u8).into());
-            directories.push(client.mkdir(&format!("/probe-{index}"), 0o755, layout).await?.handle);
+            directories.push(client.mkdir(format!("/probe-{index}"), 0o755, layout).await?.handle);
         }
         Ok(Self { directories })
     }

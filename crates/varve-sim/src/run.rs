@@ -118,7 +118,7 @@ impl Run {
     }
 
     fn start_operation(&mut self) {
-        let index = self.random.u32(..self.cluster.get_config().client_count as u32) as usize;
+        let index = self.random.u32(..self.cluster.get_config().get_client_count() as u32) as usize;
         let timeout = Duration::from_millis(self.random.draw_from(&[30, 500, 3000, 3000]));
         let workload = self.workload.clone();
         self.tasks.push(self.cluster.spawn_task(index, async move |client| {
@@ -179,6 +179,8 @@ impl Run {
         }
         if let Some(probe) = self.probe.clone() {
             self.cluster.wait_until_down(dead_servers);
+            // A new process, because an old connection or session may be lost unnoticed.
+            self.cluster.apply_fault(Fault::RestartClient(0));
             let result = self
                 .cluster
                 .run_task(0, async move |client| probe.run_job(&client, live_servers).await);

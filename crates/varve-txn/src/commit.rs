@@ -3,7 +3,7 @@
 use varve_proto::{ServerId, ServerSet, TransactionId};
 
 use crate::coverage::record_mark;
-use crate::engine::Phase;
+use crate::engine::{Phase, Transaction};
 use crate::{
     Ballot, Decision, Effects, Engine, EngineMessage, EngineRecord, Header, Outcome, Release,
 };
@@ -102,6 +102,24 @@ impl<P> Engine<P> {
         self.log_record(EngineRecord::Outcome { id, outcome: Outcome::Abort }, effects);
     }
 
+    /// Notes that `peer` has prepared `id`, and returns the transaction if it is undecided. The
+    /// peer's window slot is free until the outcome, so that a slow server fills no other's window.
+    #[inline]
+    pub(crate) fn mark_prepared(
+        &mut self,
+        peer: ServerId,
+        id: TransactionId,
+    ) -> Option<&Transaction<P>> {
+        let transactions = &mut self.tables.get_mut(id.coordinator.to_index())?.transactions;
+        let transaction = transactions.get_mut(&id.sequence)?;
+        let Phase::Prepared { .. } = transaction.phase else { return None };
+        if transaction.awaited.contains(peer) {
+            transaction.awaited.remove(peer);
+            self.window_usage[peer.to_index()] -= 1;
+        }
+        Some(transaction)
+    }
+
     pub(crate) fn handle_vote(
         &mut self,
         sender: ServerId,
@@ -109,11 +127,7 @@ impl<P> Engine<P> {
         effects: &mut impl Effects,
     ) {
         let id = TransactionId { coordinator: self.server, sequence };
-        let Some(transaction) = self.get_transaction(id) else { return };
-        if !matches!(transaction.phase, Phase::Prepared { .. }) {
-            return;
-        }
-        transaction.awaited.remove(sender);
+        let Some(transaction) = self.mark_prepared(sender, id) else { return };
         if !transaction.awaited.is_empty() {
             return;
         }
@@ -151,11 +165,13 @@ impl<P> Engine<P> {
         transaction.recovery = None;
         let phase = std::mem::replace(&mut transaction.phase, Phase::Decided(outcome));
         let Phase::Prepared { header, payload } = phase else { return Some(ServerSet::EMPTY) };
+        let mut unconfirmed = ServerSet::EMPTY;
         if id.coordinator == server {
-            transaction.awaited = header.get_voters();
+            unconfirmed = header.get_voters();
             transaction.deadline = deadline;
+            let without_vote = std::mem::replace(&mut transaction.awaited, unconfirmed);
+            self.occupy_windows(unconfirmed - without_vote);
         }
-        let unconfirmed = transaction.awaited;
         self.decisions.push_back(Decision { outcome, payload });
         Some(unconfirmed)
     }

@@ -20,7 +20,7 @@ pub struct EngineSettings {
     pub decision_timeout: Duration,
     /// First delay between recovery attempts. It doubles up to `decision_timeout`.
     pub retry_interval: Duration,
-    /// Transactions of this coordinator whose outcome one peer has not confirmed.
+    /// Transactions of this coordinator that wait for one peer's vote or confirmation.
     pub window_size: u32,
 }
 
@@ -138,6 +138,11 @@ impl<P> Engine<P> {
     pub fn start_incarnation(&mut self, incarnation: u64) {
         self.incarnation = incarnation;
         self.random = fastrand::Rng::with_seed(incarnation);
+        // A checkpoint omits settled transactions, whether they were announced or not.
+        if self.next_sequence > 1 {
+            self.announcer.note_settled(0);
+            self.announcer.note_settled(self.next_sequence - 1);
+        }
     }
 
     #[inline]
@@ -384,6 +389,7 @@ impl<P> Engine<P> {
             }
         }
         status.awaited_peers.remove(self.server);
+        debug_assert!(status.unsettled_count > 0 || self.window_usage == [0; MAX_SERVER_COUNT]);
         status
     }
 }

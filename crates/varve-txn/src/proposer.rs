@@ -117,6 +117,8 @@ impl<P> Engine<P> {
         effects: &mut impl Effects,
     ) {
         let reachable = self.reachable;
+        // A restarted coordinator receives no votes. A participant's promise says the same.
+        self.mark_prepared(sender, id);
         let Some((header, proposer)) = self.get_proposer(id, ballot) else { return };
         if proposer.proposal.is_some() {
             return;

@@ -1,0 +1,11 @@
+//! Seeded runs and scripted scenarios on the simulator.
+
+mod crash_points;
+mod disks;
+mod isolation;
+mod leases;
+mod races;
+mod regressions;
+mod requests;
+mod seeds;
+mod support;

@@ -1,0 +1,125 @@
+//! One test for each bug that the simulator or a review has found. See `journal/bugs-found.md`.
+
+use varve_proto::{Name, ServerId};
+use varve_sim::{Cluster, ClusterConfig, Fault};
+
+use crate::support::*;
+
+#[test]
+fn transaction_that_settled_before_a_checkpoint_is_announced_after_a_restart() {
+    let mut config = ClusterConfig::new(2, 1);
+    config.settings.engine.tick_interval = SECOND;
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.create_directory("/directory", &[1]);
+    assert!(
+        cluster.run_until(SECOND, |cluster| cluster.get_status(ServerId(0)).unsettled_count == 0)
+    );
+    cluster.write_checkpoint(ServerId(0));
+    assert_eq!(cluster.get_status(ServerId(1)).unsettled_count, 1);
+
+    cluster.apply_fault(Fault::KillServer(ServerId(0)));
+    cluster.finish_scenario();
+}
+
+const WINDOW_SIZE: u32 = 4;
+
+fn start_with_small_window(server_count: usize) -> Cluster {
+    let mut config = ClusterConfig::new(server_count, 1);
+    config.settings.engine.window_size = WINDOW_SIZE;
+    Cluster::start_cluster(config)
+}
+
+#[test]
+fn slow_participant_does_not_fill_the_window_of_another() {
+    let mut cluster = start_with_small_window(3);
+    let parent = cluster.create_directory("/parent", &[0]);
+    cluster.wait_until_settled();
+    cluster.apply_fault(Fault::PauseServer(ServerId(2)));
+    for index in 0..WINDOW_SIZE * 2 {
+        cluster.spawn_change(build_mkdir(parent, &format!("striped{index}"), &[0, 1, 2]));
+    }
+    cluster.run_for(MILLISECOND * 20);
+
+    assert!(cluster.time_change(build_mkdir(parent, "healthy", &[1])) < MILLISECOND * 10);
+}
+
+#[test]
+fn undecidable_transactions_do_not_fill_the_window_of_a_live_participant() {
+    let mut cluster = start_with_small_window(3);
+    let parent = cluster.create_directory("/parent", &[0]);
+    cluster.wait_until_settled();
+    cluster.apply_fault(Fault::PauseServer(ServerId(2)));
+    for index in 0..WINDOW_SIZE {
+        cluster.spawn_change(build_mkdir(parent, &format!("striped{index}"), &[0, 1, 2]));
+    }
+    cluster.run_for(MILLISECOND * 20);
+    // After its restart, the coordinator cannot know that it never acknowledged them.
+    cluster.apply_fault(Fault::KillServer(ServerId(2)));
+    cluster.apply_fault(Fault::KillServer(ServerId(0)));
+    cluster.apply_fault(Fault::StartServer(ServerId(0)));
+    cluster.wait_until_connected(collect_servers(&[0, 1]));
+    assert_eq!(cluster.wait_until_unlocked(collect_servers(&[0, 1]), SECOND), WINDOW_SIZE as usize);
+
+    cluster.run_change(build_mkdir(parent, "healthy", &[1])).unwrap();
+    cluster.finish_scenario();
+}
+
+/// A listing probes a stripe whose last change is not durable. The server crashes, and its next
+/// change takes the same transaction ID. The listing must not take that stripe for unchanged.
+#[test]
+fn stripe_version_that_a_crash_undid_does_not_return() {
+    let mut cluster = start_cluster(3);
+    let directory = cluster.create_directory("/directory", &[0, 1, 2]);
+    let [warm, lost, second] =
+        ["warm", "lost", "second"].map(|prefix| find_name(directory, 1, prefix));
+    let first = find_name(directory, 0, "first");
+    cluster.run_change(build_create(directory, warm)).unwrap();
+    cluster.wait_until_settled();
+
+    cluster.apply_fault(Fault::SetDiskLatency(ServerId(1), SECOND * 10));
+    let lost_change = build_create(directory, lost);
+    // A second change stays in memory behind the first write, which opens no session.
+    let change = build_create(directory, find_name(directory, 1, "unused"));
+    let request =
+        cluster.run_task(0, async move |client| client.prepare_request(change).await).unwrap();
+    cluster.spawn_task(0, async move |client| {
+        client.acknowledge_request(&request).await.unwrap();
+    });
+    cluster.run_for(MILLISECOND * 20);
+    cluster.spawn_task(0, async move |client| {
+        client.with_timeout(MILLISECOND).change(lost_change).await
+    });
+    cluster.run_for(MILLISECOND * 20);
+    cluster.set_blocked(get_machine(2), get_machine(0), true);
+    let listing = cluster.spawn_task(1, async move |client| {
+        client.read_directory_of(directory).await?.collect_entries().await
+    });
+    cluster.run_for(MILLISECOND * 5);
+
+    cluster.apply_fault(Fault::KillServer(ServerId(1)));
+    cluster.apply_fault(Fault::SetDiskLatency(ServerId(1), MILLISECOND));
+    cluster.apply_fault(Fault::StartServer(ServerId(1)));
+    cluster.run_for(MILLISECOND * 50);
+    // Stripes 0 and 2 are collected now, and stripe 1 after both changes.
+    cluster.set_blocked(get_machine(0), get_machine(1), true);
+    cluster.set_blocked(get_machine(2), get_machine(0), false);
+    cluster.run_for(MILLISECOND * 5);
+    cluster.run_change(build_create(directory, first.clone())).unwrap();
+    cluster.run_change(build_create(directory, second.clone())).unwrap();
+    cluster.set_blocked(get_machine(0), get_machine(1), false);
+
+    let names: Vec<Name> =
+        cluster.finish_task(&listing).unwrap().into_iter().map(|entry| entry.name).collect();
+    assert!(names.contains(&first) || !names.contains(&second), "{names:?} never existed");
+}
+
+#[test]
+fn foreign_disk_stops_its_own_server_and_no_other() {
+    for id in [0, 1, 2].map(ServerId) {
+        let mut other_cluster = Cluster::start_cluster(ClusterConfig::new(3, 2));
+        other_cluster.run_for(SECOND);
+        let mut cluster = start_cluster(3);
+        cluster.check_disk_refusal(id, other_cluster.get_disk(id).copy_disk());
+        cluster.finish_scenario();
+    }
+}

@@ -1,0 +1,68 @@
+//! The quick seeded set.
+
+use std::num::NonZeroUsize;
+
+use varve_sim::{run_campaign, run_seed};
+
+const SEED_COUNT: u64 = 2000;
+
+/// Branches of recovery and of the other rare paths that the set must reach.
+const EXPECTED_MARKS: &[&str] = &[
+    "aborted_on_query",
+    "ballot_rejected",
+    "ballot_succeeded",
+    "chose_abort",
+    "chose_accepted_value",
+    "chose_commit",
+    "coordinator_ballot",
+    "covered_outcome",
+    "covered_query",
+    "duplicate_got_stored_reply",
+    "duplicate_joined_running_request",
+    "freeze_avoided_for_slow_stripe",
+    "freeze_failed",
+    "in_doubt_after_restart",
+    "late_prepare_ignored",
+    "listing_evicted",
+    "listing_reopened",
+    "old_disk_refused",
+    "outcome_reported",
+    "outcome_resent",
+    "participant_ballot",
+    "participant_promised",
+    "quorum_without_choice",
+    "rank_lowered",
+    "rank_repair_restarted",
+    "refused_for_lock",
+    "refused_for_overload",
+    "refused_for_revocation",
+    "rename_cycle_confirmed",
+    "replanned_after_objection",
+    "request_id_refused",
+    "session_evicted",
+    "session_expired",
+    "stat_entry_changed",
+    "stripes_frozen",
+    "undecidable_without_dead_servers",
+    "votes_complete_after_promise",
+    "waited_for_earlier_leases",
+    "watermark_with_exceptions",
+    "witness_promised",
+];
+
+#[test]
+fn quick_seeds_pass_and_reach_every_recovery_branch() {
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let report = run_campaign(0..SEED_COUNT, thread_count.min(8), 1);
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    assert_eq!(report.passed_count, SEED_COUNT);
+    let missing: Vec<_> =
+        EXPECTED_MARKS.iter().filter(|name| !report.marks.contains_key(*name)).collect();
+    assert!(missing.is_empty(), "no seed reached {missing:?}");
+}
+
+#[test]
+fn digest_depends_on_the_seed_alone() {
+    assert_eq!(run_seed(7, false), std::thread::spawn(|| run_seed(7, false)).join().unwrap());
+    assert_ne!(run_seed(7, false).digest, run_seed(8, false).digest);
+}

@@ -1,0 +1,11 @@
+# Bugs found
+
+One line for each bug in landed code: what was wrong, how it was found, and the test that now fails
+without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs` unless a path is given.
+
+| Bug | Found by | Fix | Test |
+|---|---|---|---|
+| A checkpoint dropped transactions that were settled but not yet announced. After a restart the coordinator never announced them, and participants kept them until its next multi-server change. | Review, and 6 of the first 200 seeds | A starting coordinator announces its whole range. | `transaction_that_settled_before_a_checkpoint_is_announced_after_a_restart` |
+| Transactions that waited for one slow or dead participant held window slots of all their participants, so operations on healthy servers were refused (P5). | Seed 10648, with a window of 1 | A vote, or a promise after a restart, frees that peer's slot until the outcome. | `slow_participant_does_not_fill_the_window_of_another`, `undecidable_transactions_do_not_fill_the_window_of_a_live_participant` |
+| A stripe's version was a sum of hashes of transaction IDs, but the ID of a record lost in a crash is used again. A listing that spanned the crash took the stripe for unchanged and returned a state that never existed (P3). | Review; 20,000 seeds had not found it | The hash includes the transaction's time. | `stripe_version_that_a_crash_undid_does_not_return` |
+| A server on a disk from another format of the cluster presented its memory of its peers, which stopped every healthy server and then served alone. | Scripted test | A serving server acts on such evidence only from a peer that has passed its own check. | `foreign_disk_stops_its_own_server_and_no_other` |
