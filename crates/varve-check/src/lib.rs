@@ -4,7 +4,9 @@
 //! - [`history`]: a record of what clients sent and received.
 //! - [`linearizability`]: checks a history against the model.
 //! - [`workload`]: random contended operations that record a history.
+//! - [`fsck`]: checks and repairs the stored namespace.
 
+pub mod fsck;
 pub mod history;
 pub mod linearizability;
 pub mod model;

@@ -4,6 +4,7 @@ mod client;
 mod cluster;
 mod copy;
 mod file;
+mod fsck;
 mod growth;
 mod log_dump;
 mod manual;
@@ -75,6 +76,10 @@ enum Command {
     FaultRun(varve_bench::FaultRunArgs),
     /// Inject random faults under load, and check the history for linearizability
     Chaos(varve_bench::ChaosArgs),
+    /// Check the namespace over all servers, also under load, and repair it
+    Fsck(fsck::FsckArgs),
+    /// Format a new disk for a metadata server whose disk is lost
+    ReplaceDisk(fsck::ReplaceDiskArgs),
     /// Print a shell's completion script
     Completions(manual::CompletionsArgs),
     /// Write the man pages to a directory
@@ -88,10 +93,12 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cp(args) => return copy::run_cp(args),
         Command::Cat(args) => return copy::run_cat(args),
         Command::Find(args) => return tree::find::run_find(args),
+        Command::Fsck(args) => return fsck::run_fsck(args),
         Command::Du(args) => return tree::du::run_du(args),
 
         Command::Cluster(command) => cluster::run_cluster(command),
         Command::Init(args) => setup::run_init(args),
+        Command::ReplaceDisk(args) => fsck::run_replace_disk(args),
         Command::Format(args) => setup::run_format(args),
         Command::Grow(args) => growth::run_grow(args),
         Command::CloseServer(args) => growth::run_set_closed(args, true),

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use varve_namespace::{Generation, InodeCounts, StoreKey, StoreReader, Stripe, WriteBatch};
 use varve_proto::codec::{append_encoded, decode_next, decode_value};
 use varve_proto::{DISK_VERSION, InodeId, LogPosition, MonotonicTime, ServerId, Timestamp};
+use varve_txn::EngineRecord;
 
 use crate::incarnation::Incarnations;
 use crate::session::Sessions;
 use crate::store::Completion;
-use crate::{LogRecord, Server, StartError, StoreRequest, StoreResult};
+use crate::{LogRecord, Replacement, Server, StartError, StoreRequest, StoreResult};
 
 /// The part of a checkpoint that is not namespace.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -29,6 +30,17 @@ pub struct ServerState {
 }
 
 impl ServerState {
+    fn create_empty() -> Self {
+        Self {
+            disk_version: DISK_VERSION,
+            position: LogPosition::default(),
+            counts: InodeCounts::default(),
+            sessions: Sessions::default(),
+            incarnations: Incarnations::default(),
+            records: Vec::new(),
+        }
+    }
+
     pub fn read_from_store(store: &dyn StoreReader) -> Result<Self, StartError> {
         let bytes = store
             .get_value(&StoreKey::ServerState.encode())?
@@ -51,17 +63,26 @@ pub fn create_initial_writes(
     if root.handle.servers.contains(server) {
         batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(&root));
     }
+    let directory_count = u64::from(server == InodeId::ROOT.get_home());
     let state = ServerState {
-        disk_version: DISK_VERSION,
-        position: LogPosition::default(),
-        counts: InodeCounts {
-            file_count: 0,
-            directory_count: u64::from(server == InodeId::ROOT.get_home()),
-        },
-        sessions: Sessions::default(),
-        incarnations: Incarnations::default(),
-        records: Vec::new(),
+        counts: InodeCounts { file_count: 0, directory_count },
+        ..ServerState::create_empty()
     };
+    batch.push_write(&StoreKey::ServerState, Some(&state));
+    batch
+}
+
+/// Returns the contents of a store that takes the place of a lost one. It has no root replica,
+/// which would claim that the root is empty; fsck restores that.
+pub fn create_replacement_writes(server: ServerId, replacement: Replacement) -> WriteBatch {
+    let mut state = ServerState::create_empty();
+    state.sessions = Sessions::start_after(replacement.first_sequence);
+    state.incarnations.begin_incarnation(replacement.incarnation, replacement.get_mark().position);
+    let next_sequence = LogRecord::Engine(EngineRecord::NextSequence(replacement.first_sequence));
+    for record in [next_sequence, replacement.create_settled_record(server)] {
+        append_encoded(&record, &mut state.records);
+    }
+    let mut batch = WriteBatch::default();
     batch.push_write(&StoreKey::ServerState, Some(&state));
     batch
 }
@@ -125,7 +146,7 @@ impl Server {
 
     /// Returns whether the changes since the last checkpoint have reached `factor` times their limit.
     #[inline]
-    fn is_checkpoint_due(&self, factor: u64) -> bool {
+    pub(crate) fn is_checkpoint_due(&self, factor: u64) -> bool {
         self.outbox.get_end_position().0 - self.checkpointer.position.0
             >= self.settings.checkpoint_log_bytes.saturating_mul(factor)
             || self.namespace.get_active_bytes()
@@ -138,9 +159,13 @@ impl Server {
         self.checkpointer.is_in_progress && self.is_checkpoint_due(factor)
     }
 
+    pub(crate) fn is_checkpoint_in_progress(&self) -> bool {
+        self.checkpointer.is_in_progress
+    }
+
     pub(crate) fn advance_checkpoint(&mut self) {
-        let checkpointer = &self.checkpointer;
-        if !checkpointer.is_in_progress {
+        if !self.checkpointer.is_in_progress && !self.is_cut_holding_checkpoints() {
+            let checkpointer = &self.checkpointer;
             let has_changes = self.incarnations.last_transaction_end > checkpointer.position;
             let is_old = has_changes
                 && self.now.monotonic - checkpointer.start_time
@@ -159,7 +184,7 @@ impl Server {
         }
     }
 
-    fn start_checkpoint(&mut self) {
+    pub(crate) fn start_checkpoint(&mut self) {
         let (generation, evicted) = self.namespace.freeze_generation(self.settings.cache);
         if !evicted.is_empty() {
             self.store_requests.push_back(StoreRequest::Release(Box::new(evicted)));

@@ -80,6 +80,15 @@ impl Membership {
         }
     }
 
+    pub(crate) fn is_connected(&self, peer: ServerId) -> bool {
+        self.connected.contains(peer)
+    }
+
+    /// Makes the logged mark of `peer` the one that heartbeats present.
+    pub(crate) fn forget_mark(&mut self, peer: ServerId) {
+        self.peers.get_mut(peer.to_index()).and_then(|peer| peer.mark.take());
+    }
+
     pub(crate) fn get_usage(&self, server: ServerId) -> Usage {
         self.peers[server.to_index()].usage
     }
@@ -125,6 +134,7 @@ impl Server {
         self.membership.connected.insert(peer);
         self.outbox.set_connected(Destination::Peer(peer), true);
         self.send_heartbeats(peer.into());
+        self.send_cut_marker(peer.into());
     }
 
     pub fn disconnect_peer(&mut self, peer: ServerId) {

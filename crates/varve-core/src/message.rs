@@ -77,4 +77,8 @@ pub enum PeerMessage {
         tag: u64,
         position: Option<Position>,
     },
+    /// The sender has started its checkpoint for this consistent cut.
+    CutMarker {
+        id: u64,
+    },
 }

@@ -31,6 +31,11 @@ pub(crate) struct Sessions {
 }
 
 impl Sessions {
+    /// Returns an empty table whose session numbers are above `last_id`.
+    pub(crate) fn start_after(last_id: u64) -> Self {
+        Self { last_id, ..Self::default() }
+    }
+
     pub(crate) fn get_count(&self) -> usize {
         self.sessions.len()
     }

@@ -185,14 +185,18 @@ impl Server {
     /// Suspends `task` until `key` has been read from the store.
     pub(crate) fn wait_for_load(&mut self, task: Task, key: StoreKey) {
         let waiter = self.tasks.suspend_task(task, MonotonicTime::NEVER);
-        let waiters = self.tasks.loads.entry(key.clone()).or_default();
-        if waiters.is_empty() {
+        self.start_load(key).push(waiter);
+    }
+
+    /// Reads `key` from the store unless that is in progress, and returns the read's waiters.
+    pub(crate) fn start_load(&mut self, key: StoreKey) -> &mut SmallVec<[WaiterId; 2]> {
+        self.tasks.loads.entry(key.clone()).or_insert_with(|| {
             self.counters.store_read_count += 1;
             self.store_requests.push_back(StoreRequest::Read(KeyRead::new(
                 key,
                 self.namespace.get_generation_number(),
             )));
-        }
-        waiters.push(waiter);
+            SmallVec::new()
+        })
     }
 }

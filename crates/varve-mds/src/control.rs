@@ -3,6 +3,7 @@
 
 mod admin;
 mod exporter;
+mod maintenance;
 mod peers;
 
 use std::io;

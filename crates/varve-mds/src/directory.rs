@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use varve_core::{Replacement, WriteBatch};
 use varve_log::{DirectoryStorage, LogHeader, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
 use varve_proto::{DISK_VERSION, ServerId};
@@ -55,8 +56,24 @@ pub fn format_server(
     directory: &Path,
     log_directory: Option<&Path>,
 ) -> Result<()> {
-    format_directories(config, server, directory, log_directory)
+    let (server_count, time) = (config.initial_server_count, read_clocks().wall);
+    let create_writes = || Ok(varve_core::create_initial_writes(server, server_count, time));
+    format_directories(config, server, directory, log_directory, create_writes)
         .with_context(|| format!("cannot format {directory:?} for metadata server {server}"))
+}
+
+/// Like [`format_server`], for a server whose disk is lost. `retire_old_disk` is called only once
+/// the directories have proved usable.
+pub fn format_replacement(
+    config: &ClusterConfig,
+    server: ServerId,
+    directory: &Path,
+    log_directory: Option<&Path>,
+    retire_old_disk: impl FnOnce() -> Result<Replacement>,
+) -> Result<()> {
+    let create_writes = || Ok(varve_core::create_replacement_writes(server, retire_old_disk()?));
+    format_directories(config, server, directory, log_directory, create_writes)
+        .with_context(|| format!("cannot replace the disk of metadata server {server}"))
 }
 
 fn format_directories(
@@ -64,24 +81,27 @@ fn format_directories(
     server: ServerId,
     directory: &Path,
     log_directory: Option<&Path>,
+    create_writes: impl FnOnce() -> Result<WriteBatch>,
 ) -> Result<()> {
     get_server_address(config, server)?;
     create_empty_directory(directory)?;
     let _lock = lock_directory(directory)?;
     let log_path = get_log_directory(directory);
-    create_empty_directory(log_directory.unwrap_or(&log_path))?;
     if let Some(log_directory) = log_directory {
+        create_empty_directory(log_directory)?;
         let target = log_directory.canonicalize()?;
         ensure!(target != directory.canonicalize()?, "the log directory must be another directory");
-        symlink(target, &log_path)?;
+    }
+    let writes = create_writes()?;
+    match log_directory {
+        Some(log_directory) => symlink(log_directory.canonicalize()?, &log_path)?,
+        None => create_empty_directory(&log_path)?,
     }
     let log_id = generate_random_number()?;
     let header = LogHeader { log_id, segment_bytes: SEGMENT_BYTES, block_bytes: BLOCK_BYTES };
     format_log(&DirectoryStorage::new(log_path), &header, INITIAL_SEGMENT_COUNT)?;
 
     let ClusterConfig { cluster_id, initial_server_count, .. } = *config;
-    let writes =
-        varve_core::create_initial_writes(server, initial_server_count, read_clocks().wall);
     Store::create(&get_store_directory(directory))?.write_atomically(writes.iter())?;
     sync_directory(directory)?;
 

@@ -239,6 +239,7 @@ impl EventLoop {
                     .push(CheckpointWaiter { has_seen_checkpoint: false, reply });
                 self.server.request_checkpoint();
             }
+            Event::Call(call) => call(&mut self.server),
             Event::Failed(error) => return Err(error),
             Event::Stop => drop(self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT)),
         }

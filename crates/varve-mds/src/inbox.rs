@@ -39,6 +39,8 @@ pub(crate) enum Event {
     SetFaults(Faults, oneshot::Sender<()>),
     /// Answered once the store holds every change that preceded this event.
     WriteCheckpoint(oneshot::Sender<()>),
+    /// Runs on the event loop, so it must be short.
+    Call(Box<dyn FnOnce(&mut varve_core::Server) + Send>),
     Failed(anyhow::Error),
     Stop,
 }

@@ -132,6 +132,7 @@ pub(crate) struct Snapshot {
     /// Borrows from `store`, so it must be declared, and dropped, first.
     snapshot: rocksdb::Snapshot<'static>,
     store: Arc<Store>,
+    fills_cache: bool,
 }
 
 impl Snapshot {
@@ -139,12 +140,18 @@ impl Snapshot {
         // SAFETY: the `Arc` keeps the database alive and at one address until `snapshot` has been
         // dropped, and the reference never leaves this type.
         let database: &'static DB = unsafe { &*std::ptr::from_ref(&store.database) };
-        Self { snapshot: database.snapshot(), store }
+        Self { snapshot: database.snapshot(), store, fills_cache: true }
+    }
+
+    /// For a scan of the whole store, which would evict the blocks that clients use.
+    pub(crate) fn without_caching(self) -> Self {
+        Self { fills_cache: false, ..self }
     }
 
     fn create_read_options(&self) -> ReadOptions {
         let mut options = ReadOptions::default();
         options.set_snapshot(&self.snapshot);
+        options.fill_cache(self.fills_cache);
         options
     }
 }

@@ -7,7 +7,7 @@ use varve_proto::{
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
-use crate::{Inode, StoreKey, Xattrs};
+use crate::{Inode, Repair, StoreKey, Xattrs};
 
 /// The template of every stripe of a new directory.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +93,7 @@ pub enum Action {
     RemoveInode {
         id: InodeId,
     },
+    Repair(Box<Repair>),
 }
 
 /// An action, and the servers that each perform it on their own state.
@@ -142,6 +143,7 @@ impl Action {
                 locks.insert(get_inode_lock(*inode), Commute);
                 locks.insert(get_position_lock(*inode), Exclusive);
             }
+            Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::PutInode { id: inode, .. }
             | Self::SetQueueEntry { id: inode, .. }
@@ -169,6 +171,7 @@ impl Action {
             Self::LowerRank { directory, .. }
             | Self::SetDirectoryAttributes { directory, .. }
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
+            Self::Repair(repair) => Some(repair.get_modified_key()),
             Self::PutInode { .. }
             | Self::SetQueueEntry { .. }
             | Self::RemoveInode { .. }

@@ -56,6 +56,7 @@ impl Namespace {
                 self.change_stripe(*directory, id, time).xattrs = xattrs.clone();
             }
             Action::RequireOwner { .. } => {}
+            Action::Repair(repair) => self.apply_repair(repair, id, time),
             // An entry that may exist counts as present, which costs at most a needless deletion.
             Action::SetQueueEntry { id, reason } => {
                 self.cache.put_value(QueueKey(*id), *reason, true)
@@ -74,7 +75,7 @@ impl Namespace {
 
     /// Returns a stripe for a change that stat or readdir can see. The effects here commute.
     #[inline]
-    fn change_stripe(
+    pub(crate) fn change_stripe(
         &mut self,
         directory: InodeId,
         id: TransactionId,

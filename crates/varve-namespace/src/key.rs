@@ -42,6 +42,19 @@ impl StoreKey {
         }
     }
 
+    /// Returns the ranges, in order, that hold all keys other than `ServerState`.
+    pub fn list_namespace_ranges() -> [(Vec<u8>, Vec<u8>); 4] {
+        [ENTRY_PREFIX, INODE_PREFIX, QUEUE_PREFIX, STRIPE_PREFIX].map(|it| (vec![it], vec![it + 1]))
+    }
+
+    /// Returns the range that holds the `Entry` keys of `directory`.
+    pub fn get_entry_range(directory: InodeId) -> (Vec<u8>, Vec<u8>) {
+        let (mut start, mut end) = (Vec::new(), Vec::new());
+        append_entry_key(directory, 0, b"", &mut start);
+        append_entry_key(directory, u64::MAX, b"", &mut end);
+        (start, end)
+    }
+
     /// Returns `None` if `bytes` is not the encoding of a key.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes == [SERVER_STATE_KEY] {

@@ -108,6 +108,7 @@ impl Namespace {
                     return Err(Errno::ESTALE.into());
                 }
             }
+            Action::Repair(repair) => self.validate_repair(repair)?,
             Action::RequireOwner { node } => self.get_permissions(node)?.check_owner(caller)?,
             // The coordinator has checked these against its own stripe, under the same lock.
             Action::SetDirectoryAttributes { .. } | Action::SetDirectoryXattrs { .. } => {

@@ -52,6 +52,8 @@ pub enum AdminRequest {
     ScanSnapshot { start: Vec<u8>, end: Vec<u8> },
     /// Durably closes the server to new directories, or opens it.
     SetClosed(bool),
+    /// An encoded `varve_check::fsck::MaintenanceRequest`. Answered by `Maintenance`.
+    Maintenance(ByteBuf),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +71,7 @@ pub enum AdminResponse {
         /// The `start` of the next page, unless this is the last.
         next_start: Option<Vec<u8>>,
     },
+    Maintenance(ByteBuf),
 }
 
 /// An administration connection to one metadata server.

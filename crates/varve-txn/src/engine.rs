@@ -108,6 +108,8 @@ pub struct Engine<P> {
     pub(crate) tables: Vec<CoordinatorTable<P>>,
     /// Includes this server.
     pub(crate) reachable: ServerSet,
+    /// Servers whose disk is lost and not yet replaced. They never answer again.
+    pub(crate) lost: ServerSet,
     pub(crate) window_usage: [u32; MAX_SERVER_COUNT],
     pub(crate) announcer: Announcer,
     pub(crate) decisions: VecDeque<Decision<P>>,
@@ -127,6 +129,7 @@ impl<P> Engine<P> {
             next_sequence: 1,
             tables: (0..MAX_SERVER_COUNT).map(create_table).collect(),
             reachable: server.into(),
+            lost: ServerSet::EMPTY,
             window_usage: [0; MAX_SERVER_COUNT],
             announcer: Announcer::default(),
             decisions: VecDeque::new(),
@@ -340,6 +343,7 @@ impl<P> Engine<P> {
     /// Resends whatever `peer` may have missed.
     pub fn handle_peer_up(&mut self, peer: ServerId, effects: &mut impl Effects) {
         self.reachable.insert(peer);
+        self.lost.remove(peer);
         self.send_watermark(peer.into(), effects);
         self.advance_transactions(effects, |id, transaction| match &transaction.phase {
             Phase::Prepared { header, .. } => {
@@ -372,6 +376,19 @@ impl<P> Engine<P> {
             matches!(transaction.phase, Phase::Prepared { .. })
                 && (transaction.awaited.contains(peer) || transaction.deadline <= now)
         });
+    }
+
+    /// Lets recovery decide without `peer`, which must never answer for its old disk again.
+    pub fn mark_disk_lost(&mut self, peer: ServerId) {
+        self.lost = self.lost | (ServerSet::from(peer) - self.reachable);
+    }
+
+    /// Returns a number above every sequence number of `coordinator` that this server has seen.
+    pub fn get_sequence_bound(&self, coordinator: ServerId) -> u64 {
+        let Some(table) = self.tables.get(coordinator.to_index()) else { return 0 };
+        let last_sequence =
+            table.transactions.last_key_value().map_or(0, |(sequence, _)| *sequence);
+        table.watermark.get_end().max(last_sequence + 1)
     }
 
     pub fn get_status(&self) -> EngineStatus {

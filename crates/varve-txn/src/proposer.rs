@@ -23,8 +23,17 @@ impl Proposer {
         self.responders
     }
 
-    fn choose_outcome(&self, header: &Header) -> Option<Outcome> {
-        if !header.is_quorum(self.responders) {
+    /// Returns whether every acceptor has responded whose disk is not `lost`.
+    fn has_all_survivors(&self, header: &Header, lost: ServerSet) -> bool {
+        self.responders.contains_all(header.get_queried_servers() - lost)
+    }
+
+    fn has_quorum(&self, header: &Header, lost: ServerSet) -> bool {
+        header.is_quorum(self.responders) || self.has_all_survivors(header, lost)
+    }
+
+    fn choose_outcome(&self, header: &Header, lost: ServerSet) -> Option<Outcome> {
+        if !self.has_quorum(header, lost) {
             None
         } else if let Some((_, outcome)) = self.highest_accepted {
             record_mark("chose_accepted_value");
@@ -36,6 +45,10 @@ impl Proposer {
         } else if self.is_unacknowledged {
             record_mark("chose_abort");
             Some(Outcome::Abort)
+        } else if self.has_all_survivors(header, lost) {
+            // Every survivor is prepared, and a client may have been told of a commit.
+            record_mark("chose_commit_without_lost_disk");
+            Some(Outcome::Commit)
         } else {
             record_mark("quorum_without_choice");
             None
@@ -116,9 +129,9 @@ impl<P> Engine<P> {
         is_unacknowledged: bool,
         effects: &mut impl Effects,
     ) {
-        let reachable = self.reachable;
         // A restarted coordinator receives no votes. A participant's promise says the same.
         self.mark_prepared(sender, id);
+        let (reachable, lost) = (self.reachable, self.lost);
         let Some((header, proposer)) = self.get_proposer(id, ballot) else { return };
         if proposer.proposal.is_some() {
             return;
@@ -129,7 +142,7 @@ impl<P> Engine<P> {
         {
             proposer.highest_accepted = accepted;
         }
-        let Some(outcome) = proposer.choose_outcome(&header) else { return };
+        let Some(outcome) = proposer.choose_outcome(&header, lost) else { return };
         proposer.proposal = Some(outcome);
         proposer.responders = ServerSet::EMPTY;
         let message = EngineMessage::Accept { id, ballot, outcome };
@@ -147,10 +160,11 @@ impl<P> Engine<P> {
         ballot: Ballot,
         effects: &mut impl Effects,
     ) {
+        let lost = self.lost;
         let Some((header, proposer)) = self.get_proposer(id, ballot) else { return };
         let Some(outcome) = proposer.proposal else { return };
         proposer.responders.insert(sender);
-        if !header.is_quorum(proposer.responders) {
+        if !proposer.has_quorum(&header, lost) {
             return;
         }
         record_mark("ballot_succeeded");

@@ -16,6 +16,10 @@ pub(crate) struct Watermark {
 }
 
 impl Watermark {
+    pub(crate) fn get_end(&self) -> u64 {
+        self.end
+    }
+
     #[inline]
     pub(crate) fn covers(&self, sequence: u64) -> bool {
         sequence < self.end && !self.exceptions.contains(&sequence)

@@ -10,26 +10,28 @@ use varve_net::{AdminRequest, AdminResponse, Connection};
 use varve_proto::codec::{decode_value, encode_value};
 
 use super::Control;
+use super::maintenance::MaintenanceState;
 use crate::inbox::{Event, Report};
 use crate::store::Snapshot;
 
 const PAGE_BYTES: usize = 1 << 20;
-const STOPPING_MESSAGE: &str = "the server is stopping";
+pub(super) const STOPPING_MESSAGE: &str = "the server is stopping";
 
 impl Control {
     pub(super) async fn serve_administrator(&self, mut connection: Connection) {
-        let mut snapshot = None;
+        let (mut snapshot, mut maintenance) = (None, MaintenanceState::default());
         while let Ok(Some(frame)) = connection.read_frame().await {
             let response = match decode_value(frame) {
-                Ok(request) => self.answer_request(request, &mut snapshot).await,
+                Ok(request) => self.answer_request(request, &mut snapshot, &mut maintenance).await,
                 Err(error) => Err(error.into()),
             };
             let response =
                 response.unwrap_or_else(|error| AdminResponse::Failed(format!("{error:#}")));
             if connection.write_frame(&encode_value(&response)).await.is_err() {
-                return;
+                break;
             }
         }
+        self.end_cut(&mut maintenance);
     }
 
     pub(super) async fn get_report(&self) -> Result<Report> {
@@ -40,6 +42,7 @@ impl Control {
         &self,
         request: AdminRequest,
         snapshot: &mut Option<Arc<Snapshot>>,
+        maintenance: &mut MaintenanceState,
     ) -> Result<AdminResponse> {
         match request {
             AdminRequest::GetStatus => {
@@ -68,6 +71,10 @@ impl Control {
                 // Events are handled in order, so the report follows the change.
                 self.get_report().await?;
                 Ok(AdminResponse::Done)
+            }
+            AdminRequest::Maintenance(bytes) => {
+                let response = self.answer_maintenance(decode_value(&bytes)?, maintenance).await?;
+                Ok(AdminResponse::Maintenance(encode_value(&response).into()))
             }
             AdminRequest::OpenSnapshot => {
                 self.inbox.request_reply(Event::WriteCheckpoint).await.context(STOPPING_MESSAGE)?;

@@ -1,0 +1,59 @@
+//! Checks, and repairs, the namespace over all servers. `docs/fsck.md` describes the method.
+//!
+//! [`check_stores`] checks stores in this process. [`Cluster`] does so through the servers, under
+//! load, and [`repair_cluster`] and [`retire_disk`] restore a damaged cluster.
+
+mod analysis;
+mod ancestry;
+mod cluster;
+mod driver;
+mod fact;
+mod fault;
+mod overlay;
+mod pass;
+mod protocol;
+mod repair;
+mod replacement;
+mod scanner;
+mod servers;
+mod spool;
+
+use std::io;
+
+use varve_namespace::StoreReader;
+use varve_proto::{DirectoryHandle, ServerId};
+
+pub use cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
+pub use driver::{Finding, FsckReport, Progress};
+pub use fact::{SharedAttributes, StoredEntry};
+pub use fault::Fault;
+pub use protocol::ScanCounts;
+use protocol::{ScanConnection, ScanRequest, ScanResponse};
+pub use repair::{Consequences, RepairReport, repair_cluster};
+pub use replacement::retire_disk;
+pub use scanner::Scanner;
+
+struct LocalScanner<'a>(Scanner, &'a dyn StoreReader);
+
+impl ScanConnection for LocalScanner<'_> {
+    async fn send_request(&mut self, request: ScanRequest) -> io::Result<ScanResponse> {
+        self.0.handle_request(self.1, request)
+    }
+}
+
+/// Checks the stores of all servers, in their order. The stores' checkpoints must form a
+/// consistent cut: see `Server::begin_cut`. Checkpoints that start at one instant do.
+pub fn check_stores(stores: &[&dyn StoreReader], root: DirectoryHandle) -> io::Result<FsckReport> {
+    let create_scanner = |(index, store)| LocalScanner(Scanner::new(ServerId(index as u8)), store);
+    let mut scanners: Vec<_> = stores.iter().copied().enumerate().map(create_scanner).collect();
+    let mut ignore_progress = |_| {};
+    let check = driver::check_namespace(&mut scanners, root, usize::MAX, &mut ignore_progress);
+    // Not `block_on`, which cannot be nested in the caller's executor.
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let mut check = std::pin::pin!(check);
+    loop {
+        if let std::task::Poll::Ready(result) = check.as_mut().poll(&mut context) {
+            return result;
+        }
+    }
+}

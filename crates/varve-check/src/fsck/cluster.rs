@@ -1,0 +1,202 @@
+//! Administration connections to the metadata servers, and a check through them.
+
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use varve_client::{Cause, Error};
+use varve_core::{LostPeerStatus, Replacement};
+use varve_namespace::Action;
+use varve_net::{AdminConnection, AdminRequest, AdminResponse, ClusterConfig, ClusterId, Role};
+use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::{DirectoryHandle, ServerId, ServerSet};
+
+use super::driver::{FsckReport, Progress, check_namespace};
+use super::protocol::{ScanConnection, ScanRequest, ScanResponse, create_response_error};
+
+const CUT_ATTEMPT_COUNT: usize = 20;
+
+/// The contents of `AdminRequest::Maintenance`. Unless stated, the response is `Done`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MaintenanceRequest {
+    /// Answered once the server is ready for the cut `id`, or by `CutAbandoned`.
+    BeginCut {
+        id: u64,
+    },
+    /// Answered once this connection has a snapshot of the cut, or by `CutAbandoned`.
+    TakeCut,
+    CancelCut,
+    /// Answered by `Scan`.
+    Scan(ScanRequest),
+    /// Answered by `Repaired`, once the repairs are durable.
+    Repair(Vec<Action>),
+    /// Answered by `LostPeer`.
+    GetLostPeerStatus {
+        peer: ServerId,
+    },
+    FencePeer {
+        peer: ServerId,
+        replacement: Replacement,
+    },
+    SettleWithoutPeer {
+        peer: ServerId,
+    },
+    ForgetPeerTransactions {
+        peer: ServerId,
+        replacement: Replacement,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MaintenanceResponse {
+    Done,
+    CutAbandoned,
+    Scan(ScanResponse),
+    /// For each action, whether it was applied.
+    Repaired(Vec<bool>),
+    LostPeer(LostPeerStatus),
+}
+
+pub(super) struct ServerConnection {
+    pub(super) server: ServerId,
+    connection: AdminConnection,
+    timeout: Duration,
+}
+
+impl ServerConnection {
+    async fn send_admin_request(&mut self, request: &AdminRequest) -> io::Result<AdminResponse> {
+        tokio::time::timeout(self.timeout, self.connection.send_request(request)).await?
+    }
+
+    async fn exchange_messages(
+        &mut self,
+        request: &MaintenanceRequest,
+    ) -> io::Result<MaintenanceResponse> {
+        match self
+            .send_admin_request(&AdminRequest::Maintenance(encode_value(request).into()))
+            .await?
+        {
+            AdminResponse::Maintenance(bytes) => decode_value(&bytes).map_err(io::Error::other),
+            _ => Err(create_response_error()),
+        }
+    }
+
+    pub(super) async fn send_maintenance(
+        &mut self,
+        request: &MaintenanceRequest,
+    ) -> Result<MaintenanceResponse> {
+        let result = self.exchange_messages(request).await;
+        result.map_err(|error| convert_error(self.server, error))
+    }
+}
+
+impl ScanConnection for ServerConnection {
+    async fn send_request(&mut self, request: ScanRequest) -> io::Result<ScanResponse> {
+        match self.exchange_messages(&MaintenanceRequest::Scan(request)).await? {
+            MaintenanceResponse::Scan(response) => Ok(response),
+            _ => Err(create_response_error()),
+        }
+    }
+}
+
+/// A server's own error is final; a broken or silent connection is retryable.
+fn convert_error(server: ServerId, error: io::Error) -> anyhow::Error {
+    let cause = match error.kind() {
+        io::ErrorKind::Other => {
+            return anyhow::Error::new(error).context(format!("metadata server {server}"));
+        }
+        io::ErrorKind::TimedOut => Cause::Timeout,
+        _ => Cause::Unreachable(error.to_string().into()),
+    };
+    Error::NotApplied { server, cause }.into()
+}
+
+/// Connections to metadata servers. They need a server's credentials and a tokio runtime.
+pub struct Cluster {
+    pub(super) connections: Vec<ServerConnection>,
+    pub(super) root: DirectoryHandle,
+}
+
+impl Cluster {
+    /// Connects to all servers except `excluded`. `timeout` bounds each request.
+    pub async fn connect_servers(
+        config: &ClusterConfig,
+        excluded: ServerSet,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let credentials = config.load_credentials(Role::Server)?;
+        let server_count = config.metadata_servers.len();
+        let connect_server = async |server| {
+            let attempt = AdminConnection::connect_server(config, &credentials, server);
+            let connection = match tokio::time::timeout(timeout, attempt).await {
+                Ok(Ok(connection)) => connection,
+                Ok(Err(error)) if error.is_misconfiguration() => {
+                    bail!("metadata server {server}: {error}")
+                }
+                Ok(Err(error)) => bail!(Error::NotApplied {
+                    server,
+                    cause: Cause::Unreachable(error.to_string().into())
+                }),
+                Err(_) => bail!(Error::NotApplied { server, cause: Cause::Timeout }),
+            };
+            let mut connection = ServerConnection { server, connection, timeout };
+            let response = connection.send_admin_request(&AdminRequest::GetStatus).await;
+            // Inodes on a server that is left out would appear to be missing.
+            if let AdminResponse::Status { status, .. } =
+                response.map_err(|it| convert_error(server, it))?
+                && status.server_count > server_count
+            {
+                bail!(
+                    "the cluster file lists {server_count} metadata servers, but server {server} knows of {}",
+                    status.server_count
+                );
+            }
+            Ok(connection)
+        };
+        let servers = ServerSet::from_count(server_count) - excluded;
+        let connections = try_join_all(servers.iter().map(connect_server)).await?;
+        Ok(Self { connections, root: config.get_root() })
+    }
+
+    pub(super) async fn broadcast_request(
+        &mut self,
+        request: MaintenanceRequest,
+    ) -> Result<Vec<MaintenanceResponse>> {
+        try_join_all(self.connections.iter_mut().map(|it| it.send_maintenance(&request))).await
+    }
+
+    /// Gives each connection a snapshot, so that together they form a consistent cut.
+    async fn take_snapshots(&mut self) -> Result<()> {
+        for attempt_index in 0..CUT_ATTEMPT_COUNT {
+            let id = ClusterId::generate_random().0;
+            let is_complete =
+                |responses: Vec<_>| responses.iter().all(|it| *it == MaintenanceResponse::Done);
+            if is_complete(self.broadcast_request(MaintenanceRequest::BeginCut { id }).await?)
+                && is_complete(self.broadcast_request(MaintenanceRequest::TakeCut).await?)
+            {
+                return Ok(());
+            }
+            self.broadcast_request(MaintenanceRequest::CancelCut).await?;
+            // The delay is random, because another fsck may have taken some of the servers.
+            tokio::time::sleep(Duration::from_millis(id % (100 * (attempt_index as u64 + 1))))
+                .await;
+        }
+        bail!(
+            "no snapshot of all servers succeeded in {CUT_ATTEMPT_COUNT} attempts: checkpoints are too slow"
+        )
+    }
+
+    /// Checks the namespace as it is now. No server may have been excluded. Lists about
+    /// `max_fault_count` faults at most, and counts the others.
+    pub async fn check_namespace(
+        &mut self,
+        max_fault_count: usize,
+        report_progress: &mut dyn FnMut(Progress),
+    ) -> Result<FsckReport> {
+        self.take_snapshots().await?;
+        Ok(check_namespace(&mut self.connections, self.root, max_fault_count, report_progress)
+            .await?)
+    }
+}

@@ -1,0 +1,109 @@
+//! What a scan learns about an inode, and the digests that compare it across servers.
+//!
+//! Every fact adds a number to the bucket of the inode that it is about. The numbers of a
+//! consistent inode sum to zero over all servers, so only buckets with another sum need their facts.
+
+use serde::{Deserialize, Serialize};
+use varve_namespace::{Position, Xattrs};
+use varve_proto::codec::append_encoded;
+use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, Node, Permissions, ServerId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// An entry as one server stores it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredEntry {
+    pub server: ServerId,
+    pub directory: DirectoryHandle,
+    pub name: Name,
+    pub node: Node,
+}
+
+/// What all stripes of a directory must agree on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedAttributes {
+    pub handle: DirectoryHandle,
+    pub permissions: Permissions,
+    pub default_stripe_count: i16,
+    /// Set for the root only. Other directories keep theirs on the home server.
+    pub xattrs: Option<Xattrs>,
+}
+
+/// A stripe without its entries.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredStripe {
+    pub server: ServerId,
+    pub attributes: SharedAttributes,
+    pub position: Option<Position>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    Entry(StoredEntry),
+    File { file: FileHandle, link_count: u32 },
+    Stripe(StoredStripe),
+}
+
+impl Fact {
+    pub(super) fn get_inode(&self) -> InodeId {
+        match self {
+            Self::Entry(entry) => entry.node.get_inode(),
+            Self::File { file, .. } => file.inode,
+            Self::Stripe(stripe) => stripe.attributes.handle.inode,
+        }
+    }
+
+    pub(super) fn get_bucket(&self, bucket_count: usize) -> usize {
+        ((u128::from(xxh3_64(&self.get_inode().0.to_le_bytes())) * bucket_count as u128) >> 64)
+            as usize
+    }
+
+    /// `buffer` is scratch space.
+    pub(super) fn compute_digest(&self, buffer: &mut Vec<u8>) -> u64 {
+        match self {
+            Self::Entry(StoredEntry { server, directory, name, node }) => {
+                let reference = hash_reference(*node, directory.inode, buffer);
+                if directory.inode != InodeId::ROOT {
+                    return reference;
+                }
+                let copies = compare_copies(hash_value(&(name, node), buffer), directory, *server);
+                let is_home = *server == directory.inode.get_home();
+                copies.wrapping_add(if is_home { reference } else { 0 })
+            }
+            Self::File { file, link_count } => {
+                let reference = hash_reference(Node::File(*file), file.inode, buffer);
+                reference.wrapping_mul((*link_count).into()).wrapping_neg()
+            }
+            Self::Stripe(StoredStripe { server, attributes, position }) => {
+                let handle = &attributes.handle;
+                let copies = compare_copies(hash_value(attributes, buffer), handle, *server);
+                if *server != handle.inode.get_home() {
+                    return copies;
+                }
+                // No directory has the number 0, so a missing position never matches.
+                let parent = position.map_or(InodeId(0), |position| position.parent);
+                copies.wrapping_sub(hash_reference(Node::Directory(*handle), parent, buffer))
+            }
+        }
+    }
+}
+
+fn hash_value(value: &impl Serialize, buffer: &mut Vec<u8>) -> u64 {
+    buffer.clear();
+    append_encoded(value, buffer);
+    xxh3_64(buffer)
+}
+
+/// A directory records its parent, and a file does not.
+fn hash_reference(node: Node, parent: InodeId, buffer: &mut Vec<u8>) -> u64 {
+    hash_value(&(node, node.is_directory().then_some(parent)), buffer)
+}
+
+/// Returns numbers that sum to zero if each server of `directory` holds a value with this `hash`.
+fn compare_copies(hash: u64, directory: &DirectoryHandle, server: ServerId) -> u64 {
+    let hash_copy = |server: ServerId| xxh3_64_with_seed(&hash.to_le_bytes(), server.0.into());
+    if server != directory.inode.get_home() {
+        return hash_copy(server);
+    }
+    let others = directory.servers - server.into();
+    others.iter().map(hash_copy).fold(0, u64::wrapping_sub)
+}

@@ -1,0 +1,200 @@
+//! The kinds of damage. Each holds what its repair needs.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use varve_namespace::{Position, StripeCounts};
+use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, ServerId};
+
+use super::fact::{SharedAttributes, StoredEntry};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// A key or value that cannot be decoded, or that belongs on another server.
+    InvalidKey {
+        server: ServerId,
+        key: Vec<u8>,
+        cause: String,
+    },
+    /// An entry's key that no lookup reads, because its stripe is missing or inline.
+    StrayEntry {
+        server: ServerId,
+        directory: InodeId,
+        name: Name,
+    },
+    WrongStripeCounts {
+        server: ServerId,
+        directory: InodeId,
+        version: u64,
+        stored: StripeCounts,
+        actual: StripeCounts,
+    },
+    /// `attributes` are those of a surviving stripe, and `parent` holds the directory's entry.
+    MissingStripe {
+        server: ServerId,
+        attributes: SharedAttributes,
+        parent: InodeId,
+    },
+    StripesDiffer {
+        server: ServerId,
+        expected: SharedAttributes,
+    },
+    /// One replica of the root lacks an entry that the other has. `entry.server` is the former.
+    RootCopiesDiffer {
+        entry: StoredEntry,
+    },
+    DanglingEntry {
+        entry: StoredEntry,
+    },
+    /// The name's hash selects another stripe.
+    MisplacedEntry {
+        entry: StoredEntry,
+    },
+    /// A second entry of one directory.
+    DuplicateEntry {
+        entry: StoredEntry,
+    },
+    WrongLinkCount {
+        entry: StoredEntry,
+        link_count: u32,
+        entry_count: u32,
+    },
+    WrongParent {
+        entry: StoredEntry,
+        position: Option<Position>,
+    },
+    OrphanFile {
+        file: FileHandle,
+        link_count: u32,
+    },
+    OrphanDirectory {
+        directory: DirectoryHandle,
+        position: Option<Position>,
+    },
+    /// The rank is not above the directory's own bound, or is above its initial rank.
+    InvalidRank {
+        directory: DirectoryHandle,
+        position: Position,
+    },
+    /// `ancestors` is the parent, whose rank is above the bound in `position`, and then its ancestors.
+    RankOrder {
+        directory: DirectoryHandle,
+        position: Position,
+        ancestors: Vec<(InodeId, Position)>,
+    },
+    /// Each directory is in the next, and the last is in the first. `entry` names the first.
+    Cycle {
+        directories: Vec<InodeId>,
+        entry: StoredEntry,
+    },
+    /// The queue of background work on file data does not match the inode.
+    WrongQueueEntry {
+        inode: InodeId,
+    },
+}
+
+impl Fault {
+    /// Returns a stable identifier for scripts.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::InvalidKey { .. } => "invalid_key",
+            Self::StrayEntry { .. } => "stray_entry",
+            Self::WrongStripeCounts { .. } => "wrong_stripe_counts",
+            Self::MissingStripe { .. } => "missing_stripe",
+            Self::StripesDiffer { .. } => "stripes_differ",
+            Self::RootCopiesDiffer { .. } => "root_copies_differ",
+            Self::DanglingEntry { .. } => "dangling_entry",
+            Self::MisplacedEntry { .. } => "misplaced_entry",
+            Self::DuplicateEntry { .. } => "duplicate_entry",
+            Self::WrongLinkCount { .. } => "wrong_link_count",
+            Self::WrongParent { .. } => "wrong_parent",
+            Self::OrphanFile { .. } | Self::OrphanDirectory { .. } => "orphan",
+            Self::InvalidRank { .. } | Self::RankOrder { .. } => "wrong_rank",
+            Self::Cycle { .. } => "cycle",
+            Self::WrongQueueEntry { .. } => "wrong_queue_entry",
+        }
+    }
+
+    /// Returns the inode that the fault is at, or a directory and the name in it.
+    pub(super) fn get_location(&self) -> Option<(InodeId, Option<&Name>)> {
+        Some(match self {
+            Self::InvalidKey { .. } | Self::WrongQueueEntry { .. } => return None,
+            Self::StrayEntry { directory, name, .. } => (*directory, Some(name)),
+            Self::WrongStripeCounts { directory, .. } => (*directory, None),
+            Self::MissingStripe { attributes, .. }
+            | Self::StripesDiffer { expected: attributes, .. } => (attributes.handle.inode, None),
+            Self::RootCopiesDiffer { entry }
+            | Self::DanglingEntry { entry }
+            | Self::MisplacedEntry { entry }
+            | Self::DuplicateEntry { entry }
+            | Self::WrongLinkCount { entry, .. }
+            | Self::WrongParent { entry, .. } => (entry.directory.inode, Some(&entry.name)),
+            Self::OrphanFile { file, .. } => (file.inode, None),
+            Self::OrphanDirectory { directory, .. }
+            | Self::InvalidRank { directory, .. }
+            | Self::RankOrder { directory, .. } => (directory.inode, None),
+            Self::Cycle { directories, .. } => (*directories.first()?, None),
+        })
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&match self {
+            Self::InvalidKey { server, key, cause } => {
+                format!("key \"{}\" on server {server}: {cause}", key.escape_ascii())
+            }
+            Self::StrayEntry { server, .. } => format!("no stripe on server {server} holds the entry"),
+            Self::WrongStripeCounts { server, stored, actual, .. } => format!(
+                "the stripe on server {server} counts {} entries and {} subdirectories, but has {} and {}",
+                stored.entry_count, stored.subdirectory_count, actual.entry_count, actual.subdirectory_count,
+            ),
+            Self::MissingStripe { server, .. } => format!("server {server} lacks its stripe"),
+            Self::StripesDiffer { server, .. } => {
+                format!("the attributes of the stripe on server {server} differ from the others")
+            }
+            Self::RootCopiesDiffer { entry } => {
+                format!("the root copy on server {} lacks the entry", entry.server)
+            }
+            Self::DanglingEntry { entry } => {
+                let inode = entry.node.get_inode();
+                format!("inode {inode} is not on server {}", inode.get_home())
+            }
+            Self::MisplacedEntry { entry } => format!(
+                "the entry is on server {} instead of server {}",
+                entry.server,
+                entry.directory.get_entry_server(&entry.name),
+            ),
+            Self::DuplicateEntry { entry } => {
+                format!("directory {} has another entry", entry.node.get_inode())
+            }
+            Self::WrongLinkCount { entry, link_count, entry_count } => format!(
+                "inode {} has link count {link_count} and {entry_count} entries",
+                entry.node.get_inode(),
+            ),
+            Self::WrongParent { entry, position } => format!(
+                "the recorded parent is {} instead of {}",
+                position.map_or("missing".into(), |position| position.parent.to_string()),
+                entry.directory.inode,
+            ),
+            Self::OrphanFile { file, .. } => format!("no entry names file {}", file.inode),
+            Self::OrphanDirectory { directory, .. } => {
+                format!("no entry names directory {}", directory.inode)
+            }
+            Self::InvalidRank { directory, position } => format!(
+                "rank {} is not above the parent rank bound {}, or is above the initial rank {}",
+                position.rank, position.parent_rank_bound, directory.initial_rank,
+            ),
+            Self::RankOrder { position, .. } => {
+                format!("the parent's rank is above the bound {}", position.parent_rank_bound)
+            }
+            Self::WrongQueueEntry { inode } => {
+                format!("the reclaim queue does not match inode {inode}")
+            }
+            Self::Cycle { directories, .. } => {
+                let numbers: Vec<_> = directories.iter().map(InodeId::to_string).collect();
+                format!("directories {} contain each other", numbers.join(", "))
+            }
+        })
+    }
+}

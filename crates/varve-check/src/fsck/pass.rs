@@ -1,0 +1,294 @@
+//! One pass over a server's keys, in steps of bounded time and memory.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, StripeCounts};
+use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, ServerId};
+
+use super::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
+use super::fault::Fault;
+use super::protocol::{MAX_BATCH_LENGTH, PassStep, RankBound};
+
+/// Keys in one step, which then takes about a tenth of a second.
+const MAX_STEP_KEY_COUNT: usize = 1 << 18;
+
+enum Output {
+    Digests(Vec<u64>),
+    /// By bucket: whether to return its facts.
+    Facts(Vec<bool>),
+}
+
+/// The directory whose entry keys the pass is in.
+struct EntryRange {
+    directory: InodeId,
+    /// `None` if there is no stripe that reads entry keys.
+    stripe: Option<Stripe>,
+    counts: StripeCounts,
+}
+
+pub(super) struct Pass {
+    server: ServerId,
+    output: Output,
+    /// The remaining ranges of keys, last first. Other keys are not part of the namespace.
+    ranges: Vec<(Vec<u8>, Vec<u8>)>,
+    entry_range: Option<EntryRange>,
+    step: PassStep,
+    buffer: Vec<u8>,
+}
+
+/// Returns `None` also for a value that cannot be decoded; the pass reports that by itself.
+pub(super) fn read_stripe(
+    store: &dyn StoreReader,
+    directory: InodeId,
+) -> io::Result<Option<Stripe>> {
+    let value = store.get_value(&StoreKey::Stripe(directory).encode())?;
+    let stripe = value.and_then(|value| decode_value::<Stripe>(&value).ok());
+    Ok(stripe.filter(|stripe| stripe.handle.inode == directory))
+}
+
+pub(super) fn summarize_stripe(server: ServerId, stripe: Stripe) -> StoredStripe {
+    let Stripe { handle, permissions, default_stripe_count, position, xattrs, .. } = stripe;
+    let xattrs = (handle.inode == InodeId::ROOT).then_some(xattrs);
+    let attributes = SharedAttributes { handle, permissions, default_stripe_count, xattrs };
+    StoredStripe { server, attributes, position }
+}
+
+impl Pass {
+    pub(super) fn new(
+        server: ServerId,
+        bucket_count: u32,
+        selected_buckets: Option<&[u32]>,
+    ) -> Self {
+        let bucket_count = bucket_count.max(1);
+        let output = match selected_buckets {
+            None => Output::Digests(vec![0; bucket_count as usize]),
+            Some(buckets) => Output::Facts(
+                (0..bucket_count).map(|it| buckets.binary_search(&it).is_ok()).collect(),
+            ),
+        };
+        let ranges = StoreKey::list_namespace_ranges().into_iter().rev().collect();
+        Self {
+            server,
+            output,
+            ranges,
+            entry_range: None,
+            step: PassStep::default(),
+            buffer: Vec::new(),
+        }
+    }
+
+    pub(super) fn run_step(&mut self, store: &dyn StoreReader) -> io::Result<PassStep> {
+        let mut key_count = 0;
+        while let Some((start, end)) = self.ranges.pop() {
+            let (mut next_start, mut result) = (None, Ok(()));
+            store.scan_range(&start, &end, &mut |key, value| {
+                let PassStep { faults, facts, rank_bounds, .. } = &self.step;
+                let is_full =
+                    faults.len() + facts.len() + rank_bounds.len() / 8 >= MAX_BATCH_LENGTH;
+                if is_full || key_count >= MAX_STEP_KEY_COUNT {
+                    next_start = Some(key.to_vec());
+                    return ControlFlow::Break(());
+                }
+                key_count += 1;
+                result = self.check_key(store, key, value);
+                if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+            result?;
+            if let Some(next_start) = next_start {
+                self.ranges.push((next_start, end));
+                break;
+            }
+            self.finish_entry_range();
+        }
+        let mut step = std::mem::take(&mut self.step);
+        step.rank_bounds.sort_unstable();
+        step.rank_bounds.dedup_by_key(|bound| bound.parent);
+        if self.ranges.is_empty() {
+            step.digests = Some(match &mut self.output {
+                Output::Digests(digests) => std::mem::take(digests),
+                Output::Facts(_) => Vec::new(),
+            });
+        }
+        Ok(step)
+    }
+
+    fn is_first_pass(&self) -> bool {
+        matches!(self.output, Output::Digests(_))
+    }
+
+    fn add_fault(&mut self, fault: Fault) {
+        if self.is_first_pass() {
+            self.step.faults.push(fault);
+        }
+    }
+
+    fn add_fact(&mut self, fact: Fact) {
+        match &mut self.output {
+            Output::Digests(digests) => {
+                let bucket = fact.get_bucket(digests.len());
+                digests[bucket] =
+                    digests[bucket].wrapping_add(fact.compute_digest(&mut self.buffer));
+            }
+            Output::Facts(selection) if selection[fact.get_bucket(selection.len())] => {
+                self.step.facts.push(fact);
+            }
+            Output::Facts(_) => {}
+        }
+    }
+
+    fn check_key(&mut self, store: &dyn StoreReader, key: &[u8], value: &[u8]) -> io::Result<()> {
+        let server = self.server;
+        let cause = match StoreKey::decode(key) {
+            Some(StoreKey::Entry(directory, name)) => match decode_value(value) {
+                Ok(node) => return self.check_entry_key(store, directory, name, node),
+                Err(error) => error.to_string(),
+            },
+            Some(StoreKey::Inode(inode)) => match decode_value::<Inode>(value) {
+                Ok(_) if inode.get_home() != server => {
+                    format!("the inode belongs on server {}", inode.get_home())
+                }
+                Ok(value) if value.link_count == 0 && value.get_data().is_none() => {
+                    "the inode has neither links nor data".into()
+                }
+                Ok(value) => return self.check_file(store, inode, &value),
+                Err(error) => error.to_string(),
+            },
+            Some(StoreKey::Queue(inode)) => {
+                let bytes = store.get_value(&StoreKey::Inode(inode).encode())?;
+                let value = bytes.and_then(|bytes| decode_value::<Inode>(&bytes).ok());
+                // If the inode needs an entry, `check_file` compares it.
+                if value.and_then(|value| value.get_queue_reason()).is_none() {
+                    self.add_fault(Fault::WrongQueueEntry { inode });
+                }
+                return Ok(());
+            }
+            Some(StoreKey::Stripe(inode)) => match decode_value::<Stripe>(value) {
+                Ok(stripe) if stripe.handle.inode != inode => {
+                    "the handle differs from the key".into()
+                }
+                Ok(stripe) if !stripe.handle.servers.contains(server) => {
+                    format!("the directory's servers are {:?}", stripe.handle.servers)
+                }
+                Ok(stripe) if !are_entries_sorted(&stripe) => "the entries are not sorted".into(),
+                Ok(stripe) => return self.check_stripe(store, stripe),
+                Err(error) => error.to_string(),
+            },
+            _ => "the key is malformed".into(),
+        };
+        self.add_fault(Fault::InvalidKey { server, key: key.to_vec(), cause });
+        Ok(())
+    }
+
+    fn check_file(
+        &mut self,
+        store: &dyn StoreReader,
+        inode: InodeId,
+        value: &Inode,
+    ) -> io::Result<()> {
+        if let Some(reason) = value.get_queue_reason()
+            && store.get_value(&StoreKey::Queue(inode).encode())? != Some(encode_value(&reason))
+        {
+            self.add_fault(Fault::WrongQueueEntry { inode });
+        }
+        let Inode { kind, link_count, .. } = *value;
+        // A file without links awaits the reclamation of its data.
+        self.step.counts.file_count += u64::from(link_count > 0);
+        self.add_fact(Fact::File { file: FileHandle { inode, kind }, link_count });
+        Ok(())
+    }
+
+    fn check_entry_key(
+        &mut self,
+        store: &dyn StoreReader,
+        directory: InodeId,
+        name: Name,
+        node: Node,
+    ) -> io::Result<()> {
+        if self.entry_range.as_ref().is_none_or(|range| range.directory != directory) {
+            self.finish_entry_range();
+            let stripe = read_stripe(store, directory)?.filter(|it| it.inline_entries.is_none());
+            self.entry_range =
+                Some(EntryRange { directory, stripe, counts: StripeCounts::default() });
+        }
+        let Some(EntryRange { stripe: Some(stripe), counts, .. }) = &mut self.entry_range else {
+            self.add_fault(Fault::StrayEntry { server: self.server, directory, name });
+            return Ok(());
+        };
+        counts.add_node(&node);
+        let directory = stripe.handle;
+        self.check_entry(StoredEntry { server: self.server, directory, name, node });
+        Ok(())
+    }
+
+    fn finish_entry_range(&mut self) {
+        if let Some(EntryRange { stripe: Some(stripe), counts, .. }) = self.entry_range.take() {
+            self.check_counts(&stripe, counts);
+        }
+    }
+
+    fn check_counts(&mut self, stripe: &Stripe, actual: StripeCounts) {
+        let Stripe { entry_count, subdirectory_count, version, .. } = *stripe;
+        let stored = StripeCounts { entry_count, subdirectory_count };
+        if stored != actual {
+            let (server, directory) = (self.server, stripe.handle.inode);
+            self.add_fault(Fault::WrongStripeCounts { server, directory, version, stored, actual });
+        }
+    }
+
+    /// A misplaced entry is no reference, because no lookup finds it.
+    fn check_entry(&mut self, entry: StoredEntry) {
+        if !entry.directory.get_entry_servers(&entry.name).contains(self.server) {
+            return self.add_fault(Fault::MisplacedEntry { entry });
+        }
+        let is_copy =
+            entry.directory.inode == InodeId::ROOT && self.server != InodeId::ROOT.get_home();
+        self.step.counts.entry_count += u64::from(!is_copy);
+        self.add_fact(Fact::Entry(entry));
+    }
+
+    fn check_stripe(&mut self, store: &dyn StoreReader, mut stripe: Stripe) -> io::Result<()> {
+        let (server, directory) = (self.server, stripe.handle);
+        let mut counts = StripeCounts::default();
+        if let Some(entries) = stripe.inline_entries.take() {
+            for DirectoryEntry { name, node } in entries {
+                counts.add_node(&node);
+                self.check_entry(StoredEntry { server, directory, name, node });
+            }
+            self.check_counts(&stripe, counts);
+        } else if self.is_first_pass() && !has_entry_keys(store, directory.inode)? {
+            self.check_counts(&stripe, counts);
+        }
+        let is_home = server == directory.inode.get_home();
+        self.step.counts.directory_count += u64::from(is_home);
+        // The driver reads the root's replicas directly, so that it also notices the loss of both.
+        if directory.inode == InodeId::ROOT {
+            return Ok(());
+        }
+        if let Some(position) = stripe.position.filter(|_| is_home && self.is_first_pass()) {
+            let (parent, bound) = (position.parent, position.parent_rank_bound);
+            if position.rank <= bound || position.rank > directory.initial_rank {
+                self.add_fault(Fault::InvalidRank { directory, position });
+            }
+            if parent != InodeId::ROOT {
+                self.step.rank_bounds.push(RankBound { parent, bound, child: directory.inode });
+            }
+        }
+        self.add_fact(Fact::Stripe(summarize_stripe(server, stripe)));
+        Ok(())
+    }
+}
+
+fn are_entries_sorted(stripe: &Stripe) -> bool {
+    stripe.inline_entries.iter().flatten().is_sorted_by(|left, right| left.name < right.name)
+}
+
+fn has_entry_keys(store: &dyn StoreReader, directory: InodeId) -> io::Result<bool> {
+    let ((start, end), mut has_key) = (StoreKey::get_entry_range(directory), false);
+    store.scan_range(&start, &end, &mut |_, _| {
+        has_key = true;
+        ControlFlow::Break(())
+    })?;
+    Ok(has_key)
+}

@@ -1,0 +1,75 @@
+//! Messages between the driver of a check and the scanner on each server.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{InodeId, TransactionId};
+
+use super::fact::{Fact, StoredEntry, StoredStripe};
+use super::fault::Fault;
+
+/// Items in one request, and facts or faults in one response. It keeps messages within a frame.
+pub(super) const MAX_BATCH_LENGTH: usize = 16_384;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanRequest {
+    /// Answered by `Checkpoint`.
+    ReadCheckpoint,
+    /// Makes later requests see these prepared transactions as applied. Answered by `Done`.
+    ApplyTransactions(Vec<TransactionId>),
+    /// Starts a pass that computes digests and local faults or, with `selected_buckets`, returns
+    /// the facts in those buckets. Answered by `Done`.
+    StartPass { bucket_count: u32, selected_buckets: Option<Vec<u32>> },
+    /// Answered by `Step`.
+    ContinuePass,
+    /// Answered by `Stripes`, without the absent ones.
+    ReadStripes(Vec<InodeId>),
+    /// Finds the entries of sorted (parent, child) pairs. Answered by `Entries`.
+    FindEntries(Vec<(InodeId, InodeId)>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanResponse {
+    Done,
+    Checkpoint { inode_count: u64, prepared: Vec<TransactionId>, committed: Vec<TransactionId> },
+    Step(PassStep),
+    Stripes(Vec<StoredStripe>),
+    Entries(Vec<StoredEntry>),
+}
+
+/// Counts of what a scan has read. The root and its entries count once.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanCounts {
+    pub file_count: u64,
+    pub directory_count: u64,
+    pub entry_count: u64,
+}
+
+/// The claim of `child` that the rank of `parent` is at most `bound`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RankBound {
+    pub parent: InodeId,
+    pub bound: i64,
+    pub child: InodeId,
+}
+
+/// The results for one range of keys.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassStep {
+    pub counts: ScanCounts,
+    pub faults: Vec<Fault>,
+    pub facts: Vec<Fact>,
+    /// The lowest bound for each parent.
+    pub rank_bounds: Vec<RankBound>,
+    /// Set in the last step; empty unless the pass computes digests.
+    pub digests: Option<Vec<u64>>,
+}
+
+/// A way to reach one server's scanner.
+pub(super) trait ScanConnection {
+    async fn send_request(&mut self, request: ScanRequest) -> io::Result<ScanResponse>;
+}
+
+pub(super) fn create_response_error() -> io::Error {
+    io::Error::other("a server's response to fsck does not match the request")
+}

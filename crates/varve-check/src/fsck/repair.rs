@@ -1,0 +1,409 @@
+//! Turns faults into repairs, and repeats check and repair until the namespace is consistent.
+//!
+//! Each repair is a one-server transaction with a precondition, so an interrupted or concurrent
+//! run leaves only damage that the next round finds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use varve_client::Client;
+use varve_namespace::{Action, DirectoryChanges, Position, Repair, Stripe};
+use varve_proto::{
+    Credentials, DirectoryHandle, Errno, InodeId, LayoutRequest, Name, Node, Permissions, ServerId,
+    ServerSet, Timestamp,
+};
+
+use super::cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
+use super::driver::{Finding, FsckReport, Progress};
+use super::fact::{SharedAttributes, StoredEntry};
+use super::fault::Fault;
+
+const LOST_AND_FOUND: &str = "lost+found";
+const LOST_AND_FOUND_PERMISSIONS: Permissions = Permissions { mode: 0o700, uid: 0, gid: 0 };
+/// A repair can uncover a fault, as when the removal of an entry leaves an orphan. This many
+/// rounds may pass without fewer faults than ever before.
+const MAX_IDLE_ROUND_COUNT: usize = 5;
+const BATCH_LENGTH: usize = 8192;
+
+/// What repairs mean for users. All paths are sorted.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Consequences {
+    /// Entries that are removed.
+    pub lost_names: BTreeSet<Vec<u8>>,
+    /// Directories that lost entries whose names no server holds.
+    pub incomplete_directories: BTreeSet<Vec<u8>>,
+    /// The new path of each orphan, with the path of its former parent if that is known.
+    pub recovered: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl Consequences {
+    /// Adds the consequences of repairing `findings`.
+    pub fn add_findings(&mut self, findings: &[Finding], root: DirectoryHandle) {
+        let mut lost_root_copies = ServerSet::EMPTY;
+        for Finding { fault, path } in findings {
+            let path = path.clone().unwrap_or_default();
+            let get_new_path =
+                |inode| format!("/{LOST_AND_FOUND}/{}", create_orphan_name(inode)).into_bytes();
+            match fault {
+                Fault::MissingStripe { server, attributes, .. } if attributes.handle == root => {
+                    lost_root_copies.insert(*server);
+                }
+                Fault::MissingStripe { .. } => drop(self.incomplete_directories.insert(path)),
+                Fault::DanglingEntry { .. }
+                | Fault::StrayEntry { .. }
+                | Fault::MisplacedEntry { .. }
+                | Fault::DuplicateEntry { .. }
+                | Fault::Cycle { .. } => drop(self.lost_names.insert(path)),
+                Fault::OrphanFile { file, .. } => {
+                    drop(self.recovered.insert(get_new_path(file.inode), None))
+                }
+                Fault::OrphanDirectory { directory, position } => {
+                    let parent_length = path.iter().rposition(|byte| *byte == b'/');
+                    let parent = parent_length
+                        .filter(|_| position.is_some())
+                        .map(|it| path[..it.max(1)].to_vec());
+                    self.recovered.insert(get_new_path(directory.inode), parent);
+                }
+                _ => {}
+            }
+        }
+        if lost_root_copies == root.servers {
+            self.incomplete_directories.insert(b"/".into());
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct RepairReport {
+    /// The result of the check after the last repair.
+    pub final_report: FsckReport,
+    pub applied_count: u64,
+}
+
+/// Repairs the faults of `report`, and those of further checks. `report_findings` gets each
+/// round's findings before they are repaired, so that no lost name goes unreported.
+pub async fn repair_cluster(
+    cluster: &mut Cluster,
+    client: &Client,
+    mut report: FsckReport,
+    max_fault_count: usize,
+    report_progress: &mut dyn FnMut(Progress),
+    report_findings: &mut dyn FnMut(&[Finding]) -> Result<()>,
+) -> Result<RepairReport> {
+    let mut repairer = Repairer {
+        cluster,
+        client: client.with_credentials(Credentials::default()),
+        applied_count: 0,
+    };
+    let (mut lowest_fault_count, mut idle_round_count) = (u64::MAX, 0);
+    while report.fault_count > 0 && idle_round_count < MAX_IDLE_ROUND_COUNT {
+        let faults: Vec<_> = report.findings.iter().map(|finding| &finding.fault).collect();
+        if let Some(fault @ Fault::InvalidKey { server, .. }) =
+            faults.iter().find(|it| matches!(it, Fault::InvalidKey { .. }))
+        {
+            bail!(
+                "the store of metadata server {server} is corrupt, so replace its disk first: {fault}"
+            );
+        }
+        report_findings(&report.findings)?;
+        repairer.repair_faults(&faults).await?;
+        idle_round_count =
+            if report.fault_count < lowest_fault_count { 0 } else { idle_round_count + 1 };
+        lowest_fault_count = lowest_fault_count.min(report.fault_count);
+        report = repairer.cluster.check_namespace(max_fault_count, report_progress).await?;
+    }
+    Ok(RepairReport { final_report: report, applied_count: repairer.applied_count })
+}
+
+type Plan = Vec<(ServerId, Action)>;
+
+fn create_orphan_name(inode: InodeId) -> Name {
+    Name::new(format!("#{inode}")).expect("the name is short and has no separator")
+}
+
+fn plan_repair(server: ServerId, repair: Repair) -> (ServerId, Action) {
+    (server, Action::Repair(Box::new(repair)))
+}
+
+fn plan_entry(entry: &StoredEntry, old: Option<Node>, new: Option<Node>) -> (ServerId, Action) {
+    let (directory, name) = (entry.directory, entry.name.clone());
+    (entry.server, Action::SetEntry { directory, name, old, new, is_owner_required: false })
+}
+
+fn plan_parent(
+    directory: DirectoryHandle,
+    parent: InodeId,
+    position: Option<Position>,
+) -> (ServerId, Action) {
+    let move_count = position.map_or(0, |position| position.move_count);
+    plan_repair(directory.inode.get_home(), Repair::SetParent { directory, parent, move_count })
+}
+
+fn plan_attributes(server: ServerId, attributes: &SharedAttributes) -> Plan {
+    let directory = attributes.handle.inode;
+    let changes = DirectoryChanges {
+        permissions: attributes.permissions,
+        are_permissions_changed: true,
+        default_stripe_count: attributes.default_stripe_count,
+        access_time: None,
+        modify_time: None,
+    };
+    let xattrs =
+        attributes.xattrs.clone().map(|xattrs| Action::SetDirectoryXattrs { directory, xattrs });
+    [Action::SetDirectoryAttributes { directory, changes }]
+        .into_iter()
+        .chain(xattrs)
+        .map(|it| (server, it))
+        .collect()
+}
+
+/// Stripes come first, because the other repairs change their entries and counts.
+fn plan_stripe_repairs(fault: &Fault) -> Plan {
+    let (server, repair) = match *fault {
+        Fault::StrayEntry { server, directory, ref name } => {
+            (server, Repair::RemoveEntryKey { directory, name: name.clone() })
+        }
+        Fault::WrongQueueEntry { inode } => (inode.get_home(), Repair::UpdateQueueEntry { inode }),
+        Fault::WrongStripeCounts { server, directory, version, actual, .. } => {
+            (server, Repair::SetCounts { directory, version, counts: actual })
+        }
+        Fault::MissingStripe { server, ref attributes, parent } => {
+            let SharedAttributes { handle, permissions, default_stripe_count, .. } = *attributes;
+            let has_position = server == handle.inode.get_home() && handle.inode != InodeId::ROOT;
+            let time = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64);
+            let stripe = Stripe {
+                default_stripe_count,
+                position: has_position
+                    .then(|| Position::with_highest_bound(parent, handle.initial_rank, 0)),
+                xattrs: attributes.xattrs.clone().unwrap_or_default(),
+                ..Stripe::new(handle, permissions, Timestamp(time))
+            };
+            (server, Repair::CreateStripe(stripe))
+        }
+        _ => return Vec::new(),
+    };
+    vec![plan_repair(server, repair)]
+}
+
+fn plan_removals(fault: &Fault) -> Plan {
+    let (entry, servers) = match fault {
+        Fault::DanglingEntry { entry } | Fault::MisplacedEntry { entry } => {
+            (entry, entry.server.into())
+        }
+        Fault::DuplicateEntry { entry } | Fault::Cycle { entry, .. } => {
+            (entry, entry.directory.get_entry_servers(&entry.name))
+        }
+        _ => return Vec::new(),
+    };
+    let (_, action) = plan_entry(entry, Some(entry.node), None);
+    servers.iter().map(|server| (server, action.clone())).collect()
+}
+
+/// `root_conflicts` holds the entries that the root's home lacks.
+fn plan_corrections(fault: &Fault, root_conflicts: &BTreeMap<&Name, Node>) -> Plan {
+    match *fault {
+        Fault::StripesDiffer { server, ref expected } => plan_attributes(server, expected),
+        // If the copies give one name to two inodes, the home's entry wins.
+        Fault::RootCopiesDiffer { ref entry } if entry.server != InodeId::ROOT.get_home() => {
+            vec![plan_entry(entry, root_conflicts.get(&entry.name).copied(), Some(entry.node))]
+        }
+        Fault::RootCopiesDiffer { ref entry } => vec![plan_entry(entry, None, Some(entry.node))],
+        Fault::WrongLinkCount {
+            entry: StoredEntry { node: Node::File(file), .. },
+            link_count,
+            entry_count,
+        } => {
+            vec![plan_repair(
+                file.inode.get_home(),
+                Repair::SetLinkCount { file, old: link_count, new: entry_count },
+            )]
+        }
+        Fault::WrongParent {
+            entry: StoredEntry { node: Node::Directory(child), directory, .. },
+            position,
+        } => {
+            vec![plan_parent(child, directory.inode, position)]
+        }
+        Fault::InvalidRank { directory, position } => {
+            vec![plan_parent(directory, position.parent, Some(position))]
+        }
+        _ => Vec::new(),
+    }
+}
+
+struct Repairer<'a> {
+    cluster: &'a mut Cluster,
+    client: Client,
+    applied_count: u64,
+}
+
+impl Repairer<'_> {
+    /// Applies the actions in parallel, and returns for each whether it was applied.
+    async fn apply_plan(&mut self, plan: Plan) -> Result<Vec<bool>> {
+        let plan = &plan;
+        let calls = self.cluster.connections.iter_mut().map(async |connection| {
+            let indexes: Vec<_> =
+                (0..plan.len()).filter(|it| plan[*it].0 == connection.server).collect();
+            let mut results = Vec::new();
+            for batch in indexes.chunks(BATCH_LENGTH) {
+                let request = MaintenanceRequest::Repair(
+                    batch.iter().map(|it| plan[*it].1.clone()).collect(),
+                );
+                match connection.send_maintenance(&request).await? {
+                    MaintenanceResponse::Repaired(flags) => {
+                        results.extend(batch.iter().copied().zip(flags))
+                    }
+                    response => bail!("unexpected response {response:?}"),
+                }
+            }
+            Ok(results)
+        });
+        let mut flags = vec![false; plan.len()];
+        for (index, is_applied) in try_join_all(calls).await?.into_iter().flatten() {
+            flags[index] = is_applied;
+            self.applied_count += u64::from(is_applied);
+        }
+        Ok(flags)
+    }
+
+    async fn repair_faults(&mut self, faults: &[&Fault]) -> Result<()> {
+        let root_conflicts = (faults.iter())
+            .filter_map(|fault| match fault {
+                Fault::RootCopiesDiffer { entry } if entry.server == InodeId::ROOT.get_home() => {
+                    Some((&entry.name, entry.node))
+                }
+                _ => None,
+            })
+            .collect();
+        self.apply_plan(faults.iter().flat_map(|it| plan_stripe_repairs(it)).collect()).await?;
+        self.apply_plan(faults.iter().flat_map(|it| plan_removals(it)).collect()).await?;
+        self.apply_plan(
+            faults.iter().flat_map(|it| plan_corrections(it, &root_conflicts)).collect(),
+        )
+        .await?;
+        self.adopt_orphans(faults).await?;
+        for fault in faults {
+            if let Fault::RankOrder { directory, position, ancestors } = fault {
+                self.repair_rank_order(*directory, *position, ancestors).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn repair_rank_order(
+        &mut self,
+        directory: DirectoryHandle,
+        position: Position,
+        ancestors: &[(InodeId, Position)],
+    ) -> Result<()> {
+        // A child of the root has this bound, and no rank is below it.
+        if position.parent_rank_bound < i64::MIN / 2 {
+            return self
+                .apply_plan(vec![plan_parent(directory, position.parent, Some(position))])
+                .await
+                .map(drop);
+        }
+        let targets =
+            ancestors.iter().zip((0..).map(|distance| position.parent_rank_bound - distance));
+        let too_high: Vec<_> =
+            targets.take_while(|((_, position), target)| position.rank > *target).collect();
+        // From the top, so that each step can rely on its parent's rank.
+        for (&(ancestor, position), target_rank) in too_high.into_iter().rev() {
+            if !self.lower_rank(ancestor, position.parent, target_rank).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The rank of `parent` must be below `target_rank`.
+    async fn lower_rank(
+        &mut self,
+        directory: InodeId,
+        parent: InodeId,
+        target_rank: i64,
+    ) -> Result<bool> {
+        let parent_rank = target_rank.saturating_sub(1);
+        let action = Action::LowerRank { directory, parent, parent_rank, target_rank };
+        Ok(self.apply_plan(vec![(directory.get_home(), action)]).await? == [true])
+    }
+
+    async fn adopt_orphans(&mut self, faults: &[&Fault]) -> Result<()> {
+        if !faults
+            .iter()
+            .any(|it| matches!(it, Fault::OrphanFile { .. } | Fault::OrphanDirectory { .. }))
+        {
+            return Ok(());
+        }
+        let parent = self.open_lost_and_found().await?;
+        let (mut nodes, mut plan, mut lowest_rank) = (Vec::new(), Vec::new(), i64::MAX);
+        for fault in faults {
+            match **fault {
+                Fault::OrphanFile { file, link_count } => {
+                    nodes.push(Node::File(file));
+                    plan.push(plan_repair(
+                        file.inode.get_home(),
+                        Repair::SetLinkCount { file, old: link_count, new: 1 },
+                    ));
+                }
+                Fault::OrphanDirectory { directory, position } => {
+                    nodes.push(Node::Directory(directory));
+                    plan.push(plan_parent(directory, parent.inode, position));
+                    lowest_rank =
+                        lowest_rank.min(position.map_or(directory.initial_rank, |it| it.rank));
+                }
+                _ => {}
+            }
+        }
+        self.lower_rank(parent.inode, InodeId::ROOT, lowest_rank.saturating_sub(1)).await?;
+        let flags = self.apply_plan(plan).await?;
+        let plan_insertion = |node: Node| {
+            let name = create_orphan_name(node.get_inode());
+            let entry = StoredEntry {
+                server: parent.get_entry_server(&name),
+                directory: parent,
+                name,
+                node,
+            };
+            plan_entry(&entry, None, Some(node))
+        };
+        let prepared_nodes =
+            nodes.into_iter().zip(flags).filter_map(|(node, flag)| flag.then_some(node));
+        self.apply_plan(prepared_nodes.map(plan_insertion).collect()).await.map(drop)
+    }
+
+    /// Orphans lose the protection of their former ancestors, so only root may own the directory.
+    async fn open_lost_and_found(&mut self) -> Result<DirectoryHandle> {
+        let (client, root, name) = (&self.client, self.cluster.root, Name::new(LOST_AND_FOUND)?);
+        let handle = match client
+            .mkdir_at(root, name.clone(), 0o700, LayoutRequest::StripeCount(-1))
+            .await
+        {
+            Ok(created) => created.handle,
+            Err(error) if error == Errno::EEXIST => {
+                let node = client.lookup_at(root, name).await?;
+                let Permissions { mode, uid, .. } = client.get_permissions_of(node).await?;
+                return match node {
+                    Node::Directory(handle) if uid == 0 && mode & 0o022 == 0 => Ok(handle),
+                    _ => bail!(
+                        "/{LOST_AND_FOUND} is not a directory that only root can write: rename it, and run the repair again"
+                    ),
+                };
+            }
+            Err(error) => {
+                return Err(error).with_context(|| format!("cannot create /{LOST_AND_FOUND}"));
+            }
+        };
+        // With root squash, the client has created it as nobody.
+        let permissions = LOST_AND_FOUND_PERMISSIONS;
+        let attributes =
+            SharedAttributes { handle, permissions, default_stripe_count: 1, xattrs: None };
+        self.apply_plan(
+            handle.servers.iter().flat_map(|it| plan_attributes(it, &attributes)).collect(),
+        )
+        .await?;
+        Ok(handle)
+    }
+}

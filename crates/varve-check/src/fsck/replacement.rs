@@ -1,0 +1,92 @@
+//! Prepares the surviving servers for a new disk in place of a lost one.
+//!
+//! An empty disk must never answer for a transaction of the lost one: it would report "never
+//! prepared" and abort what may have committed. The survivors therefore decide all of those first.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use varve_core::{LostPeerStatus, Replacement};
+use varve_net::{ClusterConfig, ClusterId};
+use varve_proto::{ServerId, ServerSet};
+
+use super::cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
+
+/// Survivors never hear of one-server transactions. This many take a year at 125,000 per second.
+const SEQUENCE_GAP: u64 = 1 << 42;
+/// An inode number has room for 50 bits of sequence number.
+const MAX_FIRST_SEQUENCE: u64 = (1 << 50) - 16 * SEQUENCE_GAP;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Cluster {
+    /// Combines what the survivors know of `peer`.
+    async fn get_lost_peer_status(&mut self, peer: ServerId) -> Result<LostPeerStatus> {
+        let mut total = LostPeerStatus::default();
+        for response in
+            self.broadcast_request(MaintenanceRequest::GetLostPeerStatus { peer }).await?
+        {
+            let MaintenanceResponse::LostPeer(status) = response else {
+                bail!("unexpected response {response:?}");
+            };
+            total.is_connected |= status.is_connected;
+            total.undecided_count += status.undecided_count;
+            total.sequence_bound = total.sequence_bound.max(status.sequence_bound);
+        }
+        Ok(total)
+    }
+}
+
+/// Declares the disk of `server` lost, and returns the identity to format its replacement with.
+/// All servers other than `server` and `also_lost` must be running. It is safe to repeat.
+pub async fn retire_disk(
+    config: &ClusterConfig,
+    server: ServerId,
+    also_lost: ServerSet,
+    timeout: Duration,
+) -> Result<Replacement> {
+    let (lost, all) =
+        (also_lost | server.into(), ServerSet::from_count(config.metadata_servers.len()));
+    ensure!(
+        all.contains(server) && all.contains_all(lost),
+        "the cluster file lists metadata servers {all:?} only"
+    );
+    ensure!(
+        lost != all,
+        "no metadata server survives, so there is nothing to repair: create a new cluster"
+    );
+    let mut cluster = Cluster::connect_servers(config, lost, timeout).await?;
+    for peer in lost.iter() {
+        let is_connected = cluster.get_lost_peer_status(peer).await?.is_connected;
+        ensure!(!is_connected, "metadata server {peer} is running, so its disk is not lost");
+    }
+    let mut replacement =
+        Replacement { incarnation: ClusterId::generate_random().0, first_sequence: 0 };
+    for peer in lost.iter() {
+        cluster.broadcast_request(MaintenanceRequest::FencePeer { peer, replacement }).await?;
+    }
+    for peer in lost.iter() {
+        cluster.broadcast_request(MaintenanceRequest::SettleWithoutPeer { peer }).await?;
+    }
+    let deadline = Instant::now() + timeout;
+    loop {
+        let status = cluster.get_lost_peer_status(server).await?;
+        if status.undecided_count == 0 {
+            replacement.first_sequence = status.sequence_bound + SEQUENCE_GAP;
+            break;
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{} transactions with server {server} have no outcome yet: check that the other servers reach each other, and run the command again",
+            status.undecided_count
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    ensure!(
+        replacement.first_sequence <= MAX_FIRST_SEQUENCE,
+        "server {server} has no inode numbers left"
+    );
+    cluster
+        .broadcast_request(MaintenanceRequest::ForgetPeerTransactions { peer: server, replacement })
+        .await?;
+    Ok(replacement)
+}

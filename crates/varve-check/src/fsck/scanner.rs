@@ -1,0 +1,115 @@
+//! The part of a check that runs on each server.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use varve_core::CheckpointSummary;
+use varve_namespace::{StoreKey, StoreReader};
+use varve_proto::codec::decode_value;
+use varve_proto::{InodeId, Name, Node, ServerId};
+
+use super::fact::StoredEntry;
+use super::overlay::{Overlay, Writes};
+use super::pass::{Pass, read_stripe, summarize_stripe};
+use super::protocol::{ScanRequest, ScanResponse};
+
+/// The state of one check on one server.
+pub struct Scanner {
+    server: ServerId,
+    /// The effects of committed transactions that the snapshot holds as prepared.
+    writes: Writes,
+    pass: Option<Pass>,
+}
+
+impl Scanner {
+    pub fn new(server: ServerId) -> Self {
+        Self { server, writes: Writes::new(), pass: None }
+    }
+
+    /// `snapshot` must be the same in all calls. A call may read from disk for a while.
+    pub fn handle_request(
+        &mut self,
+        snapshot: &dyn StoreReader,
+        request: ScanRequest,
+    ) -> io::Result<ScanResponse> {
+        let store = &Overlay { base: snapshot, writes: &self.writes };
+        Ok(match request {
+            ScanRequest::ReadCheckpoint => {
+                let summary =
+                    CheckpointSummary::read_from_store(snapshot).map_err(io::Error::other)?;
+                ScanResponse::Checkpoint {
+                    inode_count: summary.counts.file_count + summary.counts.directory_count,
+                    prepared: summary.prepared.iter().map(|record| record.header.id).collect(),
+                    committed: summary.committed,
+                }
+            }
+            ScanRequest::ApplyTransactions(mut ids) => {
+                ids.sort_unstable();
+                let summary =
+                    CheckpointSummary::read_from_store(snapshot).map_err(io::Error::other)?;
+                let batch = summary.compute_writes(self.server, &ids, snapshot)?;
+                self.writes =
+                    batch.iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect();
+                ScanResponse::Done
+            }
+            ScanRequest::StartPass { bucket_count, selected_buckets } => {
+                self.pass = Some(Pass::new(self.server, bucket_count, selected_buckets.as_deref()));
+                ScanResponse::Done
+            }
+            ScanRequest::ContinuePass => {
+                let pass =
+                    self.pass.as_mut().ok_or_else(|| io::Error::other("no pass was started"))?;
+                ScanResponse::Step(pass.run_step(store)?)
+            }
+            ScanRequest::ReadStripes(directories) => {
+                let mut stripes = Vec::new();
+                for directory in directories {
+                    let stripe = read_stripe(store, directory)?;
+                    stripes.extend(stripe.map(|stripe| summarize_stripe(self.server, stripe)));
+                }
+                ScanResponse::Stripes(stripes)
+            }
+            ScanRequest::FindEntries(pairs) => {
+                let mut entries = Vec::new();
+                for pairs in pairs.chunk_by(|left, right| left.0 == right.0) {
+                    self.find_entries(store, pairs, &mut entries)?;
+                }
+                ScanResponse::Entries(entries)
+            }
+        })
+    }
+
+    /// All `pairs` have the same parent.
+    fn find_entries(
+        &self,
+        store: &dyn StoreReader,
+        pairs: &[(InodeId, InodeId)],
+        entries: &mut Vec<StoredEntry>,
+    ) -> io::Result<()> {
+        let parent = pairs[0].0;
+        let Some(stripe) = read_stripe(store, parent)? else { return Ok(()) };
+        let mut visit_entry = |name: Name, node: Node| {
+            if pairs.binary_search(&(parent, node.get_inode())).is_ok() {
+                entries.push(StoredEntry {
+                    server: self.server,
+                    directory: stripe.handle,
+                    name,
+                    node,
+                });
+            }
+        };
+        if let Some(inline_entries) = stripe.inline_entries {
+            inline_entries.into_iter().for_each(|entry| visit_entry(entry.name, entry.node));
+            return Ok(());
+        }
+        let (start, end) = StoreKey::get_entry_range(parent);
+        store.scan_range(&start, &end, &mut |key, value| {
+            if let (Some(StoreKey::Entry(_, name)), Ok(node)) =
+                (StoreKey::decode(key), decode_value(value))
+            {
+                visit_entry(name, node);
+            }
+            ControlFlow::Continue(())
+        })
+    }
+}

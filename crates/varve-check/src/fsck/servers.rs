@@ -1,0 +1,85 @@
+//! Requests to all scanners in parallel.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use futures::future::try_join_all;
+use varve_namespace::Position;
+use varve_proto::{DirectoryHandle, InodeId, ServerId};
+
+use super::fact::{StoredEntry, StoredStripe};
+use super::protocol::{
+    MAX_BATCH_LENGTH, ScanConnection, ScanRequest, ScanResponse, create_response_error,
+};
+
+/// The connections, by server index.
+pub(super) struct Servers<'a, C>(pub(super) &'a mut [C]);
+
+impl<C: ScanConnection> Servers<'_, C> {
+    /// Sends each server its requests in order, and returns all responses in the order of servers.
+    pub(super) async fn send_requests<R: IntoIterator<Item = ScanRequest>>(
+        &mut self,
+        create_requests: impl Fn(ServerId) -> R,
+    ) -> io::Result<Vec<(ServerId, ScanResponse)>> {
+        let create_requests = &create_requests;
+        let calls = self.0.iter_mut().enumerate().map(async |(index, connection)| {
+            let (server, mut responses) = (ServerId(index as u8), Vec::new());
+            for request in create_requests(server) {
+                let response = connection.send_request(request).await.map_err(|error| {
+                    io::Error::new(error.kind(), format!("metadata server {server}: {error}"))
+                })?;
+                responses.push((server, response));
+            }
+            io::Result::Ok(responses)
+        });
+        Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+    }
+
+    pub(super) async fn read_stripes(
+        &mut self,
+        list_directories: impl Fn(ServerId) -> Vec<InodeId>,
+    ) -> io::Result<Vec<StoredStripe>> {
+        let create_requests = |server| {
+            let directories = list_directories(server);
+            let batches = directories.chunks(MAX_BATCH_LENGTH);
+            batches.map(|batch| ScanRequest::ReadStripes(batch.into())).collect::<Vec<_>>()
+        };
+        let mut all_stripes = Vec::new();
+        for (_, response) in self.send_requests(create_requests).await? {
+            let ScanResponse::Stripes(stripes) = response else {
+                return Err(create_response_error());
+            };
+            all_stripes.extend(stripes);
+        }
+        Ok(all_stripes)
+    }
+
+    /// Leaves out the directories whose position is lost.
+    pub(super) async fn read_positions(
+        &mut self,
+        directories: &[InodeId],
+    ) -> io::Result<BTreeMap<InodeId, (DirectoryHandle, Position)>> {
+        let select_by_home =
+            |server| directories.iter().copied().filter(|it| it.get_home() == server).collect();
+        let stripes = self.read_stripes(select_by_home).await?.into_iter();
+        let pairs = stripes.filter_map(|stripe| Some((stripe.attributes.handle, stripe.position?)));
+        Ok(pairs.map(|pair| (pair.0.inode, pair)).collect())
+    }
+
+    /// `pairs` are sorted (parent, child) pairs.
+    pub(super) async fn find_entries(
+        &mut self,
+        pairs: &[(InodeId, InodeId)],
+    ) -> io::Result<Vec<StoredEntry>> {
+        let create_requests =
+            |_| pairs.chunks(MAX_BATCH_LENGTH).map(|batch| ScanRequest::FindEntries(batch.into()));
+        let mut all_entries = Vec::new();
+        for (_, response) in self.send_requests(create_requests).await? {
+            let ScanResponse::Entries(entries) = response else {
+                return Err(create_response_error());
+            };
+            all_entries.extend(entries);
+        }
+        Ok(all_entries)
+    }
+}

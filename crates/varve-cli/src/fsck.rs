@@ -1,0 +1,237 @@
+//! `varve fsck` and `varve replace-disk`.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::{Value, json};
+use varve_check::fsck::{
+    Cluster, Consequences, Finding, FsckReport, Progress, repair_cluster, retire_disk,
+};
+use varve_client::Client;
+use varve_net::ClusterConfig;
+use varve_proto::{ServerId, ServerSet};
+
+use crate::client::ClientArgs;
+use crate::text::{escape_bytes, print_diagnostic, write_json, write_stdout};
+
+#[derive(clap::Args)]
+pub(crate) struct FsckArgs {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Restore a consistent namespace, and move orphans to /lost+found
+    #[arg(long)]
+    repair: bool,
+    /// List what --repair would remove and recover, and change nothing
+    #[arg(long, requires = "repair")]
+    dry_run: bool,
+    /// Faults to list, and to repair per scan. Each takes about 500 bytes of memory
+    #[arg(long, value_name = "COUNT", default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1..))]
+    max_faults: u32,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct ReplaceDiskArgs {
+    /// The metadata server whose disk is lost. Its old disk can never be used again
+    #[arg(long, value_name = "INDEX")]
+    server: u8,
+    /// The server's new directory, which must be empty or absent
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// Place the update log here, for example on its own volume
+    #[arg(long = "log-dir", value_name = "DIR")]
+    log_directory: Option<PathBuf>,
+    /// Other metadata servers whose disks are lost too and not replaced yet
+    #[arg(long, value_delimiter = ',', value_name = "INDEX", value_parser = clap::value_parser!(u8).range(..128))]
+    also_lost: Vec<u8>,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
+    let (config, server) = (ClusterConfig::load_file(&args.client.config)?, ServerId(args.server));
+    let also_lost = args.also_lost.iter().copied().map(ServerId).collect();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let retire_old_disk =
+        || runtime.block_on(retire_disk(&config, server, also_lost, args.client.timeout));
+    varve_mds::format_replacement(
+        &config,
+        server,
+        &args.directory,
+        args.log_directory.as_deref(),
+        retire_old_disk,
+    )?;
+    print_diagnostic(format_args!(
+        "Replaced the disk of metadata server {server}. Start the server, then run `varve fsck --repair`."
+    ));
+    Ok(())
+}
+
+/// Prints text at once, and collects JSON until the end.
+struct Output {
+    is_json: bool,
+    progress_bar: ProgressBar,
+}
+
+impl Output {
+    fn new(is_json: bool) -> Self {
+        let template = "{msg} {wide_bar} {percent}%, {human_pos} entries and inodes, {eta} left";
+        let style = ProgressStyle::with_template(template).expect("the template is valid");
+        let progress_bar =
+            ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+        Self { is_json, progress_bar }
+    }
+
+    fn show_progress(&self, progress: Progress) {
+        if progress.item_count < self.progress_bar.position() {
+            self.progress_bar.reset();
+        }
+        self.progress_bar.set_message(if progress.is_detail_pass {
+            "Locating"
+        } else {
+            "Checking"
+        });
+        self.progress_bar.set_length(progress.total_item_count);
+        self.progress_bar.set_position(progress.item_count);
+    }
+
+    fn print_text(&self, create_text: impl FnOnce() -> String) -> Result<()> {
+        if self.is_json {
+            Ok(())
+        } else {
+            self.progress_bar.suspend(|| write_stdout(create_text()))
+        }
+    }
+}
+
+fn format_findings(findings: &[Finding]) -> String {
+    let format_finding = |Finding { fault, path }: &Finding| {
+        let path = path.as_ref().map_or(String::new(), |path| escape_bytes(path) + ": ");
+        format!("{}: {path}{fault}\n", fault.get_kind())
+    };
+    findings.iter().map(format_finding).collect()
+}
+
+fn encode_finding(Finding { fault, path }: &Finding) -> Value {
+    json!({"kind": fault.get_kind(), "path": path.as_deref().map(escape_bytes), "message": fault.to_string()})
+}
+
+fn format_consequences(consequences: &Consequences) -> String {
+    let mut text = String::new();
+    for (label, paths) in [
+        ("lost name", &consequences.lost_names),
+        ("incomplete directory", &consequences.incomplete_directories),
+    ] {
+        paths.iter().for_each(|path| _ = writeln!(text, "{label}: {}", escape_bytes(path)));
+    }
+    for (path, parent) in &consequences.recovered {
+        let origin =
+            parent.as_ref().map_or(String::new(), |it| format!(", from {}", escape_bytes(it)));
+        _ = writeln!(text, "recovered: {}{origin}", escape_bytes(path));
+    }
+    text
+}
+
+fn encode_consequences(consequences: &Consequences, repair_count: u64, is_dry_run: bool) -> Value {
+    let Consequences { lost_names, incomplete_directories, recovered } = consequences;
+    let [lost_names, incomplete_directories] = [lost_names, incomplete_directories]
+        .map(|paths| Vec::from_iter(paths.iter().map(|path| escape_bytes(path))));
+    let recovered = Vec::from_iter(recovered.iter().map(|(path, parent)| {
+        json!({"path": escape_bytes(path), "former_parent": parent.as_deref().map(escape_bytes)})
+    }));
+    json!({
+        "dry_run": is_dry_run,
+        "update_count": repair_count,
+        "lost_names": lost_names,
+        "incomplete_directories": incomplete_directories,
+        "recovered": recovered,
+    })
+}
+
+fn format_summary(report: &FsckReport, seconds: f64) -> String {
+    let verdict = match (report.fault_count, report.findings.len()) {
+        (0, _) => "clean".into(),
+        (1, _) => "1 fault".into(),
+        (count, listed_count) if count > listed_count as u64 => {
+            format!("{count} faults, {listed_count} listed")
+        }
+        (count, _) => format!("{count} faults"),
+    };
+    let (file_count, directory_count) = (report.counts.file_count, report.counts.directory_count);
+    format!("fsck: {verdict} ({file_count} files, {directory_count} directories, {seconds:.1} s)\n")
+}
+
+pub(crate) fn run_fsck(args: FsckArgs) -> Result<ExitCode> {
+    let config = ClusterConfig::load_file(&args.client.config)?;
+    args.client.run_with_client(async |client| check_and_repair(&args, &config, client).await)
+}
+
+async fn check_and_repair(
+    args: &FsckArgs,
+    config: &ClusterConfig,
+    client: &Client,
+) -> Result<ExitCode> {
+    let (start_time, output, max_fault_count) =
+        (Instant::now(), Output::new(args.json), args.max_faults as usize);
+    let mut cluster =
+        Cluster::connect_servers(config, ServerSet::EMPTY, args.client.timeout).await?;
+    let show_progress = &mut |progress| output.show_progress(progress);
+    let mut report = cluster.check_namespace(max_fault_count, show_progress).await?;
+    let (mut consequences, mut repair_count) = (Consequences::default(), 0);
+    let print_plan = &mut |findings: &[Finding]| {
+        let mut added = Consequences::default();
+        added.add_findings(findings, config.get_root());
+        consequences.add_findings(findings, config.get_root());
+        output.print_text(|| format_findings(findings) + &format_consequences(&added))
+    };
+    if args.dry_run {
+        print_plan(&report.findings)?;
+    } else {
+        if args.repair {
+            let result = repair_cluster(
+                &mut cluster,
+                client,
+                report,
+                max_fault_count,
+                show_progress,
+                print_plan,
+            )
+            .await;
+            let repair = result.inspect_err(|_| {
+                // No later run can name the entries that this one has removed.
+                if args.json {
+                    print_diagnostic(format_args!(
+                        "{}",
+                        format_consequences(&consequences).trim_end()
+                    ));
+                }
+            })?;
+            (report, repair_count) = (repair.final_report, repair.applied_count);
+            output.print_text(|| format!("repair: {repair_count} updates applied\n"))?;
+        }
+        output.print_text(|| format_findings(&report.findings))?;
+    }
+    let seconds = start_time.elapsed().as_secs_f64();
+    output.progress_bar.finish_and_clear();
+    output.print_text(|| format_summary(&report, seconds))?;
+    if args.json {
+        write_json(&json!({
+            "clean": report.fault_count == 0,
+            "file_count": report.counts.file_count,
+            "directory_count": report.counts.directory_count,
+            "entry_count": report.counts.entry_count,
+            "half_applied_count": report.half_applied_count,
+            "seconds": seconds,
+            "fault_count": report.fault_count,
+            "faults": Vec::from_iter(report.findings.iter().map(encode_finding)),
+            "repair": args.repair.then(|| encode_consequences(&consequences, repair_count, args.dry_run)),
+        }))?;
+    }
+    Ok(if report.fault_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
