@@ -13,6 +13,11 @@ use crate::{Destination, DiskMark, LogRecord, PeerMessage, ProtocolError, Server
 /// Period of logging a peer's advancing mark, and of measuring the request rate.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A server is slow if a log write is pending, and the latency is at least this, at each of
+/// `SLOW_SAMPLE_COUNT` consecutive heartbeats.
+const SLOW_LOG_LATENCY: Duration = Duration::from_millis(50);
+const SLOW_SAMPLE_COUNT: u32 = 6;
+
 /// What the placement of new directories considers.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -21,6 +26,8 @@ pub struct Usage {
     pub is_full: bool,
     /// An administrator has closed the server to new directories.
     pub is_closed: bool,
+    /// Its log writes have been slow for some time.
+    pub is_slow: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +69,7 @@ pub(crate) struct Membership {
     next_heartbeat: MonotonicTime,
     /// The time and the request count of the last rate sample.
     rate_sample: (MonotonicTime, u64),
+    slow_sample_count: u32,
 }
 
 impl Membership {
@@ -77,6 +85,7 @@ impl Membership {
             start_deadline: MonotonicTime::NEVER,
             next_heartbeat: MonotonicTime::default(),
             rate_sample: Default::default(),
+            slow_sample_count: 0,
         }
     }
 
@@ -268,6 +277,14 @@ impl Server {
         }
     }
 
+    fn sample_log_latency(&mut self) {
+        let is_slow = self.outbox.get_durable_position() < self.outbox.get_end_position()
+            && self.outbox.get_log_latency() >= SLOW_LOG_LATENCY;
+        let count = &mut self.membership.slow_sample_count;
+        *count = if is_slow { count.saturating_add(1) } else { 0 };
+        self.membership.peers[self.id.to_index()].usage.is_slow = *count >= SLOW_SAMPLE_COUNT;
+    }
+
     /// Sends heartbeats when they are due, and finds silent peers.
     pub(crate) fn check_peers(&mut self) {
         self.start_serving_when_ready();
@@ -283,6 +300,7 @@ impl Server {
                 ((count - sample_count) as f64 / (now - sample_time).as_secs_f64()) as u64;
             self.membership.rate_sample = (now, count);
         }
+        self.sample_log_latency();
         self.send_heartbeats(self.membership.connected);
         for peer in self.membership.serving.iter() {
             self.update_reachability(peer);

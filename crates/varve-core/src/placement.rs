@@ -22,6 +22,16 @@ impl Placer<'_> {
         usage.free_bytes / usage.request_rate.saturating_add(IDLE_REQUEST_RATE)
     }
 
+    /// A directory with a stripe on a slow disk makes its whole job wait. If many servers are slow,
+    /// the cause is load or a shared disk, and avoiding them would only overload the others.
+    fn exclude_slow_servers(&self, candidates: ServerSet, stripe_count: i16) -> ServerSet {
+        let slow_servers: ServerSet =
+            candidates.iter().filter(|&server| self.membership.get_usage(server).is_slow).collect();
+        let remaining = candidates - slow_servers;
+        let is_exception = slow_servers.len() <= candidates.len() / 4;
+        if is_exception && remaining.len() as i16 >= stripe_count { remaining } else { candidates }
+    }
+
     fn pick_random_server(&mut self, servers: ServerSet) -> ServerId {
         servers
             .iter()
@@ -57,6 +67,7 @@ impl Placement for Placer<'_> {
         let reachable = self.membership.reachable & open_servers;
         let mut candidates: ServerSet =
             reachable.iter().filter(|&server| !self.membership.is_full(server)).collect();
+        candidates = self.exclude_slow_servers(candidates, stripe_count);
         let count = usize::try_from(stripe_count)
             .unwrap_or(candidates.len().clamp(1, MAX_AUTOMATIC_STRIPE_COUNT));
         if count > candidates.len() {

@@ -260,3 +260,33 @@ fn key_of_an_undecidable_transaction_blocks_its_readers_and_no_others() {
     }
     cluster.finish_scenario();
 }
+
+#[test]
+fn new_directories_avoid_a_server_with_a_slow_disk_until_it_recovers() {
+    let mut cluster = start_cluster(4);
+    let (all_servers, slow_server) = (cluster.get_all_servers(), ServerId(3));
+    cluster.create_directory("/fast", &[0]);
+    cluster.create_directory("/slow", &[slow_server.0]);
+    for client_index in 0..2 {
+        cluster.spawn_task(client_index, async move |client| {
+            for index in 0..40 {
+                client.create(format!("/slow/{client_index}-{index}"), 0o644).await.unwrap();
+            }
+        });
+    }
+    let make_directory = |cluster: &mut Cluster, name: &str, stripe_count| {
+        let (path, layout) = (format!("/fast/{name}"), LayoutRequest::StripeCount(stripe_count));
+        let result =
+            cluster.run_task(1, async move |client| client.mkdir(path, 0o755, layout).await);
+        result.unwrap().handle.servers
+    };
+    cluster.apply_fault(Fault::SetDiskLatency(slow_server, Duration::from_millis(200)));
+    cluster.run_for(SECOND * 2);
+    assert_eq!(make_directory(&mut cluster, "automatic", -1), all_servers - slow_server.into());
+    assert_eq!(make_directory(&mut cluster, "exact", 4), all_servers);
+
+    cluster.apply_fault(Fault::SetDiskLatency(slow_server, Duration::from_micros(200)));
+    cluster.run_for(SECOND);
+    assert_eq!(make_directory(&mut cluster, "later", -1), all_servers);
+    cluster.finish_scenario();
+}
