@@ -37,7 +37,8 @@ pub struct Settings {
     pub checkpoint_log_bytes: u64,
     /// Estimated bytes of the active cache generation at which a checkpoint starts.
     pub checkpoint_cache_bytes: usize,
-    /// Longest time between checkpoints while the log grows.
+    /// Longest time between checkpoints while the log grows. Below peak load, it trades spare
+    /// CPU time for a shorter replay.
     pub checkpoint_interval: Duration,
     /// A frame ends at the first message boundary after this many bytes.
     pub frame_bytes: usize,
@@ -74,7 +75,7 @@ impl Default for Settings {
             lazy_flush_delay: Duration::from_millis(5),
             checkpoint_log_bytes: 48 << 20,
             checkpoint_cache_bytes: 160 << 20,
-            checkpoint_interval: Duration::from_secs(20),
+            checkpoint_interval: Duration::from_secs(4),
             frame_bytes: 256 << 10,
             page_entry_count: 1024,
             listing_count: 4096,
