@@ -267,7 +267,7 @@ impl State {
     fn queue_call(&mut self, index: usize, server: ServerId, get_time: impl Fn() -> MonotonicTime) {
         self.calls[index].queued_on.insert(server);
         self.get_server_mut(server).queue.push_back(index);
-        self.request_output(server, get_time);
+        self.request_paced_output(server, get_time);
     }
 
     /// Queues a copy for each server that can answer and has none.

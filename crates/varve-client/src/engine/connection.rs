@@ -39,6 +39,10 @@ pub(super) struct Server {
     send_waker: Option<Waker>,
     /// The send waker was woken, and the output has not been drained since.
     pub(super) has_output: bool,
+    /// When the last frame was taken.
+    pub(super) send_time: MonotonicTime,
+    /// When queued calls that wait for a fuller frame are sent regardless.
+    pub(super) flush_time: Option<MonotonicTime>,
     /// Calls to transmit. They are encoded at transmission, so a queued call is surely not sent.
     pub(super) queue: VecDeque<usize>,
     /// Calls that wait for `SessionOpened`.
@@ -122,7 +126,7 @@ impl State {
         let server = &mut self.servers[id.to_index()];
         match server.link {
             Link::Connected if !server.has_output => {
-                server.has_output = true;
+                (server.has_output, server.flush_time) = (true, None);
                 self.due_wakers.extend(server.send_waker.clone());
             }
             Link::Idle => self.start_connection(id, get_time()),

@@ -16,6 +16,7 @@
 mod cache;
 mod call;
 mod connection;
+mod pacing;
 mod receive;
 mod session;
 mod timers;
@@ -230,7 +231,7 @@ impl Engine {
     }
 
     /// Appends one frame's payload to `output`, or returns false if there is nothing to send. Its
-    /// requests count as sent from now on. The driver may delay this call to pace frames.
+    /// requests count as sent from now on.
     pub fn take_frame(&self, connection: ConnectionId, output: &mut Vec<u8>) -> bool {
         self.update_state(|state| {
             state.has_output(connection)

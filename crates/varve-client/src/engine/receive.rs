@@ -43,6 +43,9 @@ impl State {
             let server = &mut self.servers[id.to_index()];
             server.silence_start = (server.unanswered_count > 0).then_some(now);
             server.disconnect_time = None;
+            if server.flush_time.is_some() {
+                self.request_paced_output(id, || now);
+            }
             self.schedule_server_tick(id);
         }
         Ok(())

@@ -34,7 +34,8 @@ impl State {
             Link::Backoff { end_time } => Some(end_time),
             _ => server.disconnect_time,
         };
-        let times = [link_time, self.get_suspicion_time(id), self.get_failure_time(id)];
+        let times =
+            [link_time, server.flush_time, self.get_suspicion_time(id), self.get_failure_time(id)];
         if let Some(time) = times.into_iter().flatten().min() {
             self.schedule_tick(time);
         }
@@ -142,6 +143,9 @@ impl State {
 
     fn tick_server(&mut self, id: ServerId, now: MonotonicTime) {
         let is_due = |time: Option<MonotonicTime>| time.is_some_and(|time| now >= time);
+        if is_due(self.servers[id.to_index()].flush_time) {
+            self.request_output(id, || now);
+        }
         if is_due(self.get_failure_time(id)) {
             self.failed_servers.insert(id);
             self.next_call_deadline = now;

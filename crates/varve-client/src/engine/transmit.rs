@@ -40,6 +40,7 @@ impl State {
         }
         let server = &mut self.servers[id.to_index()];
         server.has_output = !server.queue.is_empty();
+        server.send_time = now;
         if server.unanswered_count > 0 && server.silence_start.is_none() {
             server.silence_start = Some(now);
             self.schedule_server_tick(id);

@@ -233,3 +233,28 @@ fn oversized_arguments_are_refused_without_a_message() {
     assert_eq!(task.take_output().unwrap_err(), Errno::EINVAL);
     assert_eq!(harness.engine.pop_event(), None);
 }
+
+#[test]
+fn calls_to_a_busy_server_wait_for_a_fuller_frame_or_replies_or_the_maximum_delay() {
+    let mut harness = Harness::new();
+    let mut tasks = Vec::new();
+    let mut start_changes = |harness: &mut Harness, count| {
+        tasks.extend((0..count).map(|_| harness.start_change(create_unlink(2))));
+        harness.take_messages(2)
+    };
+    let mut sent = start_changes(&mut harness, 8);
+    assert_eq!(start_changes(&mut harness, 3), []);
+    sent.extend(start_changes(&mut harness, 1));
+    assert_eq!(sent.len(), 12);
+
+    assert_eq!(start_changes(&mut harness, 1), []);
+    harness.advance_milliseconds(2);
+    harness.expect_change(2);
+
+    assert_eq!(start_changes(&mut harness, 1), []);
+    for message in sent {
+        let Received::Change { tag, .. } = message else { panic!() };
+        harness.send_done(2, tag);
+    }
+    harness.expect_change(2);
+}
