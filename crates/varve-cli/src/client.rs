@@ -26,7 +26,7 @@ pub(crate) struct ClientArgs {
     pub timeout: Duration,
     /// Connect with the server credentials, to which root squash does not apply
     #[arg(long)]
-    admin: bool,
+    pub admin: bool,
 }
 
 pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {

@@ -167,7 +167,9 @@ fn format_summary(report: &FsckReport, seconds: f64) -> String {
     format!("fsck: {verdict} ({file_count} files, {directory_count} directories, {seconds:.1} s)\n")
 }
 
-pub(crate) fn run_fsck(args: FsckArgs) -> Result<ExitCode> {
+pub(crate) fn run_fsck(mut args: FsckArgs) -> Result<ExitCode> {
+    // The scan needs the server credentials anyway, and root squash must not apply to a repair.
+    args.client.admin = true;
     let config = ClusterConfig::load_file(&args.client.config)?;
     args.client.run_with_client(async |client| check_and_repair(&args, &config, client).await)
 }

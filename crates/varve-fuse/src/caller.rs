@@ -6,6 +6,8 @@ use std::io::Read;
 use varve_proto::limits::MAX_GROUP_COUNT;
 use varve_proto::{Credentials, Errno};
 
+use crate::job_id::get_job_id;
+
 /// Holds `/proc/PID/status` in one read, unless the process has hundreds of groups.
 const STATUS_BUFFER_BYTES: usize = 4096;
 
@@ -29,7 +31,8 @@ impl From<&fuser::Request> for Caller {
 impl Caller {
     /// Returns the credentials without supplementary groups, for requests that check no group.
     pub(crate) fn get_primary_credentials(self) -> Credentials {
-        Credentials::new(self.uid, self.gid, Vec::new())
+        let job_id = get_job_id(self.thread_id);
+        Credentials { job_id, ..Credentials::new(self.uid, self.gid, Vec::new()) }
     }
 
     /// Reads the supplementary groups from `/proc`. They are never cached, because nothing

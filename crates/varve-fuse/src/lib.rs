@@ -11,6 +11,7 @@ mod directory;
 mod dispatch;
 mod file;
 mod inode_table;
+mod job_id;
 mod lock;
 mod mount;
 mod namespace;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use varve_client::{Client, Error};
-use varve_proto::{Change, Errno};
+use varve_proto::{Change, ChangeOutput, Errno, Node};
 
 use super::request_file::{RequestFile, Step};
 use crate::client::{ClientArgs, Failures, find_client_error};
@@ -44,12 +44,12 @@ impl ChangeArgs {
         name: &str,
         arguments: &impl Serialize,
         operands: &[T],
-        run_operand: impl AsyncFn(StepRunner<'_>, &T) -> anyhow::Result<()>,
+        run_operand: impl AsyncFn(&mut StepRunner<'_>, &T) -> anyhow::Result<()>,
     ) -> anyhow::Result<ExitCode> {
         let mut runner = self.create_runner(name, arguments)?;
         self.client.run_with_client(async |client| {
             for (index, operand) in operands.iter().enumerate() {
-                let result = run_operand(runner.start_step(client, index), operand).await;
+                let result = run_operand(&mut runner.start_operand(client, index), operand).await;
                 runner.failures.check_result(result);
             }
             Ok(runner.failures.get_exit_code())
@@ -58,41 +58,64 @@ impl ChangeArgs {
 }
 
 impl ChangeRunner {
-    pub(super) fn start_step<'a>(&'a mut self, client: &'a Client, index: usize) -> StepRunner<'a> {
-        StepRunner { client, request_file: self.request_file.as_mut(), index }
+    pub(super) fn start_operand<'a>(
+        &'a mut self,
+        client: &'a Client,
+        operand_index: usize,
+    ) -> StepRunner<'a> {
+        let request_file = self.request_file.as_mut();
+        StepRunner { client, request_file, operand_index, step_count: 0, created_node: None }
     }
 }
 
-/// Performs the one change of one operand.
+/// Performs the changes of one operand.
 pub(super) struct StepRunner<'a> {
     pub client: &'a Client,
     request_file: Option<&'a mut RequestFile>,
-    index: usize,
+    operand_index: usize,
+    step_count: usize,
+    /// What an earlier step has created.
+    pub created_node: Option<Node>,
 }
 
 impl StepRunner<'_> {
     /// Applies the change that `plan` returns, if any. A saved step replaces `plan`, whose
     /// lookups could give another change now; so `plan` may make only idempotent changes itself.
     pub(super) async fn apply_change(
-        self,
+        &mut self,
         plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
     ) -> anyhow::Result<()> {
-        let Some(request_file) = self.request_file else {
-            return apply_unsaved_change(self.client, plan).await;
+        let key = format!("{}.{}", self.operand_index, self.step_count);
+        self.step_count += 1;
+        let output = match &mut self.request_file {
+            Some(request_file) => apply_saved_change(self.client, request_file, key, plan).await?,
+            None => apply_unsaved_change(self.client, plan).await?,
         };
-        let step = match request_file.get_step(self.index) {
-            Some(step) => step,
-            None => {
-                let step = create_step(self.client, plan().await).await?;
-                request_file.save_step(self.index, step.clone())?;
-                step
-            }
-        };
-        Ok(match step {
-            Step::Request(request) => self.client.submit_request(&request).await.map(drop),
-            Step::Finished(result) => result.map_err(Error::from),
-        }?)
+        if let ChangeOutput::Created { node, .. } = output {
+            self.created_node = Some(node);
+        }
+        Ok(())
     }
+}
+
+async fn apply_saved_change(
+    client: &Client,
+    request_file: &mut RequestFile,
+    key: String,
+    plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
+) -> anyhow::Result<ChangeOutput> {
+    let step = match request_file.get_step(&key) {
+        Some(step) => step,
+        None => {
+            let step = create_step(client, plan().await).await?;
+            request_file.save_step(key, step.clone())?;
+            step
+        }
+    };
+    Ok(match step {
+        Step::Request(request) => client.submit_request(&request).await?.output,
+        Step::Finished(result) => result.map(|()| ChangeOutput::Done).map_err(Error::from)?,
+    })
 }
 
 async fn create_step(
@@ -112,7 +135,7 @@ async fn create_step(
 async fn apply_unsaved_change(
     client: &Client,
     plan: impl AsyncFn() -> anyhow::Result<Option<Change>>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ChangeOutput> {
     let mut failed_change = None;
     while let Some(change) = plan().await? {
         if failed_change.as_ref() == Some(&change) {
@@ -121,8 +144,8 @@ async fn apply_unsaved_change(
         match client.change(change.clone()).await {
             // A rename may have replaced an inode after its lookup, while the path existed.
             Err(Error::Errno(Errno::ENOENT)) => failed_change = Some(change),
-            result => return Ok(result.map(drop)?),
+            result => return Ok(result?.output),
         }
     }
-    Ok(())
+    Ok(ChangeOutput::Done)
 }

@@ -7,8 +7,8 @@ use serde::Serialize;
 use varve_client::{Client, Error, PathChange, Symlinks};
 use varve_proto::limits::{MAX_SERVER_COUNT, MAX_SYMLINK_DEPTH};
 use varve_proto::{
-    AttributeChanges, Change, Errno, FileKind, LayoutRequest, NewFile, Node, ServerId, ServerSet,
-    TimeChange,
+    AttributeChanges, Change, Errno, FileKind, LayoutRequest, MODE_SETGID, MODE_SETUID, NewFile,
+    Node, ServerId, ServerSet, TimeChange,
 };
 
 use super::change_runner::{ChangeArgs, StepRunner};
@@ -63,7 +63,7 @@ pub(super) fn run_mkdir(args: MkdirArgs) -> anyhow::Result<ExitCode> {
 async fn make_directory(
     args: &MkdirArgs,
     umask: u16,
-    step: StepRunner<'_>,
+    step: &mut StepRunner<'_>,
     path: &VarvePath,
 ) -> anyhow::Result<()> {
     let client = step.client;
@@ -89,7 +89,14 @@ async fn make_directory(
     if args.parents && has_errno(&result, Errno::EEXIST) && is_directory().await? {
         return Ok(());
     }
-    result.map_err(|error| args.explain_error(client, error))
+    result.map_err(|error| args.explain_error(client, error))?;
+
+    // As in Linux, mkdir itself ignores the set-ID bits.
+    if let Some(node) = step.created_node.filter(|_| mode & (MODE_SETUID | MODE_SETGID) != 0) {
+        let changes = AttributeChanges { mode: Some(mode), ..Default::default() };
+        step.apply_change(async || Ok(Some(Change::SetAttributes { node, changes }))).await?;
+    }
+    Ok(())
 }
 
 impl MkdirArgs {

@@ -50,7 +50,7 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
         let walker = TreeWalker::new(clients, Arc::new(Remover), runner.failures.clone());
         for (index, path) in args.paths.iter().enumerate() {
             let plan = async || plan_removal(&clients[0], &walker, &args, path).await;
-            let result = runner.start_step(&clients[0], index).apply_change(plan).await;
+            let result = runner.start_operand(&clients[0], index).apply_change(plan).await;
             let result = ignore_errno(result, Errno::ENOENT, args.force);
             walker.check_result(result.with_context(|| format!("cannot remove '{path}'")));
         }
@@ -106,23 +106,16 @@ impl Visitor for Remover {
 }
 
 pub(super) fn run_rmdir(args: RmdirArgs) -> anyhow::Result<ExitCode> {
-    let mut runner = args.change.create_runner("rmdir", &args)?;
-    args.change.client.run_with_client(async |client| {
-        let mut step_count = 0;
-        for path in &args.paths {
-            let get_parent = |path: &VarvePath| path.split_last().0.filter(|_| args.parents);
-            let chain: Vec<_> = std::iter::successors(Some(path.clone()), get_parent).collect();
-            for (index, path) in (step_count..).zip(&chain) {
-                let rmdir = || PathChange::Rmdir { path: &path.0 };
-                let plan = async || Ok(Some(client.resolve_change(rmdir()).await?));
-                let result = runner.start_step(client, index).apply_change(plan).await;
-                let result = result.with_context(|| format!("cannot remove directory '{path}'"));
-                if runner.failures.check_result(result).is_none() {
-                    break;
-                }
-            }
-            step_count += chain.len();
+    args.change.run_operands("rmdir", &args, &args.paths, async |step, path| {
+        let client = step.client;
+        let get_parent = |path: &VarvePath| path.split_last().0.filter(|_| args.parents);
+        for path in std::iter::successors(Some(path.clone()), get_parent) {
+            let plan = async || {
+                Ok(Some(client.resolve_change(PathChange::Rmdir { path: &path.0 }).await?))
+            };
+            let result = step.apply_change(plan).await;
+            result.with_context(|| format!("cannot remove directory '{path}'"))?;
         }
-        Ok(runner.failures.get_exit_code())
+        Ok(())
     })
 }

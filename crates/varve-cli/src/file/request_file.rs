@@ -15,7 +15,7 @@ use varve_proto::Errno;
 const REQUEST_FILE_VERSION: u32 = 1;
 const MAX_REQUEST_FILE_BYTES: u64 = 64 << 20;
 
-/// One operand's part of a command.
+/// One change of a command.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Step {
@@ -29,7 +29,8 @@ struct Contents {
     version: u32,
     /// The command's name and arguments, without the connection options.
     command: Value,
-    steps: BTreeMap<usize, Step>,
+    /// The key is the index of the operand, a dot, and the index of the step.
+    steps: BTreeMap<String, Step>,
 }
 
 /// An open request file, locked against concurrent runs of the command.
@@ -57,13 +58,13 @@ impl RequestFile {
         Ok(Self { path: path.canonicalize()?, contents, locked_file })
     }
 
-    pub(super) fn get_step(&self, index: usize) -> Option<Step> {
-        self.contents.steps.get(&index).cloned()
+    pub(super) fn get_step(&self, key: &str) -> Option<Step> {
+        self.contents.steps.get(key).cloned()
     }
 
     /// Returns when the step is durable.
-    pub(super) fn save_step(&mut self, index: usize, step: Step) -> anyhow::Result<()> {
-        self.contents.steps.insert(index, step);
+    pub(super) fn save_step(&mut self, key: String, step: Step) -> anyhow::Result<()> {
+        self.contents.steps.insert(key, step);
         self.replace_file().with_context(|| format!("cannot save request file {:?}", self.path))
     }
 

@@ -4,11 +4,11 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
-use varve_cluster::testing::{CommandOutput, TestCluster};
+use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
 use varve_cluster::{ClusterSpecification, Signal};
 use varve_proto::ServerId;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
+use crate::support::PROGRAM;
 
 fn reserve_cluster() -> TestCluster {
     let specification = ClusterSpecification {
@@ -155,9 +155,7 @@ fn an_occupied_port_is_named() {
     assert_eq!(cluster.get_directory().read_dir().unwrap().count(), 0);
 
     drop(listener);
-    varve_cluster::testing::wait_until("the port is free", || {
-        run_start(&cluster).exit_code == Some(0)
-    });
+    wait_until("the port is free", || run_start(&cluster).exit_code == Some(0));
     run_stop(&cluster).expect_success();
     let _listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
     run_start(&cluster).expect_failure(1, &["metadata server 1", &port.to_string(), "in use"]);

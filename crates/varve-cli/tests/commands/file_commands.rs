@@ -10,24 +10,7 @@ use varve_cluster::Signal;
 use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
 use varve_proto::ServerId;
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
-
-fn run_line(cluster: &TestCluster, line: &str) -> CommandOutput {
-    cluster.run_command(line.split(' '))
-}
-
-#[track_caller]
-fn run_lines(cluster: &TestCluster, lines: &[&str]) {
-    for line in lines {
-        run_line(cluster, line).expect_success();
-    }
-}
-
-fn sort_lines(text: &str) -> Vec<&str> {
-    let mut lines: Vec<_> = text.lines().collect();
-    lines.sort_unstable();
-    lines
-}
+use crate::support::{PROGRAM, run_line, run_lines, sort_lines};
 
 /// Relative paths, so that each line also runs in a local directory.
 const SCRIPT: &str = "\

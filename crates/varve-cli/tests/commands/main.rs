@@ -1,0 +1,11 @@
+//! End-to-end tests of the command line, against real server processes.
+
+mod administration;
+mod bad_input;
+mod cluster_control;
+mod file_commands;
+mod formats;
+mod main_job;
+mod monitoring;
+mod support;
+mod trees;

@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Tests each way to install the committed code: cargo install, the Debian package, and the crates
+# of the client library. It needs root or sudo, and installs nothing outside its own namespaces.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+checkout=$PWD
+
+scripts/install-packages.sh dpkg-dev fuse3 iproute2 man-db systemd
+work_directory=$(mktemp --directory)
+trap 'rm -rf "$work_directory"' EXIT
+
+# The checkout's target directory already has the dependencies, RocksDB among them.
+cargo install --locked --git "file://$checkout" --rev "$(git rev-parse HEAD)" \
+    --root "$work_directory" --target-dir "${CARGO_TARGET_DIR:-target}" varve-cli
+export VARVE=$work_directory/bin/varve
+install -D -t "$work_directory/scripts" scripts/demo.sh
+"$work_directory/scripts/demo.sh" --processes 128 --clients 8 --duration 2
+
+package_path=$(packaging/build-deb.sh "$work_directory")
+unshare=(unshare --mount --net --pid --kill-child --mount-proc)
+[[ $EUID -eq 0 ]] || unshare=(sudo "${unshare[@]}")
+"${unshare[@]}" packaging/test-deb.sh "$package_path"
+
+cargo package --locked --allow-dirty -p varve-proto -p varve-net -p varve-client
+echo "All ways to install work."
