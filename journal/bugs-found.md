@@ -9,3 +9,5 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | Transactions that waited for one slow or dead participant held window slots of all their participants, so operations on healthy servers were refused (P5). | Seed 10648, with a window of 1 | A vote, or a promise after a restart, frees that peer's slot until the outcome. | `slow_participant_does_not_fill_the_window_of_another`, `undecidable_transactions_do_not_fill_the_window_of_a_live_participant` |
 | A stripe's version was a sum of hashes of transaction IDs, but the ID of a record lost in a crash is used again. A listing that spanned the crash took the stripe for unchanged and returned a state that never existed (P3). | Review; 20,000 seeds had not found it | The hash includes the transaction's time. | `stripe_version_that_a_crash_undid_does_not_return` |
 | A server on a disk from another format of the cluster presented its memory of its peers, which stopped every healthy server and then served alone. | Scripted test | A serving server acts on such evidence only from a peer that has passed its own check. | `foreign_disk_stops_its_own_server_and_no_other` |
+| A rename into a handle of the root with an empty server set had a step that no server performed. It removed the source entry and orphaned the file (P2). | Client frame fuzzing | Planning refuses a step without servers. | `rename_into_a_root_handle_without_servers_loses_no_file` |
+| A participant prepared a chmod of a stripe that it lacked, as after a lost disk, and then panicked at the commit and at every replay. Malformed records from a peer could do the same. | Peer frame fuzzing | A participant refuses every record that it could not apply. | `chmod_of_a_directory_that_lacks_a_stripe_stops_no_server`, `fuzzing::peer_frames_cause_no_panic` |

@@ -83,13 +83,6 @@ impl Server {
                 return RepairStatus::Pending;
             }
         }
-        // Clients validate these two against an existing stripe before they plan them.
-        if let Action::SetDirectoryAttributes { directory, .. }
-        | Action::SetDirectoryXattrs { directory, .. } = action
-            && !self.namespace.has_cached_stripe(*directory)
-        {
-            return RepairStatus::Refused;
-        }
         if self.leases.revoke_for_record(&record, self.id, now, &mut self.outbox).is_some() {
             return RepairStatus::Pending;
         }

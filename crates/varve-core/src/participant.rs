@@ -1,13 +1,16 @@
 //! A transaction on a participant other than its coordinator, from the record to the vote.
 
-use varve_namespace::{Action, StoreKey, ValidationContext};
-use varve_proto::{MonotonicTime, ServerId};
+use varve_namespace::{Action, Objection, StoreKey, ValidationContext};
+use varve_proto::{Errno, MonotonicTime, ServerId};
 use varve_txn::coverage::record_mark;
 use varve_txn::{Conflict, LockMode, LockSet, Release};
 
 use crate::message::RefusalCause;
 use crate::task::Task;
 use crate::{PeerMessage, ProtocolError, Server, TransactionRecord};
+
+/// Above the steps of any operation.
+const MAX_STEP_COUNT: usize = 32;
 
 pub(crate) struct PrepareTask {
     record: TransactionRecord,
@@ -38,6 +41,11 @@ impl Server {
             return Err(ProtocolError::Invalid(
                 "a transaction record does not name its sender and its receiver",
             ));
+        }
+        if record.steps.len() > MAX_STEP_COUNT
+            || record.iterate_steps(self.id).any(|(_, step)| step.action.is_local())
+        {
+            return Err(ProtocolError::Invalid("a transaction record has steps of no operation"));
         }
         self.attempt_prepare(PrepareTask { record, arrival_time: self.now.monotonic }, Some(bytes));
         Ok(())
@@ -105,6 +113,11 @@ impl Server {
                 return Err(Obstacle::Refusal(RefusalCause::Objection { step_index, objection }));
             }
         }
+        // Replay applies what is prepared, so a record that cannot be applied would stop every start.
+        if let Some(step_index) = find_interfering_step(&task.record, self.id) {
+            let objection = Objection::Errno(Errno::EIO);
+            return Err(Obstacle::Refusal(RefusalCause::Objection { step_index, objection }));
+        }
         if self
             .leases
             .revoke_for_record(&task.record, self.id, self.now.monotonic, &mut self.outbox)
@@ -134,6 +147,15 @@ impl Server {
         };
         task.arrival_time + timeout
     }
+}
+
+/// Returns a step of `server` whose precondition an earlier step may invalidate.
+#[inline]
+fn find_interfering_step(record: &TransactionRecord, server: ServerId) -> Option<usize> {
+    record.iterate_steps(server).skip(1).find_map(|(index, step)| {
+        let mut earlier = record.iterate_steps(server).take_while(|&(other, _)| other < index);
+        earlier.any(|(_, other)| other.action.interferes_with(&step.action)).then_some(index)
+    })
 }
 
 fn has_two_entries_in_one_directory(record: &TransactionRecord) -> bool {

@@ -161,6 +161,36 @@ impl Action {
         }
     }
 
+    /// Returns whether only a coordinator performs the action, on its own state.
+    #[inline]
+    pub fn is_local(&self) -> bool {
+        matches!(
+            self,
+            Self::PutInode { .. }
+                | Self::LowerRank { .. }
+                | Self::SetQueueEntry { .. }
+                | Self::RemoveInode { .. }
+                | Self::Repair(_)
+        )
+    }
+
+    /// Returns whether applying one action can invalidate the precondition of the other.
+    pub fn interferes_with(&self, other: &Self) -> bool {
+        let [locks, other_locks] = [self, other].map(|action| {
+            let mut locks = LockSet::default();
+            match action {
+                Self::RequireOwner { .. } => {}
+                Self::SetEntry { old, new, .. } if old == new => {}
+                _ => action.add_locks(&mut locks),
+            }
+            locks
+        });
+        locks.iter().any(|(key, mode)| {
+            let mut shared = other_locks.iter().filter(|(other_key, _)| *other_key == key);
+            shared.any(|(_, other_mode)| mode.max(other_mode) == LockMode::Exclusive)
+        })
+    }
+
     /// Returns the key that must be cached when the action is applied.
     pub fn get_modified_key(&self) -> Option<StoreKey> {
         match self {

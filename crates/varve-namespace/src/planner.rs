@@ -249,6 +249,10 @@ impl Planner<'_> {
     ) -> Result<(), Interruption> {
         let step = Step { servers, action, expected_errno: None };
         let server = self.get_server();
+        if servers.is_empty() {
+            // Only a forged handle has no server, and no server would reject it.
+            return Err(Errno::ESTALE.into());
+        }
         if servers.contains(server) {
             step.action.add_locks(&mut self.locks);
             match self

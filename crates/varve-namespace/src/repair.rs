@@ -65,10 +65,6 @@ impl Repair {
 }
 
 impl Namespace {
-    pub fn has_cached_stripe(&mut self, directory: InodeId) -> bool {
-        matches!(self.cache.get_value(StripeKey(directory)), Ok(Some(_)))
-    }
-
     pub(crate) fn validate_repair(&mut self, repair: &Repair) -> Result<(), ReadError> {
         let is_valid = match repair {
             Repair::CreateStripe(stripe) => {

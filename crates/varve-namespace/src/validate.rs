@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use varve_proto::limits::MAX_LINK_COUNT;
 use varve_proto::{ACCESS_WRITE, Credentials, Errno, MODE_STICKY, Node, Permissions};
 
+use crate::cache::StripeKey;
 use crate::{Action, Namespace, ReadError, Step, StoreKey};
 
 /// Why a precondition does not hold.
@@ -88,7 +89,9 @@ impl Namespace {
                 _ => {}
             },
             Action::DropLink { file } => {
-                self.get_inode(*file)?;
+                if self.get_inode(*file)?.link_count == 0 {
+                    return Err(Errno::ENOENT.into());
+                }
             }
             Action::CreateDirectory(_) => context.check_space()?,
             Action::RemoveDirectory { directory } => {
@@ -111,8 +114,10 @@ impl Namespace {
             Action::Repair(repair) => self.validate_repair(repair)?,
             Action::RequireOwner { node } => self.get_permissions(node)?.check_owner(caller)?,
             // The coordinator has checked these against its own stripe, under the same lock.
-            Action::SetDirectoryAttributes { .. } | Action::SetDirectoryXattrs { .. } => {
-                self.pin_modified_key(action)?
+            // Another stripe is missing only in a damaged cluster.
+            Action::SetDirectoryAttributes { directory, .. }
+            | Action::SetDirectoryXattrs { directory, .. } => {
+                self.cache.get_value(StripeKey(*directory))?.ok_or(Errno::EIO)?;
             }
             Action::PutInode { .. } | Action::SetQueueEntry { .. } | Action::RemoveInode { .. } => {
             }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use varve_core::{Server, ServerState, Settings, StoreReader};
+use varve_core::{Server, Settings};
 use varve_proto::{ServerId, ServerSet};
 
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT};
 use crate::disk::Disk;
 use crate::fault::Fault;
+use crate::online_fsck::run_fsck;
 use crate::server::ExitCause;
 
 impl Cluster {
@@ -108,9 +109,7 @@ impl Cluster {
                     .map_or(Ok(()), |id| Err(format!("server {id} has no new checkpoint")))
             });
         }
-        let stores: Vec<&dyn StoreReader> =
-            servers.iter().map(|id| &self.get_disk(id).store as &dyn StoreReader).collect();
-        let _ = (stores, ServerState::read_from_store);
+        run_fsck(servers.iter().map(|id| &self.get_disk(id).store));
     }
 
     /// Starts server `id` on `disk`, which lacks something that a connected peer has seen. It must

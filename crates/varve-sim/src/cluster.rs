@@ -95,6 +95,15 @@ impl Cluster {
         self.servers[id.to_index()].get_server()
     }
 
+    /// Calls `update` in an iteration of the server's event loop, unless it is down or paused.
+    pub fn update_server<T>(
+        &mut self,
+        id: ServerId,
+        update: impl FnOnce(&mut Server) -> T,
+    ) -> Option<T> {
+        self.servers[id.to_index()].update_server(update, &mut self.environment)
+    }
+
     /// The server must be running.
     pub fn get_status(&self, id: ServerId) -> ServerStatus {
         match self.get_server(id) {

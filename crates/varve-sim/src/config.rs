@@ -25,6 +25,8 @@ pub struct ClusterConfig {
     /// Bound on the error of each machine's clock rate, in parts per million.
     pub max_drift_ppm: i32,
     pub segment_bytes: u32,
+    /// Whether logs are checked against each other, which a test that forges messages turns off.
+    pub is_auditing: bool,
     pub is_tracing: bool,
 }
 
@@ -41,6 +43,7 @@ impl ClusterConfig {
             pacing_delay: Duration::ZERO,
             max_drift_ppm: 0,
             segment_bytes: 16 << 10,
+            is_auditing: true,
             is_tracing: false,
         }
     }

@@ -50,6 +50,12 @@ impl Environment {
         }
     }
 
+    pub(crate) fn observe_durable_records(&mut self, server: ServerId, records: &[u8]) {
+        if self.config.is_auditing {
+            self.audit.observe_records(server, records);
+        }
+    }
+
     /// Prints a packet as it is received.
     pub(crate) fn trace_packet(&self, source: Machine, destination: Machine, packet: &Packet) {
         if self.scheduler.is_tracing {

@@ -17,6 +17,7 @@ mod event_queue;
 mod fault;
 mod injector;
 mod network;
+mod online_fsck;
 mod probe;
 mod random;
 mod run;

@@ -1,5 +1,7 @@
 //! The command line of the simulator.
 
+mod seeded_bugs;
+
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Instant;
@@ -30,6 +32,17 @@ enum Command {
     },
     /// Run one seed, and print every message, log record and fault.
     Replay { seed: u64 },
+    /// Build the simulator with each bug of seeded-bugs.toml. Exits 1 if one is not caught.
+    SeededBugs {
+        /// The bugs to check [default: all].
+        names: Vec<String>,
+        /// The count of seeds within which each must be caught.
+        #[arg(long, default_value_t = 100_000)]
+        count: u64,
+        /// The count of threads [default: one for each core].
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+    },
 }
 
 fn print_report(report: &CampaignReport, start_time: Instant) {
@@ -51,19 +64,25 @@ fn print_report(report: &CampaignReport, start_time: Instant) {
     );
 }
 
-fn main() -> ExitCode {
-    match Command::parse() {
+fn choose_thread_count(requested: Option<NonZeroUsize>) -> usize {
+    requested.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let has_passed = match Command::parse() {
         Command::Run { start, count, threads, max_failures } => {
-            let threads = threads.or_else(|| std::thread::available_parallelism().ok());
             let (seeds, start_time) = (start..start.saturating_add(count), Instant::now());
-            let report =
-                run_campaign(seeds, threads.map_or(1, NonZeroUsize::get), max_failures.get());
+            let report = run_campaign(seeds, choose_thread_count(threads), max_failures.get());
             print_report(&report, start_time);
-            ExitCode::from(u8::from(!report.failures.is_empty()))
+            report.failures.is_empty()
         }
         Command::Replay { seed } => {
             println!("seed {seed} passed: {:?}", run_seed(seed, true));
-            ExitCode::SUCCESS
+            true
         }
-    }
+        Command::SeededBugs { names, count, threads } => {
+            seeded_bugs::check_seeded_bugs(&names, count, choose_thread_count(threads))?
+        }
+    };
+    Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -16,6 +16,7 @@ use crate::config::ClusterConfig;
 use crate::disk::Disk;
 use crate::fault::Fault;
 use crate::injector::Injector;
+use crate::online_fsck::OnlineFsck;
 use crate::probe::Probe;
 use crate::random::RandomExt;
 use crate::scheduler::trace;
@@ -41,6 +42,7 @@ struct Run {
     /// `None` if the workload uses the root itself, where it would interfere.
     probe: Option<Probe>,
     tasks: Vec<Task<bool>>,
+    fsck: Option<OnlineFsck>,
 }
 
 /// Runs `seed`, and panics on any violation.
@@ -110,7 +112,7 @@ impl Run {
             .await;
             (recorder, Rc::new(workload.expect("the cluster is healthy")), probe)
         });
-        Self { random, cluster, recorder, workload, probe, tasks: Vec::new() }
+        Self { random, cluster, recorder, workload, probe, tasks: Vec::new(), fsck: None }
     }
 
     fn draw_server(&mut self) -> ServerId {
@@ -126,6 +128,15 @@ impl Run {
         }));
     }
 
+    fn advance_fsck(&mut self) {
+        let server = self.draw_server();
+        if let Some(fsck) = self.fsck.take_if(|fsck| fsck.advance_cut(&mut self.cluster, server)) {
+            fsck.end_cut(&mut self.cluster);
+        } else if self.fsck.is_none() && self.random.draw_one_in(200) {
+            self.fsck = OnlineFsck::begin_cut(&mut self.cluster, self.random.u64(..));
+        }
+    }
+
     /// Returns as soon as the last operation has started, so that the next phase interrupts some.
     fn run_workload(&mut self, injector: &mut Injector) {
         let concurrency = self.random.draw_from(&[2, 4, 6, 8]);
@@ -138,6 +149,7 @@ impl Run {
             let limit = if now >= stall_time { concurrency * 2 } else { concurrency };
             if now >= start_time && self.tasks.len() < limit {
                 self.start_operation();
+                self.advance_fsck();
                 remaining_count -= 1;
                 stall_time = now + STALL_TIMEOUT;
                 if self.random.draw_one_in(150) {
@@ -152,6 +164,9 @@ impl Run {
                 wake_times.fold(injector.get_next_time(), Ord::min).min(now + STALL_TIMEOUT),
             );
             injector.inject_faults(&mut self.cluster);
+        }
+        if let Some(fsck) = self.fsck.take() {
+            fsck.end_cut(&mut self.cluster);
         }
         let config = self.cluster.get_config();
         let max_delay = (config.disk_latency + config.network_latency) * 8;

@@ -147,6 +147,21 @@ impl ServerMachine {
         }
     }
 
+    pub(crate) fn update_server<T>(
+        &mut self,
+        update: impl FnOnce(&mut Server) -> T,
+        environment: &mut Environment,
+    ) -> Option<T> {
+        let mut output = None;
+        if self.deferred_events.is_none() {
+            self.run_process(environment, |process, _, _| {
+                output = Some(update(&mut process.server));
+                Ok(())
+            });
+        }
+        output
+    }
+
     pub(crate) fn read_socket(&mut self, socket: SocketId, environment: &mut Environment) {
         let Environment { scheduler, network, .. } = environment;
         if self.process.is_none() {

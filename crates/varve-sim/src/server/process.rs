@@ -79,7 +79,7 @@ impl Process {
         let mut replay = Replay::load_checkpoint(config, store)?;
         let start = replay.get_position();
         let log = LogWriter::open(host.disk.log.clone(), start, |records| {
-            environment.audit.observe_records(host.id, records);
+            environment.observe_durable_records(host.id, records);
             replay.apply_records(records, store).map_err(Box::<dyn Error>::from)
         })?;
         trace!(
@@ -176,7 +176,7 @@ impl Process {
         self.is_writing_log = false;
         let position = result.map_err(|error| ExitCause::LogFailed(error.to_string()))?;
         trace!(environment.scheduler, "server {} log is durable at {}", host.id, position.0);
-        environment.audit.observe_records(host.id, &self.log_batch);
+        environment.observe_durable_records(host.id, &self.log_batch);
         self.server.handle_log_durable(position);
         Ok(())
     }

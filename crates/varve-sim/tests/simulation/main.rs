@@ -2,6 +2,7 @@
 
 mod crash_points;
 mod disks;
+mod fuzzing;
 mod isolation;
 mod leases;
 mod races;

@@ -1,6 +1,7 @@
 //! One test for each bug that the simulator or a review has found. See `journal/bugs-found.md`.
 
-use varve_proto::{Name, ServerId};
+use varve_namespace::{StoreKey, WriteBatch};
+use varve_proto::{DirectoryHandle, Errno, Name, ServerId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 
 use crate::support::*;
@@ -122,4 +123,37 @@ fn foreign_disk_stops_its_own_server_and_no_other() {
         cluster.check_disk_refusal(id, other_cluster.get_disk(id).copy_disk());
         cluster.finish_scenario();
     }
+}
+
+#[test]
+fn rename_into_a_root_handle_without_servers_loses_no_file() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[2]);
+    cluster.create_file("/parent/file");
+    let tree = cluster.read_tree();
+    let forged = DirectoryHandle::create_root(0);
+    assert_eq!(
+        cluster.run_change(build_rename((parent, "file"), (forged, "file"))),
+        Err(Errno::ESTALE.into())
+    );
+    assert_eq!(cluster.read_tree(), tree);
+}
+
+#[test]
+fn chmod_of_a_directory_that_lacks_a_stripe_stops_no_server() {
+    let mut cluster = start_cluster(3);
+    let directory = cluster.create_directory("/directory", &[0, 2]);
+    cluster.wait_until_settled();
+    cluster.write_checkpoint(ServerId(2));
+    cluster.apply_fault(Fault::KillServer(ServerId(2)));
+    let (mut disk, mut deletion) =
+        (cluster.get_disk(ServerId(2)).copy_disk(), WriteBatch::default());
+    deletion.push_write::<()>(&StoreKey::Stripe(directory.inode), None);
+    disk.store.apply_writes(&deletion);
+    cluster.replace_disk(ServerId(2), disk);
+    cluster.apply_fault(Fault::StartServer(ServerId(2)));
+
+    let result = cluster.run_task(0, async |client| client.chmod("/directory", 0o700).await);
+    assert_eq!(result, Err(Errno::EIO.into()));
+    cluster.wait_until_settled();
 }

@@ -21,6 +21,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "duplicate_joined_running_request",
     "freeze_avoided_for_slow_stripe",
     "freeze_failed",
+    "fsck_saw_half_applied_transaction",
     "in_doubt_after_restart",
     "late_prepare_ignored",
     "listing_evicted",

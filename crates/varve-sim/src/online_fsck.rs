@@ -1,0 +1,89 @@
+//! fsck of a consistent cut, taken while the workload and the faults go on.
+
+use varve_check::fsck::check_stores;
+use varve_core::{CutState, StoreReader};
+use varve_proto::{DirectoryHandle, ServerId};
+use varve_txn::coverage::record_mark;
+
+use crate::cluster::Cluster;
+use crate::disk::MemoryStore;
+
+/// Panics if `stores`, one for each server, hold a damaged namespace.
+pub(crate) fn run_fsck<'a>(stores: impl Iterator<Item = &'a MemoryStore>) {
+    let stores: Vec<_> = stores.map(|store| store as &dyn StoreReader).collect();
+    let report = check_stores(&stores, DirectoryHandle::create_root(stores.len()))
+        .expect("the stores are readable");
+    assert!(report.fault_count == 0, "fsck found {:?}", report.findings);
+    if report.half_applied_count > 0 {
+        record_mark("fsck_saw_half_applied_transaction");
+    }
+}
+
+/// The steps of `varve fsck`, with a request to one server at a time.
+pub(crate) struct OnlineFsck {
+    id: u64,
+    /// Each server's count of starts. A restart ends the attempt, as it ends the command's connection.
+    generations: Vec<u64>,
+    are_all_ready: bool,
+    stores: Vec<Option<MemoryStore>>,
+}
+
+impl OnlineFsck {
+    /// Returns `None` if a server is down or paused.
+    pub(crate) fn begin_cut(cluster: &mut Cluster, id: u64) -> Option<Self> {
+        let generations = cluster.servers.iter().map(|machine| machine.host.generation).collect();
+        let fsck = Self {
+            id,
+            generations,
+            are_all_ready: false,
+            stores: vec![None; cluster.servers.len()],
+        };
+        let mut servers = cluster.get_all_servers().iter();
+        if servers.all(|server| {
+            cluster.update_server(server, |server| server.begin_cut(id)) == Some(true)
+        }) {
+            return Some(fsck);
+        }
+        fsck.end_cut(cluster);
+        None
+    }
+
+    pub(crate) fn end_cut(self, cluster: &mut Cluster) {
+        for server in cluster.get_all_servers().iter() {
+            cluster.update_server(server, |server| server.end_cut(self.id));
+        }
+    }
+
+    fn get_state(&self, cluster: &Cluster, server: ServerId) -> CutState {
+        let machine = &cluster.servers[server.to_index()];
+        let process = machine
+            .get_server()
+            .filter(|_| machine.host.generation == self.generations[server.to_index()]);
+        process.map_or(CutState::Absent, |process| process.get_cut_state(self.id))
+    }
+
+    /// Takes one step on `server`. Returns whether the check has passed or was abandoned.
+    pub(crate) fn advance_cut(&mut self, cluster: &mut Cluster, server: ServerId) -> bool {
+        let mut states =
+            cluster.get_all_servers().iter().map(|server| self.get_state(cluster, server));
+        if states.clone().any(|state| state == CutState::Absent) {
+            return true;
+        }
+        let are_all_ready = states.all(|state| state == CutState::Ready);
+        self.are_all_ready |= are_all_ready;
+        match self.get_state(cluster, server) {
+            CutState::Ready if self.are_all_ready => {
+                cluster.update_server(server, |server| server.take_cut(self.id));
+            }
+            CutState::Written => {
+                self.stores[server.to_index()] = Some(cluster.get_disk(server).store.clone())
+            }
+            _ => {}
+        }
+        let is_complete = self.stores.iter().all(Option::is_some);
+        if is_complete {
+            run_fsck(self.stores.iter().flatten());
+        }
+        is_complete
+    }
+}

@@ -1,0 +1,144 @@
+//! Shows that the simulator can fail: builds it with one seeded bug at a time, in a temporary copy
+//! of the sources, and runs seeds until one fails.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+
+/// Characters of a failure's cause that the report shows.
+const CAUSE_LENGTH: usize = 90;
+
+#[derive(Deserialize)]
+struct Table {
+    bug: Vec<SeededBug>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SeededBug {
+    name: String,
+    /// Relative to `crates/`.
+    file: PathBuf,
+    old: String,
+    new: String,
+}
+
+impl SeededBug {
+    /// Returns the text of the bug's file under `workspace`, without and with the bug.
+    fn substitute_text(&self, workspace: &Path) -> Result<(String, String)> {
+        let path = workspace.join("crates").join(&self.file);
+        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+        let match_count = text.matches(&self.old).count();
+        ensure!(
+            match_count == 1,
+            "seeded bug {} no longer applies: {:?} occurs {match_count} times in {:?}",
+            self.name,
+            self.old,
+            self.file
+        );
+        let changed_text = text.replace(&self.old, &self.new);
+        Ok((text, changed_text))
+    }
+}
+
+fn load_bugs() -> Result<Vec<SeededBug>> {
+    Ok(toml::from_str::<Table>(include_str!("../seeded-bugs.toml"))?.bug)
+}
+
+fn get_workspace() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
+
+fn copy_workspace(destination: &Path) -> Result<()> {
+    let mut copy = Command::new("cp");
+    copy.current_dir(get_workspace())
+        .args(["-R", "Cargo.toml", "Cargo.lock", "crates"])
+        .arg(destination);
+    ensure!(copy.status()?.success(), "cannot copy the sources to {destination:?}");
+    Ok(())
+}
+
+/// Builds and runs the simulator in `workspace`. Returns the lowest failing seed and its cause.
+fn find_first_failure(
+    workspace: &Path,
+    seed_count: u64,
+    thread_count: usize,
+) -> Result<Option<(u64, String)>> {
+    let output = Command::new(env!("CARGO"))
+        .current_dir(workspace)
+        .env("CARGO_TARGET_DIR", workspace.join("target"))
+        .env("CARGO_INCREMENTAL", "1")
+        .args(["run", "--quiet", "--profile=simulation", "--package=varve-sim", "--", "run"])
+        .args([format!("--count={seed_count}"), format!("--threads={thread_count}")])
+        .output()
+        .context("cannot run cargo")?;
+    if output.status.success() {
+        return Ok(None);
+    }
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    let failure = stdout.split_once("\nseed ").and_then(|(_, text)| {
+        let (seed, text) = text.split_once(" failed: ")?;
+        // The first line holds the location of the panic.
+        Some((seed.parse().ok()?, text.lines().nth(1)?.chars().take(CAUSE_LENGTH).collect()))
+    });
+    match failure {
+        Some(failure) => Ok(Some(failure)),
+        None => bail!("the simulator did not run:\n{}", String::from_utf8_lossy(&output.stderr)),
+    }
+}
+
+/// Prints one table row for each bug whose name is in `names`, or for all if that is empty.
+/// Returns whether all were caught within `seed_count` seeds.
+pub(crate) fn check_seeded_bugs(
+    names: &[String],
+    seed_count: u64,
+    thread_count: usize,
+) -> Result<bool> {
+    let mut bugs = load_bugs()?;
+    if let Some(name) = names.iter().find(|name| bugs.iter().all(|bug| bug.name != **name)) {
+        bail!("seeded-bugs.toml has no bug named {name:?}");
+    }
+    bugs.retain(|bug| names.is_empty() || names.contains(&bug.name));
+    let copy = tempfile::tempdir()?;
+    copy_workspace(copy.path())?;
+
+    println!("| Seeded bug | First failing seed | Failure |\n|---|---|---|");
+    let (mut caught_count, mut highest_seed) = (0, 0);
+    for bug in &bugs {
+        let path = copy.path().join("crates").join(&bug.file);
+        let (text, changed_text) = bug.substitute_text(copy.path())?;
+        fs::write(&path, changed_text)?;
+        let failure =
+            find_first_failure(copy.path(), seed_count, thread_count).context(bug.name.clone())?;
+        fs::write(&path, text)?;
+        match failure {
+            Some((seed, cause)) => {
+                println!("| `{}` | {seed} | {cause} |", bug.name);
+                (caught_count, highest_seed) = (caught_count + 1, highest_seed.max(seed));
+            }
+            None => println!("| `{}` | none below {seed_count} | NOT CAUGHT |", bug.name),
+        }
+    }
+    // Otherwise a seed could have failed for another reason than its bug.
+    if let Some((seed, cause)) = find_first_failure(copy.path(), highest_seed + 1, thread_count)? {
+        bail!("seed {seed} fails without a seeded bug: {cause}");
+    }
+    println!("\n{caught_count} of {} seeded bugs were caught", bugs.len());
+    Ok(caught_count == bugs.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_seeded_bug_still_applies() {
+        let bugs = load_bugs().unwrap();
+        let errors: Vec<_> =
+            bugs.iter().filter_map(|bug| bug.substitute_text(&get_workspace()).err()).collect();
+        assert!(errors.is_empty(), "update crates/varve-sim/seeded-bugs.toml: {errors:#?}");
+    }
+}

@@ -1,0 +1,275 @@
+//! Malformed input, and well-formed input with absurd values, never stops or damages a server.
+
+mod generator;
+
+use serde::Serialize;
+use varve_core::{ConnectionId, LogRecord, PeerMessage, Replay, Server, TransactionRecord};
+use varve_proto::codec::{decode_next, decode_value, encode_value};
+use varve_proto::{
+    Change, ChangeBody, ClientMessage, Credentials, DataLayout, NewFile, Node, Query, RequestId,
+    ServerId, SessionId, TransactionId,
+};
+use varve_sim::{Cluster, ClusterConfig, Fault, decode_all};
+use varve_txn::{EngineMessage, Outcome};
+
+use self::generator::Generator;
+use crate::support::*;
+
+const SERVER_COUNT: u8 = 3;
+
+/// Set the environment variable `VARVE_FUZZ_SEEDS` for a longer run.
+fn get_seed_count() -> u64 {
+    std::env::var("VARVE_FUZZ_SEEDS").map_or(20, |text| text.parse().unwrap())
+}
+
+/// Returns a cluster with a small tree, and a generator that knows its handles and names.
+fn start_populated_cluster(seed: u64, is_auditing: bool) -> (Cluster, Generator) {
+    let mut config = ClusterConfig { is_auditing, ..ClusterConfig::new(SERVER_COUNT.into(), seed) };
+    config.settings.checkpoint_log_bytes = 10_000;
+    config.settings.cache.frozen_bytes = 0;
+    let (mut cluster, mut generator) = (Cluster::start_cluster(config), Generator::new(seed));
+    let layouts: [(&str, &[u8]); 4] =
+        [("/a", &[0]), ("/b", &[0, 1, 2]), ("/a/a", &[1]), ("/a/a/b", &[0, 2])];
+    for (path, servers) in layouts {
+        let directory = cluster.create_directory(path, servers);
+        let file = cluster.create_file(&format!("{path}/c"));
+        cluster
+            .run_change(Change::Link { file, parent: directory, name: create_name("d") })
+            .unwrap();
+        generator.add_known_value(Node::Directory(directory));
+        generator.add_known_value(directory.inode);
+        generator.add_known_value(Node::File(file));
+        generator.add_known_value(file);
+        generator.add_known_value(file.inode);
+        ["a", "b", "c", "e"]
+            .into_iter()
+            .for_each(|name| generator.add_known_value((directory, create_name(name))));
+    }
+    generator.add_known_value((
+        varve_proto::DirectoryHandle::create_root(SERVER_COUNT.into()),
+        create_name("a"),
+    ));
+    generator.add_known_value(create_name("user.name"));
+    generator.add_known_value(DataLayout::default());
+    generator.add_known_value(NewFile::OpenRegular { layout: DataLayout::default() });
+    cluster.run_task(0, async |client| client.close().await);
+    cluster.apply_fault(Fault::RestartClient(0));
+    cluster.wait_until_settled();
+    (cluster, generator)
+}
+
+fn restart_servers(cluster: &mut Cluster) {
+    for id in cluster.get_all_servers().iter() {
+        cluster.apply_fault(Fault::KillServer(id));
+        cluster.apply_fault(Fault::StartServer(id));
+        assert_eq!(cluster.get_exit_cause(id), None);
+    }
+}
+
+/// Returns a frame and the server that it is meant for.
+fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ServerId, Vec<u8>) {
+    let any_server = ServerId(generator.random.u8(..SERVER_COUNT));
+    let credentials = Credentials::new(
+        generator.random.choice([0, 0, 0, 1000, u32::MAX]).unwrap(),
+        0,
+        Vec::new(),
+    );
+    let (server, frame) = match generator.random.u32(..10) {
+        0 => (None, generator.generate_bytes(&[])),
+        1 => {
+            let bytes = generator.generate_bytes(&[]);
+            (
+                None,
+                decode_next::<ClientMessage>(&mut bytes.as_slice())
+                    .map_or(Vec::new(), |it| encode_value(&it)),
+            )
+        }
+        2..5 => {
+            let mut query: Query = generator.generate_variant();
+            if generator.random.bool() {
+                query = generator.mutate_value(&query);
+            }
+            (
+                query.get_servers().get_first(),
+                encode_value(&ClientMessage::Query { tag: 0, credentials, query }),
+            )
+        }
+        _ => {
+            let mut change: Change = generator.generate_variant();
+            if generator.random.bool() {
+                change = generator.mutate_value(&change);
+            }
+            let (server, body) =
+                (change.get_coordinator(), encode_value(&ChangeBody { credentials, change }));
+            let id =
+                RequestId { session: FUZZ_SESSION, slot: generator.random.u32(..64), sequence };
+            (Some(server), encode_value(&ClientMessage::Change { tag: 0, id, body: &body }))
+        }
+    };
+    (server.filter(|server| server.0 < SERVER_COUNT).unwrap_or(any_server), frame)
+}
+
+/// Above the small numbers that the generator favors, so that it is rarely closed.
+const FUZZ_SESSION: SessionId = SessionId(20);
+
+fn open_sessions(server: &mut Server) -> ConnectionId {
+    let connection = server.connect_client();
+    let frame =
+        encode_value(&ClientMessage::OpenSession { tag: 0 }).repeat(FUZZ_SESSION.0 as usize);
+    server.handle_client_frame(connection, &frame).unwrap();
+    connection
+}
+
+#[test]
+fn client_frames_cause_no_panic_and_no_damage() {
+    let (mut rejected_count, mut cross_server_count) = (0, 0);
+    for seed in 0..get_seed_count() {
+        let (mut cluster, mut generator) = start_populated_cluster(seed, true);
+        let servers = cluster.get_all_servers();
+        let connections: Vec<_> =
+            servers.iter().map(|id| cluster.update_server(id, open_sessions).unwrap()).collect();
+        let initial_count = cluster.get_audit().iterate_transactions().count();
+        for sequence in 1..2000 {
+            let (id, frame) = generate_client_frame(&mut generator, sequence);
+            let result = cluster.update_server(id, |server| {
+                server.handle_client_frame(connections[id.to_index()], &frame)
+            });
+            rejected_count += usize::from(result.expect("the server is running").is_err());
+            cluster.run_for(MILLISECOND / 2);
+        }
+        cluster.wait_until_settled();
+        cross_server_count += cluster.get_audit().iterate_transactions().count() - initial_count;
+        restart_servers(&mut cluster);
+        cluster.finish_scenario();
+    }
+    assert!(
+        rejected_count > 100 && cross_server_count > 100,
+        "{rejected_count}, {cross_server_count}"
+    );
+}
+
+/// The server that the peer test impersonates, and the one that receives its frames.
+const SENDER: ServerId = ServerId(1);
+const RECEIVER: ServerId = ServerId(0);
+
+fn send_peer_frame(cluster: &mut Cluster, message: &impl Serialize) {
+    let frame = encode_value(message);
+    cluster
+        .update_server(RECEIVER, |server| server.handle_peer_frame(SENDER, &frame))
+        .expect("the server is running")
+        .ok();
+}
+
+/// Returns one of `records` with mutated steps, as transaction `sequence` of the sender.
+fn generate_record(
+    generator: &mut Generator,
+    records: &[TransactionRecord],
+    sequence: u64,
+) -> TransactionRecord {
+    let mut record = generator.random.choice(records).unwrap().clone();
+    for step in &mut record.steps {
+        if generator.random.bool() {
+            step.action = generator.generate_variant();
+            step.servers = RECEIVER.into();
+        }
+    }
+    if generator.random.u32(..4) == 0 {
+        record.steps.extend_from_within(..1);
+    }
+    record.header.participants = collect_servers(&[0, 1]);
+    if generator.random.bool() {
+        record = generator.mutate_value(&record);
+    }
+    record.header.id = TransactionId { coordinator: SENDER, sequence };
+    record
+}
+
+fn run_forged_transaction(cluster: &mut Cluster, record: TransactionRecord, is_committed: bool) {
+    let (id, undecided_count) = (record.header.id, cluster.get_status(RECEIVER).undecided_count);
+    send_peer_frame(cluster, &PeerMessage::Prepare(record));
+    cluster.run_for(MILLISECOND * 5);
+    let is_prepared = cluster.get_status(RECEIVER).undecided_count > undecided_count;
+    let outcome = if is_prepared && is_committed { Outcome::Commit } else { Outcome::Abort };
+    send_peer_frame(cluster, &PeerMessage::Engine(EngineMessage::Outcome { id, outcome }));
+}
+
+/// A peer has a server's credentials, so what it commits is not damage. It must still be unable to
+/// crash the receiver, or to write a log that the receiver cannot replay.
+#[test]
+fn peer_frames_cause_no_panic() {
+    let (audited, _) = start_populated_cluster(0, true);
+    let records: Vec<_> =
+        audited.get_audit().iterate_transactions().map(|it| it.record.clone()).collect();
+    let mut prepared_count = 0;
+    for seed in 0..get_seed_count() {
+        let (mut cluster, mut generator) = start_populated_cluster(seed, false);
+        let initial_count = cluster.get_status(RECEIVER).counters.prepare_count;
+        // The sender stays reachable, and never sees the replies.
+        cluster.set_blocked(get_machine(RECEIVER.0), get_machine(SENDER.0), true);
+        cluster.apply_fault(Fault::KillServer(ServerId(2)));
+        for sequence in 1000..2000 {
+            match generator.generate_variant() {
+                // Evidence of an old disk stops the receiver on purpose.
+                PeerMessage::Heartbeat(heartbeat) if heartbeat.remembered.is_some() => {}
+                PeerMessage::Prepare(_) | PeerMessage::Heartbeat(_) | PeerMessage::Thaw { .. } => {
+                    let record = generate_record(&mut generator, &records, sequence);
+                    run_forged_transaction(&mut cluster, record, generator.random.bool());
+                }
+                PeerMessage::Engine(_) => match generator.generate_variant() {
+                    // So does a second outcome of one transaction.
+                    EngineMessage::Outcome { outcome: Outcome::Commit, .. } => {}
+                    message => send_peer_frame(&mut cluster, &PeerMessage::Engine(message)),
+                },
+                message => send_peer_frame(&mut cluster, &message),
+            }
+            cluster.run_for(MILLISECOND / 2);
+        }
+        prepared_count += cluster.get_status(RECEIVER).counters.prepare_count - initial_count;
+        cluster.apply_fault(Fault::KillServer(SENDER));
+        cluster.apply_fault(Fault::KillServer(RECEIVER));
+        cluster.apply_fault(Fault::StartServer(RECEIVER));
+        cluster.wait_until_connected(RECEIVER.into());
+    }
+    assert!(prepared_count > 100, "{prepared_count}");
+}
+
+#[test]
+fn undecodable_peer_frames_are_rejected_and_change_nothing() {
+    let (mut cluster, mut generator) = start_populated_cluster(0, true);
+    let tree = cluster.read_tree();
+    for _ in 0..20_000 {
+        let mut frame = generator.generate_bytes(&[]);
+        frame.truncate(generator.random.usize(1..frame.len()));
+        if decode_next::<PeerMessage>(&mut frame.as_slice()).is_err() {
+            let result =
+                cluster.update_server(RECEIVER, |server| server.handle_peer_frame(SENDER, &frame));
+            assert!(result.unwrap().is_err());
+        }
+    }
+    cluster.finish_scenario();
+    assert_eq!(cluster.read_tree(), tree);
+}
+
+#[test]
+fn log_records_decode_as_they_were_encoded_or_fail_the_start() {
+    let (cluster, mut generator) = start_populated_cluster(0, true);
+    let store = &cluster.get_disk(RECEIVER).store;
+    let config = varve_core::Config {
+        server: RECEIVER,
+        server_count: SERVER_COUNT.into(),
+        settings: Default::default(),
+    };
+    for _ in 0..2000 {
+        let record: LogRecord = generator.generate_variant();
+        let bytes = encode_value(&record);
+        assert_eq!(
+            decode_all::<LogRecord>(&bytes.repeat(2)).collect::<Vec<_>>(),
+            [record.clone(), record]
+        );
+
+        let truncated = &bytes[..generator.random.usize(1..bytes.len())];
+        assert!(decode_value::<LogRecord>(truncated).is_err());
+        let mut replay = Replay::load_checkpoint(config.clone(), store).unwrap();
+        assert!(replay.apply_records(truncated, store).is_err());
+    }
+}
