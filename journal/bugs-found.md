@@ -11,3 +11,5 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A server on a disk from another format of the cluster presented its memory of its peers, which stopped every healthy server and then served alone. | Scripted test | A serving server acts on such evidence only from a peer that has passed its own check. | `foreign_disk_stops_its_own_server_and_no_other` |
 | A rename into a handle of the root with an empty server set had a step that no server performed. It removed the source entry and orphaned the file (P2). | Client frame fuzzing | Planning refuses a step without servers. | `rename_into_a_root_handle_without_servers_loses_no_file` |
 | A participant prepared a chmod of a stripe that it lacked, as after a lost disk, and then panicked at the commit and at every replay. Malformed records from a peer could do the same. | Peer frame fuzzing | A participant refuses every record that it could not apply. | `chmod_of_a_directory_that_lacks_a_stripe_stops_no_server`, `fuzzing::peer_frames_cause_no_panic` |
+| A store snapshot at RocksDB's sequence number 0 lost deleted keys in compaction ([store.md](store.md)). | Unit test | Ingestion forces a positive sequence number. | `snapshot_is_unaffected_by_later_checkpoints_and_compaction` in `crates/varve-mds/src/store.rs` |
+| A server could not restart on a completely full disk, because RocksDB writes a manifest when it opens. | Filling a tmpfs under a running server | The server frees a reserve file before it opens the store. | `server_restarts_on_a_full_disk_permits_removal_and_recovers` in `crates/varve-mds/tests/runtime/full_disk.rs` |

@@ -15,12 +15,17 @@ use rocksdb::{
     DB, DBPinnableSlice, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options,
     ReadOptions, SstFileWriter,
 };
+use rustix::fs::{FallocateFlags, fallocate};
 use varve_core::{ScanVisitor, StoreReader};
 
 pub(crate) use workers::StoreWorkers;
 
 /// The file that a checkpoint is written to. RocksDB ignores this name.
 const STAGING_FILE_NAME: &str = "checkpoint.staging";
+/// Holds the space that RocksDB needs to open, so that a server can restart on a full disk.
+const RESERVE_FILE_NAME: &str = "reserved-space";
+const RESERVE_STEP_BYTES: u64 = 256 << 10;
+const RESERVE_STEP_COUNT: u64 = 16;
 
 pub(crate) struct Store {
     database: DB,
@@ -37,7 +42,13 @@ impl Store {
     }
 
     pub(crate) fn open(directory: &Path, cache_bytes: usize) -> Result<Self> {
-        Self::from_options(directory, options::create_options(cache_bytes)?)
+        let options = options::create_options(cache_bytes)?;
+        let reserve_path = directory.join(RESERVE_FILE_NAME);
+        remove_file_if_present(&reserve_path)?;
+        let store = Self::from_options(directory, options)?;
+        // On a full disk, a smaller reserve or none is no reason to stay down.
+        let _ = allocate_reserve(&reserve_path);
+        Ok(store)
     }
 
     fn from_options(directory: &Path, options: Options) -> Result<Self> {
@@ -53,10 +64,7 @@ impl Store {
         writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> io::Result<()> {
         // After a crash, the staging file may be a second link to a live table file.
-        match std::fs::remove_file(&self.staging_path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result?,
-        }
+        remove_file_if_present(&self.staging_path)?;
         let mut writer = SstFileWriter::create(&self.options);
         writer.open(&self.staging_path).map_err(convert_error)?;
         for (key, value) in writes {
@@ -164,6 +172,22 @@ impl StoreReader for Snapshot {
     fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
         self.store.read_range(start, end, self.create_read_options(), visit)
     }
+}
+
+fn remove_file_if_present(path: &Path) -> io::Result<()> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Allocates in steps, so that a nearly full disk yields as much as it has.
+fn allocate_reserve(path: &Path) -> io::Result<()> {
+    let file = std::fs::File::create(path)?;
+    for step in 0..RESERVE_STEP_COUNT {
+        fallocate(&file, FallocateFlags::empty(), step * RESERVE_STEP_BYTES, RESERVE_STEP_BYTES)?;
+    }
+    Ok(())
 }
 
 /// RocksDB reports ENOSPC and EDQUOT only in the text of its errors.

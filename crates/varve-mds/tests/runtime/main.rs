@@ -3,6 +3,7 @@
 mod connections;
 mod directory;
 mod faults;
+mod full_disk;
 mod harness;
 mod metrics;
 mod restart;

@@ -1,0 +1,79 @@
+//! A volume that another program fills completely.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use varve_mds::{ServerHandle, format_server};
+use varve_net::AdminRequest;
+use varve_proto::{Change, Errno, ServerId};
+
+use crate::harness::{Cluster, create_file_change, create_name};
+
+/// A 64 MiB tmpfs in the private mount namespace of a child process, which needs no privileges.
+struct Volume {
+    child: Child,
+    path: PathBuf,
+}
+
+impl Volume {
+    fn mount(mount_point: &Path) -> Self {
+        std::fs::create_dir(mount_point).unwrap();
+        let script = r#"mount -t tmpfs -o size=64m none "$0" && echo mounted && exec cat"#;
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(mount_point);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(child.stdout.take().unwrap()).lines().next();
+        let path = format!("/proc/{}/root{}", child.id(), mount_point.display()).into();
+        let volume = Self { child, path };
+        assert!(line.is_some(), "this test requires user and mount namespaces");
+        volume
+    }
+
+    fn fill_space(&self) {
+        let mut file =
+            File::options().append(true).create(true).open(self.path.join("filler")).unwrap();
+        let error = std::io::copy(&mut std::io::repeat(0), &mut file).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::StorageFull);
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        // Waiting closes the child's input, which ends it.
+        self.child.wait().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
+    let cluster = Cluster::create(1);
+    let volume = Volume::mount(&cluster.directory.path().join("volume"));
+    let mut options = cluster.get_options(0);
+    options.directory = volume.path.join("mds");
+    options.settings.reserve_bytes = 16 << 20;
+    format_server(&cluster.config, ServerId(0), &options.directory, None).unwrap();
+    let parent = cluster.config.get_root();
+    let server = ServerHandle::start(options.clone()).unwrap();
+    cluster.connect_client(0).await.run_change(create_file_change(parent, "old")).await.unwrap();
+    server.stop().unwrap();
+
+    volume.fill_space();
+    let server = ServerHandle::start(options).unwrap();
+    volume.fill_space();
+    let mut client = cluster.connect_client(0).await;
+    assert_eq!(client.run_change(create_file_change(parent, "new")).await, Err(Errno::ENOSPC));
+    let mut admin = cluster.connect_admin(0).await;
+    let checkpoint =
+        tokio::spawn(async move { admin.send_request(&AdminRequest::OpenSnapshot).await });
+    client.run_change(Change::Unlink { parent, name: create_name("old") }).await.unwrap();
+    cluster.wait_for_status(0, |status| status.uptime_milliseconds > 500).await;
+    assert!(!checkpoint.is_finished());
+
+    std::fs::remove_file(volume.path.join("filler")).unwrap();
+    checkpoint.await.unwrap().unwrap();
+    cluster.wait_for_status(0, |status| status.free_bytes > 16 << 20).await;
+    client.run_change(create_file_change(parent, "new")).await.unwrap();
+    server.stop().unwrap();
+}
