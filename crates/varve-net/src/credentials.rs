@@ -80,13 +80,19 @@ pub fn generate_credentials(server_path: &Path, client_path: &Path) -> Result<()
     Ok(())
 }
 
+/// The libraries default to P-384, for keys and for the key exchange. That multiplies the cost of a
+/// handshake, which decides how soon clients are back after a restart: see `journal/client-cost.md`.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
 fn create_authority() -> Result<CertifiedIssuer<'static, KeyPair>, AnyError> {
     let mut parameters = CertificateParams::default();
     // A unique name makes another cluster's certificate fail as "unknown issuer".
     let name = format!("Varve authority {}", crate::ClusterId::generate_random());
     parameters.distinguished_name.push(DnType::CommonName, name);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    Ok(CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?)
+    Ok(CertifiedIssuer::self_signed(parameters, generate_key()?)?)
 }
 
 fn write_credential_file(
@@ -100,7 +106,7 @@ fn write_credential_file(
     if role == Role::Server {
         parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
     }
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     let text = parameters.signed_by(&key, authority)?.pem() + &authority.pem();
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all((text + &key.serialize_pem()).as_bytes())?;
@@ -170,6 +176,7 @@ pub(crate) fn create_provider() -> CryptoProvider {
     let mut provider = ring::default_provider();
     // The cheapest suite on processors with AES instructions.
     provider.cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    provider.kx_groups = vec![ring::kx_group::X25519];
     provider
 }
 

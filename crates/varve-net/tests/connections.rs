@@ -190,3 +190,16 @@ fn credential_files_are_private_and_never_replaced() {
     std::fs::write(&paths[1], format!("\u{feff}{}", contents.replace('\n', "\r\n"))).unwrap();
     config.load_credentials(Role::Client).unwrap();
 }
+
+#[tokio::test]
+async fn handshake_uses_the_cheap_curves() {
+    let (_directory, config) = create_cluster();
+    let credentials = config.load_credentials(Role::Client).unwrap();
+    let hello = create_hello(&config, Purpose::Client);
+    let client = run_handshake((&config, Role::Server), &credentials, hello).await.0.unwrap();
+    let state = client.stream.get_ref().1;
+    assert_eq!(state.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
+    const P256_OBJECT_IDENTIFIER: &[u8] = &[0x2a, 0x86, 0x48, 0xce, 0x3d, 0x03, 0x01, 0x07];
+    let certificate = &state.peer_certificates().unwrap()[0];
+    assert!(certificate.windows(8).any(|bytes| bytes == P256_OBJECT_IDENTIFIER));
+}

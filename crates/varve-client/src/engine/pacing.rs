@@ -1,5 +1,5 @@
 //! Pacing: a frame costs both ends several times more CPU than a request, so busy connections send
-//! fewer and fuller frames. See `journal/client-pacing.md`.
+//! fewer and fuller frames. See `journal/client-cost.md`.
 //!
 //! Calls are held until they are a fixed share of the requests that the server has yet to answer.
 //! The delay is therefore a fraction of the latency that those requests have anyway, and a
