@@ -16,14 +16,24 @@ pub(super) fn run_crashes(
     crash_count: usize,
     workload: WorkloadName,
 ) -> anyhow::Result<Findings> {
+    let mut audit = LogAudit::start_audit(experiment.testbed)?;
+    let (measurements, mut figures) =
+        audit.follow_logs(|| crash_servers(experiment, crash_count, workload))?;
+    figures.extend(audit.finish_audit(experiment.testbed)?);
+    Ok((measurements, figures))
+}
+
+fn crash_servers(
+    experiment: &Experiment,
+    crash_count: usize,
+    workload: WorkloadName,
+) -> anyhow::Result<Findings> {
     let testbed = experiment.testbed;
-    let mut audit = LogAudit::start_audit(testbed)?;
     let mut load = experiment.start_load(workload, ServerSet::EMPTY, DEFAULT_COUNTS)?;
     load.0.set_expected_duration(1.2 * crash_count as f64);
     let mut random = Rng::with_seed(experiment.seed);
     let (mut killed_count, mut in_doubt_counts) = (0, Vec::new());
     for _ in 0..crash_count {
-        audit.read_logs()?;
         let victims = choose_victims(testbed.get_servers(), &mut random);
         testbed.kill_servers(victims)?;
         load.wait_for(MAX_DOWN_SECONDS * random.f64())?;
@@ -34,9 +44,7 @@ pub(super) fn run_crashes(
         testbed.wait_until_zero("transactions in doubt", |status| status.in_doubt_count)?;
         load.wait_for(HEALTHY_SECONDS)?;
     }
-    audit.read_logs()?;
-    let measurements = load.finish_load()?;
-    let mut figures = vec![
+    let figures = vec![
         Figure::from_count("crashes", crash_count as u64),
         Figure::from_count("servers_killed", killed_count),
         Figure::from_count("in_doubt_at_restart_total", in_doubt_counts.iter().sum()),
@@ -45,8 +53,7 @@ pub(super) fn run_crashes(
             in_doubt_counts.into_iter().max().unwrap_or(0),
         ),
     ];
-    figures.extend(audit.finish_audit(testbed)?);
-    Ok((measurements, figures))
+    Ok((load.finish_load()?, figures))
 }
 
 /// Each server is a coordinator and a participant at once, so any victim is both.

@@ -1,11 +1,13 @@
 //! Follows the update logs of all servers, and compares the outcomes that they hold.
 
 use std::collections::hash_map::Entry;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustc_hash::FxHashMap;
 use varve_core::LogRecord;
-use varve_log::{DirectoryStorage, LogError, LogReader};
+use varve_log::{DirectoryStorage, LogReader};
 use varve_proto::codec::decode_next;
 use varve_proto::{LogPosition, ServerId, ServerSet, TransactionId};
 use varve_txn::{EngineRecord, Outcome};
@@ -15,6 +17,8 @@ use crate::testbed::Testbed;
 
 /// A read can fail because the server writes at the same time.
 const READ_ATTEMPT_COUNT: usize = 5;
+/// Short enough that servers do not recycle unread records.
+const READ_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Clone, Copy)]
 enum Event {
@@ -58,18 +62,14 @@ struct LogFollower {
 impl LogFollower {
     fn read_events(&mut self) -> anyhow::Result<Vec<Event>> {
         let mut events = Vec::new();
-        let mut result = Ok(());
         for _ in 0..READ_ATTEMPT_COUNT {
-            result = self.read_batches(&mut events);
-            match result.as_ref().map_err(|error| error.downcast_ref()) {
-                Ok(()) => break,
-                Err(Some(LogError::MissingPosition(_))) => {
-                    (self.position, self.has_gap) = (None, true)
-                }
-                Err(_) => {}
+            if self.read_batches(&mut events).is_ok() {
+                return Ok(events);
             }
         }
-        result.map(|()| events)
+        // To a reader, recycled segments look like a missing or a damaged part of the log.
+        (self.position, self.has_gap) = (None, true);
+        self.read_batches(&mut events).map(|()| events)
     }
 
     fn read_batches(&mut self, events: &mut Vec<Event>) -> anyhow::Result<()> {
@@ -171,8 +171,27 @@ impl LogAudit {
         Ok(Self { readers, table: OutcomeTable::default() })
     }
 
-    /// Call it every few seconds, because servers recycle their logs.
-    pub(super) fn read_logs(&mut self) -> anyhow::Result<()> {
+    /// Reads the logs periodically on another thread while `run_load` runs.
+    pub(super) fn follow_logs<T>(
+        &mut self,
+        run_load: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let (stop_sender, stop_receiver) = channel::<()>();
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(move || {
+                while stop_receiver.recv_timeout(READ_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    self.read_logs()?;
+                }
+                Ok(())
+            });
+            let result = run_load();
+            drop(stop_sender);
+            let audit_result = thread.join().expect("reading logs does not panic");
+            result.and_then(|output| audit_result.map(|()| output))
+        })
+    }
+
+    fn read_logs(&mut self) -> anyhow::Result<()> {
         std::thread::scope(|scope| {
             let threads: Vec<_> = self
                 .readers

@@ -135,12 +135,13 @@ impl<'a> JobRunner<'a> {
         job.run.write_directory_path(&mut self.paths[0]);
         self.process.issue(Operation::Readdir(&self.paths[0]), Expected::Listing(digest)).await?;
 
-        self.archived_runs.push_back(job.run);
-        if self.archived_runs.len() > RETAINED_RUN_COUNT
+        if self.archived_runs.len() == RETAINED_RUN_COUNT
             && let Some(oldest_run) = self.archived_runs.pop_front()
         {
             self.purge_run(oldest_run, &mut job).await?;
         }
+        // Last, so that a run is never purged while a stat of it continues in the background.
+        self.archived_runs.push_back(job.run);
         Ok(())
     }
 
