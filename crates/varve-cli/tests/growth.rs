@@ -112,7 +112,8 @@ fn servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server() {
         assert_eq!(changed.participant_count, 2);
         client.stat("/on-added/file").await.unwrap();
     });
-    cluster.run_successfully(["fsck"]);
+    let output = cluster.run_command(["fsck"]);
+    assert!(output.stderr.contains("lists 3 metadata servers"), "{}", output.stderr);
     let output = cluster.run_command(["grow", "--metadata-servers", "127.0.0.1:1"]);
     assert!(output.stderr.contains("is outdated"), "{}", output.stderr);
 
@@ -125,6 +126,7 @@ fn servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server() {
     new_config.save_file(&path).unwrap();
     cluster.start_server(added).unwrap();
     runtime.block_on(client.stat("/on-added/file")).unwrap();
+    cluster.run_successfully(["fsck"]);
 }
 
 #[test]
