@@ -13,3 +13,5 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A participant prepared a chmod of a stripe that it lacked, as after a lost disk, and then panicked at the commit and at every replay. Malformed records from a peer could do the same. | Peer frame fuzzing | A participant refuses every record that it could not apply. | `chmod_of_a_directory_that_lacks_a_stripe_stops_no_server`, `fuzzing::peer_frames_cause_no_panic` |
 | A store snapshot at RocksDB's sequence number 0 lost deleted keys in compaction ([store.md](store.md)). | Unit test | Ingestion forces a positive sequence number. | `snapshot_is_unaffected_by_later_checkpoints_and_compaction` in `crates/varve-mds/src/store.rs` |
 | A server could not restart on a completely full disk, because RocksDB writes a manifest when it opens. | Filling a tmpfs under a running server | The server frees a reserve file before it opens the store. | `server_restarts_on_a_full_disk_permits_removal_and_recovers` in `crates/varve-mds/tests/runtime/full_disk.rs` |
+| With one free window slot, a rename onto an existing name never finished: its first attempt, a wrong guess, held the slot, and the refusal of the second discarded what the first had learned. | Seeds 11 and 24, once calls in a healthy cluster had to finish | A change that has made an attempt waits for a slot. | `rename_that_needs_two_attempts_gets_through_a_nearly_full_window` |
+| A rename of a directory into a newer directory that had been removed retried until the client's timeout: the rank walk could not tell a missing directory from a locked one. | Seed 112, by the same check. 120,000 seeds had passed without it, because a timeout is a legal result under faults | The response says that the directory is gone, and the rename gives ENOENT. | `directory_rename_into_a_removed_newer_directory_gives_enoent` |

@@ -185,6 +185,8 @@ impl Server {
             steps.iter().fold(ServerSet::from(self.id), |servers, step| servers | step.servers);
         let header = match self.engine.create_header(participants) {
             Ok(header) => header,
+            // A refusal would discard what earlier attempts learned, and they occupy the window too.
+            Err(server) if task.retry_count > 0 => return self.retry_change(task, server),
             Err(server) => return self.refuse_change(&task, server),
         };
         let record = self.create_record(&task, header, steps, result);

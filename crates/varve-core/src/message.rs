@@ -76,6 +76,8 @@ pub enum PeerMessage {
     RankResponse {
         tag: u64,
         position: Option<Position>,
+        /// `position` is `None` because the directory does not exist, and so never will.
+        is_removed: bool,
     },
     /// The sender has started its checkpoint for this consistent cut.
     CutMarker {

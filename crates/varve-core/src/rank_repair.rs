@@ -81,10 +81,20 @@ impl Server {
         self.refuse_change(&task.change, task.callee);
     }
 
-    pub(crate) fn handle_rank_response(&mut self, waiter: WaiterId, position: Option<Position>) {
+    pub(crate) fn handle_rank_response(
+        &mut self,
+        waiter: WaiterId,
+        position: Option<Position>,
+        is_removed: bool,
+    ) {
         if let Some(Task::Repair(mut task)) =
             self.tasks.take_task(waiter, |task| matches!(task, Task::Repair(_)))
         {
+            // The rename would otherwise be planned again, and stop here again.
+            if is_removed && task.repair.is_reading_new_parent() {
+                self.end_watch(&task.watch);
+                return self.fail_change(&task.change, Errno::ENOENT);
+            }
             let progress = task.repair.handle_position(position);
             self.advance_repair(*task, progress);
         }
@@ -111,6 +121,7 @@ impl Server {
             (get_position_lock(directory), LockMode::Read),
         ]);
         action.iter().for_each(|action| action.add_locks(&mut locks));
+        let mut is_removed = false;
         let position = match (
             self.locks.find_conflict(&locks, self.now.monotonic),
             self.namespace.get_position(directory),
@@ -121,6 +132,10 @@ impl Server {
             }
             (None, Err(ReadError::Miss(key))) => {
                 return self.wait_for_load(Task::RankCall(Box::new(call)), key);
+            }
+            (None, Err(ReadError::Errno(_))) => {
+                is_removed = true;
+                None
             }
             (None, Ok(position)) => match (call.request, action) {
                 (RankRequest::Lower { parent, .. }, _) if parent != position.parent => None,
@@ -149,7 +164,7 @@ impl Server {
         let release = self.get_read_release(&locks);
         self.outbox.send_to_peers(
             call.caller,
-            &PeerMessage::RankResponse { tag: call.tag, position },
+            &PeerMessage::RankResponse { tag: call.tag, position, is_removed },
             release,
         );
     }

@@ -303,8 +303,8 @@ impl Server {
             PeerMessage::RankRequest { tag, request } => {
                 self.receive_rank_request(peer, tag, request)
             }
-            PeerMessage::RankResponse { tag, position } => {
-                self.handle_rank_response(WaiterId(tag), position)
+            PeerMessage::RankResponse { tag, position, is_removed } => {
+                self.handle_rank_response(WaiterId(tag), position, is_removed)
             }
         }
         Ok(())

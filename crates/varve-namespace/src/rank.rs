@@ -66,6 +66,11 @@ impl RankRepair {
         (repair, progress)
     }
 
+    /// Returns whether the last call was the first, which reads the new parent itself.
+    pub fn is_reading_new_parent(&self) -> bool {
+        matches!(self.phase, Phase::Walk(_)) && self.chain.is_empty()
+    }
+
     /// Takes the response to the last call.
     pub fn handle_position(&mut self, position: Option<Position>) -> RankProgress {
         let Some(position) = position else { return restart_rename() };

@@ -87,7 +87,7 @@ impl ClientMachine {
         scheduler.schedule_after(delay, Event::WakeClient(self.index));
     }
 
-    fn update_clock(&self, environment: &Environment) {
+    pub(crate) fn update_clock(&self, environment: &Environment) {
         let time = self.clock.get_monotonic_time(environment.scheduler.get_time());
         self.monotonic_time.store(time.0, Ordering::Relaxed);
     }

@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::disk::DiskSpace;
 use crate::fault::Fault;
 use crate::random::RandomExt;
-use crate::scheduler::Machine;
+use crate::scheduler::{Machine, Stragglers};
 use crate::server::ExitCause;
 use crate::time::SimulatedTime;
 
@@ -66,6 +66,7 @@ pub(crate) struct Injector {
     /// The greatest count of log writes between two faults.
     max_gap: u64,
     max_duration: Duration,
+    stragglers: Option<Stragglers>,
     remaining_count: u32,
     /// The count of log writes at which the next fault is drawn.
     trigger_count: u64,
@@ -75,12 +76,23 @@ pub(crate) struct Injector {
 }
 
 impl Injector {
-    pub(crate) fn new(mut random: Rng, cluster: &Cluster) -> Self {
-        let period = random.draw_from(&[1, 2, 4]);
+    pub(crate) fn new(mut random: Rng, cluster: &mut Cluster) -> Self {
+        let period = random.draw_from(&[1, 2, 4, 8]);
         let kinds: Vec<_> =
             FAULT_KINDS.into_iter().filter(|_| random.draw_one_in(period)).collect();
         let max_gap = random.draw_log_uniform(8, 128);
+        let config = cluster.get_config();
+        let round_trip = (config.disk_latency + config.network_latency) * 4;
+        let stragglers = (!random.draw_one_in(3)).then(|| Stragglers {
+            period: random.draw_from(&[4, 16, 64]),
+            max_delay: random.draw_from(&[
+                round_trip * 4,
+                config.settings.engine.decision_timeout.min(round_trip * 32) * 2,
+            ]),
+        });
+        cluster.environment.scheduler.stragglers = stragglers;
         Self {
+            stragglers,
             remaining_count: if kinds.is_empty() {
                 0
             } else {
@@ -98,6 +110,18 @@ impl Injector {
 
     pub(crate) fn can_fill_disks(&self) -> bool {
         self.kinds.contains(&FaultKind::FullDisk)
+    }
+
+    /// Returns whether some server may have restarted, or counted a live peer as down.
+    pub(crate) fn has_disturbed_servers(&self) -> bool {
+        use FaultKind::*;
+        let is_harmless = |kind: &FaultKind| {
+            matches!(
+                kind,
+                SlowDisk | FullDisk | Checkpoint | WallClockJump | ClientPause | ClientDeath
+            )
+        };
+        self.stragglers.is_some() || !self.kinds.iter().all(is_harmless)
     }
 
     pub(crate) fn get_next_time(&self) -> SimulatedTime {
@@ -139,6 +163,7 @@ impl Injector {
 
     /// Repairs every fault now, but leaves `dead_servers` down.
     pub(crate) fn repair_faults(&mut self, cluster: &mut Cluster, dead_servers: ServerSet) {
+        cluster.environment.scheduler.stragglers = None;
         take_exited_servers(cluster);
         for (_, fault, is_repair) in self.pending.drain(..) {
             if is_repair && !matches!(fault, Fault::StartServer(_)) {

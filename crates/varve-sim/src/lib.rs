@@ -5,6 +5,7 @@
 //! from a seed; scripted tests drive a [`Cluster`] themselves. See `docs/testing.md`.
 
 mod audit;
+mod cache_audit;
 mod campaign;
 mod checks;
 mod client;

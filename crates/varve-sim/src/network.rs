@@ -129,7 +129,7 @@ impl Network {
         let receiver = &mut self.sockets[socket.0];
         if receiver.is_open {
             let earliest_time = receiver.inbound.back().map_or(SimulatedTime(0), |entry| entry.0);
-            let latency = scheduler.random.add_jitter(latency);
+            let latency = scheduler.draw_latency(latency);
             let arrival_time = earliest_time.max(scheduler.get_time() + latency + delay);
             receiver.inbound.push_back((arrival_time, packet));
             scheduler.schedule_at(arrival_time, Event::Readable(socket));

@@ -7,10 +7,10 @@ use fastrand::Rng;
 use varve_check::history::Recorder;
 use varve_check::linearizability::{CheckOptions, check_history};
 use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
-use varve_client::Client;
 use varve_proto::{LayoutRequest, Name, ServerId, ServerSet};
 use varve_txn::coverage::record_mark;
 
+use crate::cache_audit::{AuditedClient, CacheAudit};
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 use crate::config::ClusterConfig;
 use crate::disk::Disk;
@@ -25,6 +25,9 @@ use crate::scheduler::trace;
 /// that work goes on while most of them wait for a faulty server.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// Concurrent calls that start as the dead servers return.
+const LATE_OPERATION_COUNT: usize = 8;
+
 /// What a run that passed has covered.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct RunReport {
@@ -38,7 +41,8 @@ struct Run {
     random: Rng,
     cluster: Cluster,
     recorder: Recorder,
-    workload: Rc<Workload<Client>>,
+    workload: Rc<Workload<AuditedClient>>,
+    cache_audit: Rc<CacheAudit>,
     /// `None` if the workload uses the root itself, where it would interfere.
     probe: Option<Probe>,
     tasks: Vec<Task<bool>>,
@@ -48,7 +52,7 @@ struct Run {
 /// Runs `seed`, and panics on any violation.
 pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
     let mut run = Run::start_run(seed, is_tracing);
-    let mut injector = Injector::new(run.random.fork(), &run.cluster);
+    let mut injector = Injector::new(run.random.fork(), &mut run.cluster);
     let backup_server = run.draw_server();
     let backup = run.cluster.get_disk(backup_server).copy_disk();
 
@@ -83,6 +87,7 @@ impl Run {
         let mut options = GeneratorOptions {
             name_count: random.draw_from(&[2, 3, 4, 6]),
             directory_count: random.draw_from(&[3, 6, 12]),
+            favored_kind_count: random.draw_from(&[0, 1, 2, 3]),
             ..GeneratorOptions::default()
         };
         if !random.draw_one_in(8) {
@@ -102,6 +107,7 @@ impl Run {
                 probe =
                     Some(Probe::create_directories(&client).await.expect("the cluster is healthy"));
             }
+            let client = AuditedClient { client, audit: Rc::default() };
             let workload = Workload::create_directories(
                 &client,
                 recorder.clone(),
@@ -112,19 +118,30 @@ impl Run {
             .await;
             (recorder, Rc::new(workload.expect("the cluster is healthy")), probe)
         });
-        Self { random, cluster, recorder, workload, probe, tasks: Vec::new(), fsck: None }
+        let cache_audit = Rc::default();
+        Self {
+            random,
+            cluster,
+            recorder,
+            workload,
+            cache_audit,
+            probe,
+            tasks: Vec::new(),
+            fsck: None,
+        }
     }
 
     fn draw_server(&mut self) -> ServerId {
         ServerId(self.random.u8(..self.cluster.get_config().server_count as u8))
     }
 
-    fn start_operation(&mut self) {
+    fn start_operation(&mut self, timeout: Duration) {
         let index = self.random.u32(..self.cluster.get_config().get_client_count() as u32) as usize;
-        let timeout = Duration::from_millis(self.random.draw_from(&[30, 500, 3000, 3000]));
-        let workload = self.workload.clone();
+        let (workload, audit) = (self.workload.clone(), self.cache_audit.clone());
         self.tasks.push(self.cluster.spawn_task(index, async move |client| {
-            workload.run_operation(&client.with_timeout(timeout)).await
+            workload
+                .run_operation(&AuditedClient { client: client.with_timeout(timeout), audit })
+                .await
         }));
     }
 
@@ -148,7 +165,8 @@ impl Run {
             self.tasks.retain(|task| !task.is_finished());
             let limit = if now >= stall_time { concurrency * 2 } else { concurrency };
             if now >= start_time && self.tasks.len() < limit {
-                self.start_operation();
+                let timeout = Duration::from_millis(self.random.draw_from(&[30, 500, 3000, 3000]));
+                self.start_operation(timeout);
                 self.advance_fsck();
                 remaining_count -= 1;
                 stall_time = now + STALL_TIMEOUT;
@@ -163,6 +181,7 @@ impl Run {
             self.cluster.run_event(
                 wake_times.fold(injector.get_next_time(), Ord::min).min(now + STALL_TIMEOUT),
             );
+            self.cache_audit.read_caches(&self.cluster, &self.recorder);
             injector.inject_faults(&mut self.cluster);
         }
         if let Some(fsck) = self.fsck.take() {
@@ -191,6 +210,12 @@ impl Run {
         self.cluster.wait_until_connected(live_servers);
         if self.cluster.wait_until_unlocked(live_servers, PROGRESS_TIMEOUT) > 0 {
             record_mark("undecidable_without_dead_servers");
+            assert!(
+                dead_servers.len() > 1
+                    || live_servers.len() < 2
+                    || injector.has_disturbed_servers(),
+                "the death of server {dead_servers:?} alone has left keys locked"
+            );
         }
         if let Some(probe) = self.probe.clone() {
             self.cluster.wait_until_down(dead_servers);
@@ -210,9 +235,13 @@ impl Run {
         trace!(self.cluster.environment.scheduler, "phase: all servers return");
         let servers = self.cluster.get_all_servers();
         servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
+        // These calls retry for longer than the wait, so only a final result ends them.
+        for _ in 0..LATE_OPERATION_COUNT {
+            self.start_operation(PROGRESS_TIMEOUT * 2);
+        }
         let has_finished =
             self.cluster.run_until(PROGRESS_TIMEOUT, |_| self.tasks.iter().all(Task::is_finished));
-        assert!(has_finished, "a call has outlasted its timeout");
+        assert!(has_finished, "a call makes no progress in a healthy cluster");
         if self.random.draw_one_in(4) {
             // Whatever was acknowledged must be on the disks.
             servers.iter().for_each(|id| self.cluster.apply_fault(Fault::CutPower(id)));
@@ -220,8 +249,9 @@ impl Run {
         }
         self.cluster.wait_until_settled();
         let workload = self.workload.clone();
-        let result =
-            self.cluster.run_task(0, async move |client| workload.finish_run(&client).await);
+        let result = self.cluster.run_task(0, async move |client| {
+            workload.finish_run(&AuditedClient { client, audit: Rc::default() }).await
+        });
         result.unwrap_or_else(|error| panic!("in a healthy cluster, {error}"));
         self.cluster.wait_until_settled();
     }

@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::event_queue::EventQueue;
 use crate::network::SocketId;
+use crate::random::RandomExt;
 use crate::server::ServerEvent;
 use crate::time::SimulatedTime;
 
@@ -39,7 +40,16 @@ pub(crate) enum Event {
     WakeClient(usize),
 }
 
+/// A heavy tail on the latency of packets and disk operations, which lets any overtake any other.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Stragglers {
+    /// One operation in this many is delayed.
+    pub(crate) period: u32,
+    pub(crate) max_delay: Duration,
+}
+
 pub(crate) struct Scheduler {
+    pub(crate) stragglers: Option<Stragglers>,
     pub(crate) random: Rng,
     pub(crate) is_tracing: bool,
     queue: EventQueue<Event>,
@@ -58,11 +68,29 @@ pub(crate) use trace;
 
 impl Scheduler {
     pub(crate) fn new(seed: u64, is_tracing: bool) -> Self {
-        Self { random: Rng::with_seed(seed), is_tracing, queue: EventQueue::new(), digest: 0 }
+        Self {
+            stragglers: None,
+            random: Rng::with_seed(seed),
+            is_tracing,
+            queue: EventQueue::new(),
+            digest: 0,
+        }
     }
 
     pub(crate) fn get_time(&self) -> SimulatedTime {
         self.queue.get_time()
+    }
+
+    /// Returns the duration of a transmission or a disk operation that takes at least `minimum`.
+    pub(crate) fn draw_latency(&mut self, minimum: Duration) -> Duration {
+        let random = &mut self.random;
+        let delay = match self.stragglers {
+            Some(Stragglers { period, max_delay }) if random.draw_one_in(period) => {
+                random.draw_duration(max_delay / 8, max_delay)
+            }
+            _ => Duration::ZERO,
+        };
+        random.add_jitter(minimum) + delay
     }
 
     pub(crate) fn schedule_at(&mut self, time: SimulatedTime, event: Event) {

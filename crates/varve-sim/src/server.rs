@@ -209,7 +209,7 @@ impl Host {
     }
 
     fn schedule_disk_event(&self, event: ServerEvent, environment: &mut Environment) {
-        let delay = environment.scheduler.random.add_jitter(self.disk_latency);
+        let delay = environment.scheduler.draw_latency(self.disk_latency);
         self.schedule_event(delay, event, environment);
     }
 }

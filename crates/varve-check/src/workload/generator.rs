@@ -26,6 +26,9 @@ pub struct GeneratorOptions {
     pub large_name_count: usize,
     /// The callers, chosen uniformly.
     pub users: Vec<Credentials>,
+    /// Unless 0, most calls are of this many kinds of change and of query, chosen from the seed.
+    /// A few kinds race with each other far more often than in the full mix.
+    pub favored_kind_count: usize,
 }
 
 impl Default for GeneratorOptions {
@@ -33,7 +36,13 @@ impl Default for GeneratorOptions {
         let create_user = |uid, groups: &[u32]| Credentials::new(uid, uid, groups.into());
         let root = Credentials::default();
         let users = vec![root.clone(), root, create_user(1001, &[1002]), create_user(1002, &[])];
-        Self { name_count: 4, directory_count: 6, large_name_count: 96, users }
+        Self {
+            name_count: 4,
+            directory_count: 6,
+            large_name_count: 96,
+            users,
+            favored_kind_count: 0,
+        }
     }
 }
 
@@ -57,6 +66,8 @@ pub struct Generator {
     large_directory: Option<DirectoryHandle>,
     entries: BTreeMap<Location, Node>,
     removed_nodes: Vec<Node>,
+    /// Favored results of the draws that select the kind of a change and of a query.
+    favored_draws: Vec<[u32; 2]>,
 }
 
 impl Generator {
@@ -68,8 +79,29 @@ impl Generator {
         base: DirectoryHandle,
         large_directory: Option<DirectoryHandle>,
     ) -> Self {
-        let (random, entries, removed_nodes) = (Rng::with_seed(seed), BTreeMap::new(), Vec::new());
-        Self { random, options, server_count, base, large_directory, entries, removed_nodes }
+        let (mut random, entries, removed_nodes) =
+            (Rng::with_seed(seed), BTreeMap::new(), Vec::new());
+        let favored_draws = (0..options.favored_kind_count)
+            .map(|_| [random.u32(..100), random.u32(..100)])
+            .collect();
+        Self {
+            random,
+            options,
+            server_count,
+            base,
+            large_directory,
+            entries,
+            removed_nodes,
+            favored_draws,
+        }
+    }
+
+    /// Returns numbers below 100 that select the kind of a change and of a query.
+    fn draw_kinds(&mut self) -> [u32; 2] {
+        let favored = Self::choose_item(&mut self.random, &self.favored_draws);
+        favored
+            .filter(|_| self.is_chosen(70))
+            .unwrap_or_else(|| [self.random.u32(..100), self.random.u32(..100)])
     }
 
     pub fn generate_call(&mut self) -> (Credentials, Call) {
@@ -193,7 +225,10 @@ impl Generator {
         let is_file = |node: &Node| !node.is_directory();
         let directory_count = self.entries.values().filter(|node| node.is_directory()).count();
         let (parent, name) = self.choose_location();
-        match (self.random.u32(..100), self.choose_matching(to_file)) {
+        let is_sparse =
+            !self.favored_draws.is_empty() && directory_count < self.options.directory_count / 2;
+        let kind = if is_sparse && self.is_chosen(30) { 0 } else { self.draw_kinds()[0] };
+        match (kind, self.choose_matching(to_file)) {
             (0..14, _) if directory_count < self.options.directory_count => Change::Mkdir {
                 parent,
                 name,
@@ -239,7 +274,7 @@ impl Generator {
     fn generate_query(&mut self) -> Query {
         let (parent, name) = self.choose_entry(|_| true);
         let to_symlink = |node: &Node| to_file(node).filter(|file| file.kind == FileKind::Symlink);
-        match (self.random.u32(..100), self.choose_matching(to_symlink)) {
+        match (self.draw_kinds()[1], self.choose_matching(to_symlink)) {
             (0..3, Some(file)) => Query::ReadLink { file },
             (0..15, _) => Query::Lookup { parent, name, requests_lease: true, stats_file: false },
             (15..35, _) => {

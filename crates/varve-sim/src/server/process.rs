@@ -264,8 +264,9 @@ impl Process {
 
 /// The range is wide, so that reads and checkpoints overtake each other.
 fn draw_store_latency(host: &Host, environment: &mut Environment) -> Duration {
-    let latency = host.disk_latency;
-    environment.scheduler.random.draw_duration(latency / 16, latency * 4)
+    let scheduler = &mut environment.scheduler;
+    let latency = scheduler.random.draw_duration(host.disk_latency / 16, host.disk_latency * 2);
+    scheduler.draw_latency(latency)
 }
 
 fn execute_request(

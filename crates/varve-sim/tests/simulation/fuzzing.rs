@@ -168,9 +168,10 @@ fn generate_record(
 ) -> TransactionRecord {
     let mut record = generator.random.choice(records).unwrap().clone();
     for step in &mut record.steps {
-        if generator.random.bool() {
-            step.action = generator.generate_variant();
-            step.servers = RECEIVER.into();
+        match generator.random.u32(..3) {
+            0 => (step.action, step.servers) = (generator.generate_variant(), RECEIVER.into()),
+            1 => step.action = generator.mutate_value(&step.action),
+            _ => step.servers = SENDER.into(),
         }
     }
     if generator.random.u32(..4) == 0 {

@@ -157,3 +157,28 @@ fn chmod_of_a_directory_that_lacks_a_stripe_stops_no_server() {
     assert_eq!(result, Err(Errno::EIO.into()));
     cluster.wait_until_settled();
 }
+
+#[test]
+fn rename_that_needs_two_attempts_gets_through_a_nearly_full_window() {
+    let mut config = ClusterConfig::new(3, 1);
+    config.settings.engine.window_size = 1;
+    let mut cluster = Cluster::start_cluster(config);
+    let [source, target] =
+        [1, 2].map(|index| cluster.create_directory(&format!("/d{index}"), &[index]));
+    cluster.create_file("/d1/file");
+    cluster.create_file("/d2/file");
+    cluster.run_change(build_rename((source, "file"), (target, "file"))).unwrap();
+}
+
+#[test]
+fn directory_rename_into_a_removed_newer_directory_gives_enoent() {
+    let mut cluster = start_cluster(3);
+    let source = cluster.create_directory("/source", &[1]);
+    cluster.create_directory("/source/moved", &[1]);
+    let target = cluster.create_directory("/target", &[2]);
+    cluster.run_task(0, async |client| client.rmdir("/target").await).unwrap();
+    assert_eq!(
+        cluster.run_change(build_rename((source, "moved"), (target, "moved"))),
+        Err(Errno::ENOENT.into())
+    );
+}

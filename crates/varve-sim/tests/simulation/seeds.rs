@@ -15,6 +15,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "chose_accepted_value",
     "chose_commit",
     "coordinator_ballot",
+    "covered_accept",
     "covered_outcome",
     "covered_query",
     "duplicate_got_stored_reply",
