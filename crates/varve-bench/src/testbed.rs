@@ -72,6 +72,20 @@ impl Testbed {
         Ok(testbed)
     }
 
+    /// Mounts the cluster in its own directory, with a timeout that most faults exceed.
+    pub(crate) fn create_mounts(&self, mount_count: usize) -> anyhow::Result<Vec<PathBuf>> {
+        let create_mount = |index| {
+            let path = self.cluster.get_directory().join(format!("mount-{index}"));
+            std::fs::create_dir_all(&path)?;
+            let mut command = self.cluster.create_command();
+            command.args(["mount", "--timeout", "0.5", "--log-file"]);
+            let status = command.arg(path.with_extension("log")).arg(&path).status()?;
+            ensure!(status.success(), "cannot mount {path:?}");
+            Ok(path)
+        };
+        (0..mount_count).map(create_mount).collect()
+    }
+
     pub(crate) fn get_servers(&self) -> ServerSet {
         ServerSet::from_count(self.connector.get_cluster_config().metadata_servers.len())
     }
@@ -198,7 +212,9 @@ fn to_addresses(servers: ServerSet) -> Vec<ServerAddress> {
 }
 
 fn kill_all_servers(cluster: &LocalCluster) {
-    if let Err(error) = cluster.list_servers().and_then(|servers| cluster.kill_servers(&servers)) {
+    let unmount_result = cluster.unmount_all();
+    let kill_result = cluster.list_servers().and_then(|servers| cluster.kill_servers(&servers));
+    if let Err(error) = kill_result.and(unmount_result) {
         eprintln!("varve: cannot stop the cluster: {error:#}");
     }
 }

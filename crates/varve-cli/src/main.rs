@@ -121,7 +121,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 
 /// Sends log records to stderr, one line each. `VARVE_LOG` selects levels, as in `varve_mds=debug`.
 fn start_logging() -> anyhow::Result<()> {
-    let filter = std::env::var("VARVE_LOG").unwrap_or_else(|_| "info".into());
+    let filter = std::env::var("VARVE_LOG").unwrap_or_else(|_| "info,fuser=error".into());
     let targets: Targets =
         filter.parse().with_context(|| format!("invalid VARVE_LOG {filter:?}"))?;
     let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);

@@ -11,11 +11,11 @@ use std::pin::pin;
 use std::task::Poll;
 
 use fuser::{
-    AccessFlags, FileHandle as HandleNumber, FileType, Filesystem, INodeNo, InitFlags, IoctlFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
-    ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
-    XattrFlags,
+    AccessFlags, FileHandle as HandleNumber, FileType, Filesystem, Forget, INodeNo, InitFlags,
+    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
+    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
+    WriteFlags, XattrFlags,
 };
 use futures::TryFutureExt;
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, XattrChange};
@@ -26,7 +26,7 @@ use crate::file::WriteMode;
 use crate::lock::convert_lock_type;
 use crate::mount::Mount;
 use crate::namespace::Location;
-use crate::reply::{Reply, XattrReply};
+use crate::reply::XattrReply;
 use crate::xattr::convert_xattr_change;
 
 /// Linux 5.11 has all of these.
@@ -88,18 +88,28 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let operation = self.mount.look_up_entry(request.into(), locate_name(parent, name));
+        let location = locate_name(parent, name);
+        let operation = self.mount.look_up_entry(self.mount.take_caller(request), location);
         self.dispatcher.run_idempotent(request, reply, operation);
     }
 
     fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
         self.mount.inodes.lock().forget_lookups(number, lookup_count);
+        self.dispatcher.run_until_request();
+    }
+
+    fn batch_forget(&self, _: &Request, inodes: &[Forget]) {
+        for inode in inodes {
+            self.mount.inodes.lock().forget_lookups(inode.ino(), inode.nlookup());
+        }
+        self.dispatcher.run_until_request();
     }
 
     fn getattr(
         &self, request: &Request, number: INodeNo, _: Option<HandleNumber>, reply: ReplyAttr,
     ) {
-        let operation = self.mount.get_attributes(request.into(), number);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.get_attributes(caller, number);
         self.dispatcher.run_idempotent(request, reply, operation);
     }
 
@@ -107,17 +117,20 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, changes: SetAttr, handle: Option<HandleNumber>,
         _: bool, reply: ReplyAttr,
     ) {
-        let operation = self.mount.set_attributes(request.into(), number, handle, changes);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.set_attributes(caller, number, handle, changes);
         self.dispatcher.run_change(request, reply, operation);
     }
 
     fn access(&self, request: &Request, number: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        let operation = self.mount.check_access(request.into(), number, mask.bits() as u16);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.check_access(caller, number, mask.bits() as u16);
         self.dispatcher.run_idempotent(request, reply, operation.map_ok(drop));
     }
 
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
-        let operation = self.mount.read_link(request.into(), number);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.read_link(caller, number);
         self.dispatcher.run_idempotent(request, reply, operation);
     }
 
@@ -126,7 +139,8 @@ impl Filesystem for Adapter {
         _: Mode, device: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let (location, file) = (locate_name(parent, name), convert_new_file(file_type, device));
-        let operation = self.mount.create_node(request.into(), location, file, mode.bits());
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.create_node(caller, location, file, mode.bits());
         self.dispatcher.run_change(request, reply, operation);
     }
 
@@ -136,7 +150,8 @@ impl Filesystem for Adapter {
     ) {
         let location = locate_name(parent, name);
         let file = NewFile::Symlink { target: target.as_os_str().as_bytes().into() };
-        let operation = self.mount.create_node(request.into(), location, Ok(file), 0o777);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.create_node(caller, location, Ok(file), 0o777);
         self.dispatcher.run_change(request, reply, operation);
     }
 
@@ -145,24 +160,28 @@ impl Filesystem for Adapter {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let location = locate_name(parent, name);
-        let operation = self.mount.create_directory(request.into(), location, mode.bits());
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.create_directory(caller, location, mode.bits());
         self.dispatcher.run_change(request, reply, operation);
     }
 
     fn link(
         &self, request: &Request, number: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
-        let operation = self.mount.link_file(request.into(), number, locate_name(parent, name));
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.link_file(caller, number, locate_name(parent, name));
         self.dispatcher.run_change(request, reply, operation);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let operation = self.mount.unlink_file(request.into(), locate_name(parent, name));
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.unlink_file(caller, locate_name(parent, name));
         self.dispatcher.run_change(request, reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let operation = self.mount.remove_directory(request.into(), locate_name(parent, name));
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.remove_directory(caller, locate_name(parent, name));
         self.dispatcher.run_change(request, reply, operation);
     }
 
@@ -171,10 +190,11 @@ impl Filesystem for Adapter {
         target_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
-            return reply.send_errno(Errno::EINVAL);
+            return self.dispatcher.send_result(reply, Err(Errno::EINVAL.into()));
         }
         let (source, target) = (locate_name(parent, name), locate_name(target_parent, target_name));
-        let operation = self.mount.rename_entry(request.into(), source, target, !flags.is_empty());
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.rename_entry(caller, source, target, !flags.is_empty());
         self.dispatcher.run_change(request, reply, operation);
     }
 
@@ -186,12 +206,14 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, name: &OsStr, buffer_size: u32,
         reply: ReplyXattr,
     ) {
-        let operation = self.mount.get_xattr(request.into(), number, name.as_bytes().into());
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.get_xattr(caller, number, name.as_bytes().into());
         self.dispatcher.run_idempotent(request, XattrReply { reply, buffer_size }, operation);
     }
 
     fn listxattr(&self, request: &Request, number: INodeNo, buffer_size: u32, reply: ReplyXattr) {
-        let operation = self.mount.list_xattrs(request.into(), number);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.list_xattrs(caller, number);
         self.dispatcher.run_idempotent(request, XattrReply { reply, buffer_size }, operation);
     }
 
@@ -200,18 +222,21 @@ impl Filesystem for Adapter {
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
         let (name, change) = (name.as_bytes().into(), convert_xattr_change(value, flags));
-        let operation = self.mount.change_xattr(request.into(), number, name, change);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.change_xattr(caller, number, name, change);
         self.dispatcher.run_change(request, reply, operation);
     }
 
     fn removexattr(&self, request: &Request, number: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.as_bytes().into();
-        let operation = self.mount.change_xattr(request.into(), number, name, XattrChange::Remove);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.change_xattr(caller, number, name, XattrChange::Remove);
         self.dispatcher.run_change(request, reply, operation);
     }
 
     fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let operation = self.mount.open_directory(request.into(), number);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.open_directory(caller, number);
         self.dispatcher.run_idempotent(request, reply, operation);
     }
 
@@ -226,18 +251,18 @@ impl Filesystem for Adapter {
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: HandleNumber, _: bool, reply: ReplyEmpty) {
         // Each change to a directory was durable before its reply.
-        reply.ok();
+        self.dispatcher.send_result(reply, Ok(()));
     }
 
     fn releasedir(
         &self, _: &Request, _: INodeNo, handle: HandleNumber, _: OpenFlags, reply: ReplyEmpty,
     ) {
         self.mount.directories.remove_handle(handle);
-        reply.ok();
+        self.dispatcher.send_result(reply, Ok(()));
     }
 
     fn open(&self, request: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let operation = self.mount.open_file(request.into(), number, flags);
+        let operation = self.mount.open_file(self.mount.take_caller(request), number, flags);
         if flags.0 & libc::O_TRUNC == 0 {
             self.dispatcher.run_idempotent(request, reply, operation);
         } else {
@@ -250,7 +275,8 @@ impl Filesystem for Adapter {
         flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
         let location = locate_name(parent, name);
-        let operation = self.mount.create_file(request.into(), location, mode.bits(), flags);
+        let (caller, _) = self.mount.take_caller(request);
+        let operation = self.mount.create_file(caller, location, mode.bits(), flags);
         self.dispatcher.run_change(request, reply, operation);
     }
 
@@ -272,7 +298,7 @@ impl Filesystem for Adapter {
             && let Poll::Ready(result) =
                 self.dispatcher.poll_once(pin!(mount.write_file(handle, offset, data, mode)))
         {
-            return reply.send_result(result);
+            return self.dispatcher.send_result(reply, result);
         }
         let data = data.to_vec();
         let operation = async move { mount.write_file(handle, offset, &data, mode).await };
@@ -297,11 +323,8 @@ impl Filesystem for Adapter {
         &self, _: &Request, _: INodeNo, handle: HandleNumber, _: OpenFlags, _: Option<LockOwner>,
         _: bool, reply: ReplyEmpty,
     ) {
-        reply.ok();
-        let mut operation = Box::pin(self.mount.release_file(handle));
-        if self.dispatcher.poll_once(operation.as_mut()).is_pending() {
-            self.dispatcher.get_runtime().spawn(operation);
-        }
+        self.dispatcher.spawn_task(self.mount.release_file(handle));
+        self.dispatcher.send_result(reply, Ok(()));
     }
 
     fn getlk(
@@ -336,5 +359,6 @@ impl Filesystem for Adapter {
         reply: ReplyIoctl,
     ) {
         reply.error(fuser::Errno::ENOTTY);
+        self.dispatcher.run_until_request();
     }
 }

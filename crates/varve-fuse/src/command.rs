@@ -2,18 +2,21 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use fuser::{MountOption, Session, SessionACL, SessionUnmounter};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use varve_client::{ClientOptions, Connector};
+use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
 use crate::adapter::Adapter;
 use crate::dispatch::Dispatcher;
+use crate::event_loop::EventLoop;
 use crate::mount::Mount;
 
 /// Bound on the wait for the cluster at the start, and for unsynced data at the end, when
@@ -66,9 +69,7 @@ pub fn run_mount(args: MountArgs) -> anyhow::Result<()> {
     if !args.foreground && std::env::var_os(BACKGROUND_VARIABLE).is_none() {
         return start_background_process();
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(serve_mount(&args));
-    result.with_context(|| format!("cannot mount {:?}", args.mount_point))
+    serve_mount(&args).with_context(|| format!("cannot mount {:?}", args.mount_point))
 }
 
 fn start_background_process() -> anyhow::Result<()> {
@@ -126,32 +127,43 @@ fn unmount_on_signal(mut unmounter: SessionUnmounter) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
+fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
     let log_path = args.log_file.clone().unwrap_or_else(|| "/dev/null".into());
     let log_file = File::options().append(true).create(true).open(&log_path);
     let log_file = log_file.with_context(|| format!("cannot open {log_path:?}"))?;
 
-    let Timeout(unreachable_timeout) = args.timeout;
-    let options = ClientOptions { timeout: None, unreachable_timeout, ..Default::default() };
-    let client = Connector::from_cluster_file(&args.config)?.create_client(options);
-    let root = Node::Directory(client.get_root());
-    client.with_timeout(TRANSITION_TIMEOUT).get_permissions_of(root).await?;
+    // Requests borrow the runtime, the mount and the dispatcher for the life of the process.
+    let runtime = &*Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
+    let _runtime_context = runtime.enter();
+    let mount = &*Box::leak(Box::new(Mount::new(runtime.block_on(connect_client(args))?)));
+    let dispatcher = &*Box::leak(Box::new(Dispatcher::new(runtime)));
 
-    // Requests borrow these two for the life of the process.
-    let mount = &*Box::leak(Box::new(Mount::new(client)));
-    let dispatcher = &*Box::leak(Box::new(Dispatcher::new(tokio::runtime::Handle::current())));
     let config = create_session_config(args)?;
     let mut session = Session::new(Adapter { mount, dispatcher }, &args.mount_point, &config)?;
+    let event_loop = EventLoop::new(runtime, session.as_fd().try_clone_to_owned()?)?;
+    let event_loop = dispatcher.event_loop.get_or_init(|| event_loop);
     mount.notifier.get_or_init(|| session.notifier());
     unmount_on_signal(session.unmount_callable())?;
     if !args.foreground {
         detach_process(&log_file)?;
     }
 
-    let result = tokio::task::spawn_blocking(move || session.run()).await?;
-    let sync_result = tokio::time::timeout(TRANSITION_TIMEOUT, mount.release_all_files()).await;
-    mount.client.close().await;
-    sync_result.context("closed files were not synced")?;
-    Ok(result?)
+    let session_thread = std::thread::spawn(move || session.run());
+    event_loop.run_backup(|| session_thread.is_finished());
+    let release = tokio::time::timeout(TRANSITION_TIMEOUT, mount.release_all_files());
+    let release_result = runtime.block_on(release);
+    runtime.block_on(mount.client.close());
+    release_result.context("closed files were not synced")?;
+    Ok(session_thread.join().map_err(|_| anyhow!("the session thread panicked"))??)
+}
+
+/// Returns a client that has reached the root directory.
+async fn connect_client(args: &MountArgs) -> anyhow::Result<Client> {
+    let Timeout(unreachable_timeout) = args.timeout;
+    let options = ClientOptions { timeout: None, unreachable_timeout, ..Default::default() };
+    let client = Connector::from_cluster_file(&args.config)?.create_client(options);
+    let root = Node::Directory(client.get_root());
+    client.with_timeout(TRANSITION_TIMEOUT).get_permissions_of(root).await?;
+    Ok(client)
 }

@@ -1,17 +1,19 @@
 //! Runs each request as a future, so that a slow server delays no other request, and ends the
 //! requests that signals interrupt.
 
+use std::sync::OnceLock;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::runtime::Handle;
+use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use varve_client::Error;
 use varve_proto::Errno;
 
 use crate::caller::Caller;
+use crate::event_loop::EventLoop;
 use crate::reply::Reply;
 
 /// How long a call continues after a signal that the caller handles. The kernel reports every
@@ -21,7 +23,9 @@ const HANDLED_SIGNAL_DELAY: Duration = Duration::from_secs(3);
 const FATAL_SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Dispatcher {
-    runtime: Handle,
+    runtime: &'static Runtime,
+    /// Set before the first request.
+    pub(crate) event_loop: OnceLock<EventLoop>,
     /// The requests that wait, by the kernel's ID.
     interrupt_senders: Mutex<FxHashMap<u64, oneshot::Sender<()>>>,
 }
@@ -48,12 +52,26 @@ impl Interrupt {
 }
 
 impl Dispatcher {
-    pub(crate) fn new(runtime: Handle) -> Self {
-        Self { runtime, interrupt_senders: Mutex::default() }
+    pub(crate) fn new(runtime: &'static Runtime) -> Self {
+        Self { runtime, event_loop: OnceLock::new(), interrupt_senders: Mutex::default() }
     }
 
-    pub(crate) fn get_runtime(&self) -> &Handle {
-        &self.runtime
+    fn get_event_loop(&self) -> &EventLoop {
+        self.event_loop.get().expect("it is set before the first request")
+    }
+
+    /// Ends a handler. `send_result` and each `run_*` method include it.
+    pub(crate) fn run_until_request(&self) {
+        self.get_event_loop().run_until_request();
+    }
+
+    pub(crate) fn send_result<R: Reply>(&self, reply: R, result: Result<R::Value, Error>) {
+        reply.send_result(result);
+        self.run_until_request();
+    }
+
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
     }
 
     /// Runs an operation that may be repeated. An interrupt gives `EINTR`.
@@ -93,12 +111,17 @@ impl Dispatcher {
             let result = operation.await;
             self.interrupt_senders.lock().remove(&id);
             reply.send_result(result);
+            self.get_event_loop().record_reply();
         });
+        self.run_until_request();
     }
 
     pub(crate) fn interrupt_request(&self, id: u64) {
         if let Some(sender) = self.interrupt_senders.lock().remove(&id) {
             _ = sender.send(());
+        }
+        if EventLoop::is_session_thread() {
+            self.run_until_request();
         }
     }
 
@@ -121,7 +144,7 @@ impl Dispatcher {
         let mut operation = Box::pin(operation);
         // Most requests are answered from a lease or a buffer, and need no task.
         if let Poll::Ready(result) = self.poll_once(operation.as_mut()) {
-            return reply.send_result(result);
+            return self.send_result(reply, result);
         }
         let caller = Caller::from(request);
         self.run_interruptible(request, reply, |interrupt| async move {

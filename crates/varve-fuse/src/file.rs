@@ -6,13 +6,14 @@ use bytes::Bytes;
 use fuser::{
     FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, OpenAccMode, OpenFlags, WriteFlags,
 };
-use varve_client::{Client, Error, File, OpenOptions};
+use varve_client::{Error, File, OpenOptions};
 use varve_proto::{Errno, FileHandle, FileKind, LockClass, Node};
 
 use crate::caller::Caller;
 use crate::convert::convert_attributes;
 use crate::mount::Mount;
 use crate::namespace::{Location, report_stale_inode};
+use crate::recent_lookup::RecentLookup;
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -52,15 +53,6 @@ fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
     }
 }
 
-async fn open_regular_file(
-    client: &Client,
-    file: FileHandle,
-    flags: OpenFlags,
-) -> Result<File, Error> {
-    let options = convert_open_flags(flags);
-    client.open_file(file, options).await.map_err(report_stale_inode)
-}
-
 impl Mount {
     fn register_file(&self, file: File, flags: OpenFlags) -> Opened {
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
@@ -75,12 +67,17 @@ impl Mount {
 
     pub(crate) async fn open_file(
         &self,
-        caller: Caller,
+        (caller, previous_lookup): (Caller, Option<RecentLookup>),
         number: INodeNo,
         flags: OpenFlags,
     ) -> Result<Opened, Error> {
         let (client, file) = (self.create_client(caller)?, self.get_file(number)?);
-        Ok(self.register_file(open_regular_file(&client, file, flags).await?, flags))
+        // The kernel repeats a path walk only once, so a file that is replaced again and again
+        // has to be opened as the lookup found it.
+        let lookup = previous_lookup.filter(|lookup| lookup.inode == file.inode);
+        let link_time = lookup.map(|lookup| lookup.start_time);
+        let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
+        Ok(self.register_file(result.map_err(report_stale_inode)?, flags))
     }
 
     /// Creates and opens a file that the kernel has just found absent.
@@ -105,14 +102,14 @@ impl Mount {
                 let Node::File(file @ FileHandle { kind: FileKind::Regular, .. }) = node else {
                     return Ok(None);
                 };
-                let file = open_regular_file(&client, file, flags).await?;
+                let file = client.open_file(file, options).await?;
                 Ok::<_, Error>(Some((file, self.read_attributes(&client, node).await?)))
             };
             match open_existing.await {
                 Ok(Some(opened)) => break opened,
                 // The kernel repeats its lookup, and handles the other types itself.
                 Ok(None) => return Err(Errno::ESTALE.into()),
-                Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => {}
+                Err(error) if error == Errno::ENOENT => {}
                 Err(error) => return Err(error),
             }
         };

@@ -9,12 +9,14 @@ mod command;
 mod convert;
 mod directory;
 mod dispatch;
+mod event_loop;
 mod file;
 mod inode_table;
 mod job_id;
 mod lock;
 mod mount;
 mod namespace;
+mod recent_lookup;
 mod reply;
 mod xattr;
 

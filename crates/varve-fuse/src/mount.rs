@@ -13,11 +13,13 @@ use crate::caller::Caller;
 use crate::directory::OpenDirectory;
 use crate::file::OpenFile;
 use crate::inode_table::InodeTable;
+use crate::recent_lookup::{RecentLookup, RecentLookups};
 
 /// What all requests share. Its operations are in the modules named after their subject.
 pub(crate) struct Mount {
     pub(crate) client: Client,
     pub(crate) inodes: Mutex<InodeTable>,
+    pub(crate) recent_lookups: Mutex<RecentLookups>,
     pub(crate) files: HandleTable<OpenFile>,
     pub(crate) directories: HandleTable<tokio::sync::Mutex<OpenDirectory>>,
     /// Each release holds this shared, so that the end of the mount can wait for all.
@@ -31,11 +33,17 @@ impl Mount {
         Self {
             inodes: Mutex::new(InodeTable::new(client.get_root())),
             client,
+            recent_lookups: Mutex::default(),
             files: HandleTable::new(),
             directories: HandleTable::new(),
             running_releases: Default::default(),
             notifier: OnceLock::new(),
         }
+    }
+
+    /// Returns the caller of `request`, and its previous request if that was a successful lookup.
+    pub(crate) fn take_caller(&self, request: &fuser::Request) -> (Caller, Option<RecentLookup>) {
+        (request.into(), self.recent_lookups.lock().take_lookup(request.pid()))
     }
 
     /// Returns a client that acts as `caller`.

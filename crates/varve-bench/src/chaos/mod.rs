@@ -1,6 +1,7 @@
 //! `varve chaos`: records a contended load while servers fail, and checks the record.
 
 mod injector;
+mod mount_load;
 mod recorded_load;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use varve_check::linearizability::{CheckOptions, CheckReport, check_history};
 use varve_client::Connector;
 
 use self::injector::{FaultInjector, FaultKind};
+use self::mount_load::MountGroup;
 use self::recorded_load::RecordedLoad;
 use crate::arguments::{parse_duration, parse_rate};
 use crate::backend::{ClusterArgs, Target};
@@ -43,6 +45,10 @@ pub struct ChaosArgs {
     #[arg(long, value_name = "N", default_value = "8")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
     groups: u16,
+    /// Also mount the cluster N times, and record one more group that makes system calls
+    #[arg(long, value_name = "N", default_value = "0", conflicts_with = "external_faults")]
+    #[arg(value_parser = clap::value_parser!(u8).range(0..=8))]
+    mounts: u8,
     /// Cross-server operations per second of the climate load that runs beside them
     #[arg(long, value_name = "R", default_value = "2000", value_parser = parse_rate)]
     rate: f64,
@@ -68,6 +74,7 @@ struct ChaosReport {
     faults: BTreeMap<FaultKind, u64>,
     in_doubt_at_restart_count: u64,
     checked_operation_count: usize,
+    mount_operation_count: usize,
     unknown_outcome_count: usize,
     applied_unknown_outcome_count: usize,
     climate_operation_count: u64,
@@ -109,20 +116,34 @@ fn run_and_check_load(
     let mut injector = testbed.map(|testbed| FaultInjector::new(testbed, seed));
     let end_seconds = climate.get_elapsed_seconds() + args.duration.as_secs_f64();
     climate.set_expected_duration(end_seconds);
-    while climate.wait_until(0.0) && climate.get_elapsed_seconds() < end_seconds {
-        match &mut injector {
-            Some(injector) => injector.run_round()?,
-            None => drop(climate.wait_until(end_seconds)),
+    let mut run_faults = || {
+        while climate.wait_until(0.0) && climate.get_elapsed_seconds() < end_seconds {
+            match &mut injector {
+                Some(injector) => injector.run_round()?,
+                None => drop(climate.wait_until(end_seconds)),
+            }
         }
-    }
+        Ok(())
+    };
+    let mount_history = match testbed.filter(|_| args.mounts > 0) {
+        Some(testbed) => {
+            let mount_points = testbed.create_mounts(args.mounts.into())?;
+            let group = MountGroup::create_directories(&testbed.connector)?;
+            Some(group.record_history(&mount_points, seed, timeout, run_faults)?)
+        }
+        None => run_faults().map(|()| None)?,
+    };
     climate.end_timed_window();
     let measurements = climate.collect_measurements();
+    let mount_operation_count =
+        mount_history.as_ref().map_or(0, |history| history.changes.len() + history.queries.len());
     let histories = load.collect_histories();
     if let Some(testbed) = testbed {
         testbed.check_running(testbed.get_servers())?;
     }
     let directory = testbed.map_or(Path::new("."), |testbed| testbed.cluster.get_directory());
-    let check_reports = check_histories(&histories?, directory)?;
+    let histories: Vec<_> = histories?.into_iter().chain(mount_history).collect();
+    let check_reports = check_histories(&histories, directory)?;
     let measurements = measurements?;
     measurements.mismatches.check_empty()?;
     testbed.map(Testbed::verify_cluster).transpose()?;
@@ -134,6 +155,7 @@ fn run_and_check_load(
         in_doubt_at_restart_count: injector.as_ref().map_or(0, |injector| injector.in_doubt_count),
         faults: injector.map(|injector| injector.fault_counts).unwrap_or_default(),
         checked_operation_count: sum_reports(|report| report.operation_count),
+        mount_operation_count,
         unknown_outcome_count: sum_reports(|report| report.unknown_count),
         applied_unknown_outcome_count: sum_reports(|report| report.applied_unknown_count),
         climate_operation_count: measurements.counts.get_operation_count(),
@@ -182,6 +204,10 @@ impl fmt::Display for ChaosReport {
         }
         let checked_count = HumanCount(self.checked_operation_count as u64);
         write_figure(formatter, "Recorded operations", format!("{checked_count}, linearizable"))?;
+        if self.mount_operation_count > 0 {
+            let mount_count = HumanCount(self.mount_operation_count as u64);
+            write_figure(formatter, "Of them through mounts", mount_count)?;
+        }
         let text = format!(
             "{}, of which {} were applied",
             self.unknown_outcome_count, self.applied_unknown_outcome_count

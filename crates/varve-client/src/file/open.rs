@@ -5,8 +5,8 @@ use std::sync::Arc;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, DataChange,
     DataLayout, DataOutput, DataRequest, DataServerStatus, DataState, DirectoryHandle, Errno,
-    FileHandle, FileKind, FileState, InodeId, Name, NewFile, Node, ObjectSummary, Query,
-    QueryOutput,
+    FileHandle, FileKind, FileState, InodeId, MonotonicTime, Name, NewFile, Node, ObjectSummary,
+    Query, QueryOutput,
 };
 
 use super::File;
@@ -62,6 +62,17 @@ impl Client {
     /// Opens a regular file. Reads see every write that was synced before, on any client. A file
     /// without links gives `ENOENT`, unless this client has it open.
     pub async fn open_file(&self, file: FileHandle, options: OpenOptions) -> Result<File, Error> {
+        self.open_linked_file(file, options, None).await
+    }
+
+    /// Like [`Self::open_file`]. If a lookup that started at `link_time` found the file, it can be
+    /// opened for one hold term from then, even if it has been removed or replaced since.
+    pub async fn open_linked_file(
+        &self,
+        file: FileHandle,
+        options: OpenOptions,
+        link_time: Option<MonotonicTime>,
+    ) -> Result<File, Error> {
         if file.kind != FileKind::Regular {
             return Err(Errno::EINVAL.into());
         }
@@ -82,7 +93,10 @@ impl Client {
         }
         let shared = match known_file {
             Some(file) => file,
-            None if file_state.link_count == 0 => return Err(Errno::ENOENT.into()),
+            None if file_state.link_count == 0 => {
+                let is_held = |&time: &_| self.get_engine().get_time() < time + service.hold_term;
+                service.register_file(self, inode, link_time.filter(is_held).ok_or(Errno::ENOENT)?)
+            }
             None => service.register_file(self, inode, send_time),
         };
         shared.merge_state(file_state);

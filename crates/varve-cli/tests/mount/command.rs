@@ -1,0 +1,51 @@
+//! `varve mount` and its end.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal};
+use varve_cluster::testing::wait_until;
+
+use crate::fixture::MountedCluster;
+
+#[test]
+fn bad_arguments_are_named_and_mount_nothing() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (cluster, path) = (&mounts.cluster, mounts.cluster.get_scratch_path("absent"));
+    let path_text = path.to_str().unwrap();
+    cluster.run_command(["mount", path_text]).expect_failure(1, &[path_text, "No such file"]);
+    cluster.run_command(["mount", "--timeout", "0", path_text]).expect_failure(2, &["never"]);
+    fs::write(&path, "").unwrap();
+    cluster.run_command(["mount", path_text]).expect_failure(1, &["not a directory"]);
+
+    cluster.stop_all().unwrap();
+    let output = cluster.run_command(["mount", "--timeout", "1", mounts.first.to_str().unwrap()]);
+    output.expect_failure(75, &["unreachable"]);
+    assert!(cluster.list_mount_points().unwrap().is_empty());
+}
+
+#[test]
+fn a_foreground_mount_ends_with_sigterm_or_cluster_stop() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (cluster, path) = (&mounts.cluster, mounts.cluster.get_scratch_path("a mount, third"));
+    fs::create_dir(&path).unwrap();
+    let start_mount = || {
+        let process = cluster.create_command().args(["mount", "--foreground"]).arg(&path).spawn();
+        wait_until("it is mounted", || cluster.list_mount_points().unwrap().contains(&path));
+        fs::write(path.join("file"), "contents").unwrap();
+        process.unwrap()
+    };
+    let mut process = start_mount();
+    rustix::process::kill_process(Pid::from_child(&process), Signal::TERM).unwrap();
+    assert!(process.wait().unwrap().success());
+    assert!(!path.join("file").exists());
+
+    let mut process = start_mount();
+    cluster.run_successfully([
+        "cluster",
+        "stop",
+        "--dir",
+        cluster.get_directory().to_str().unwrap(),
+    ]);
+    assert!(process.wait().unwrap().success());
+    assert!(cluster.list_mount_points().unwrap().is_empty());
+}

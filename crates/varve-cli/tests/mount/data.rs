@@ -1,0 +1,145 @@
+//! File contents through two mounts.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::mm::{MapFlags, ProtFlags};
+use varve_cluster::testing::wait_until;
+
+use crate::fixture::{MountedCluster, generate_bytes};
+
+fn open_for_update(path: &std::path::Path) -> File {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+#[test]
+fn two_mounts_write_interleaved_unaligned_ranges_of_one_file() {
+    const RECORD_BYTES: usize = 47_008;
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("shared");
+    let expected_bytes = &generate_bytes(1, 400 * RECORD_BYTES);
+    std::thread::scope(|scope| {
+        for (rank, path) in [&path, &other_path, &path, &other_path].into_iter().enumerate() {
+            scope.spawn(move || {
+                let file = open_for_update(path);
+                let records = expected_bytes.chunks(RECORD_BYTES).enumerate();
+                for (index, record) in records.skip(rank).step_by(4) {
+                    file.write_all_at(record, (index * RECORD_BYTES) as u64).unwrap();
+                }
+            });
+        }
+    });
+    assert!(fs::read(&path).unwrap() == *expected_bytes);
+    assert!(fs::read(&other_path).unwrap() == *expected_bytes);
+}
+
+#[test]
+fn appends_from_two_mounts_lose_and_tear_no_record() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("log");
+    let format_record = |writer: usize, index: usize| format!("{writer} {index:01000}\n");
+    std::thread::scope(|scope| {
+        for (writer, path) in [&path, &other_path].into_iter().enumerate() {
+            scope.spawn(move || {
+                let mut file = File::options().append(true).create(true).open(path).unwrap();
+                for index in 0..200 {
+                    file.write_all(format_record(writer, index).as_bytes()).unwrap();
+                }
+            });
+        }
+    });
+    let contents = fs::read_to_string(&path).unwrap();
+    let mut records: Vec<_> = contents.split_inclusive('\n').collect();
+    records.sort_by_key(|record| &record[..1]);
+    let expected_records = (0..400).map(|index| format_record(index / 200, index % 200));
+    assert!(records.into_iter().eq(expected_records));
+}
+
+#[test]
+fn truncation_and_holes_read_as_zeros() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("sparse");
+    fs::write(&path, generate_bytes(2, 3 << 20)).unwrap();
+    assert_eq!(fs::read(&other_path).unwrap().len(), 3 << 20);
+    let file = open_for_update(&path);
+    file.set_len(10).unwrap();
+    file.write_all_at(b"end", 1 << 40).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().len(), (1 << 40) + 3, "before the close");
+    drop(file);
+
+    let (file, mut bytes) = (File::open(&other_path).unwrap(), vec![1; 4 << 20]);
+    file.read_exact_at(&mut bytes, 0).unwrap();
+    assert_eq!(bytes[..10], generate_bytes(2, 3 << 20)[..10]);
+    assert!(bytes[10..].iter().all(|&byte| byte == 0));
+    assert_eq!(file.read_at(&mut bytes, (1 << 40) - 1).unwrap(), 4);
+    assert_eq!(&bytes[..4], b"\0end");
+}
+
+#[test]
+fn an_open_file_outlives_its_removal_on_another_mount() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("temporary");
+    fs::write(&path, "before").unwrap();
+    let file = open_for_update(&path);
+    fs::remove_file(&other_path).unwrap();
+    file.write_all_at(b" after", 6).unwrap();
+    file.sync_all().unwrap();
+    let metadata = file.metadata().unwrap();
+    assert_eq!((metadata.nlink(), metadata.len()), (0, 12));
+    assert_eq!(std::io::read_to_string(&file).unwrap(), "before after");
+}
+
+#[test]
+fn a_reader_follows_a_file_that_another_mount_extends() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("model.log");
+    let mut writer = File::create(&path).unwrap();
+    let reader = File::open(&other_path).unwrap();
+    for step in 0..20 {
+        let line = format!("step {step}\n");
+        writer.write_all(line.as_bytes()).unwrap();
+        writer.sync_all().unwrap();
+        assert_eq!(std::io::read_to_string(&reader).unwrap(), line);
+    }
+}
+
+#[test]
+fn pages_that_are_written_after_the_close_reach_the_servers() {
+    const LENGTH: usize = 100_000;
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("mapped");
+    let (file, expected_bytes) = (open_for_update(&path), generate_bytes(3, LENGTH));
+    file.set_len(LENGTH as u64).unwrap();
+    // SAFETY: the mapping is new, has LENGTH bytes, and is not used after munmap.
+    unsafe {
+        let (null, protection) = (std::ptr::null_mut(), ProtFlags::READ | ProtFlags::WRITE);
+        let address = rustix::mm::mmap(null, LENGTH, protection, MapFlags::SHARED, &file, 0);
+        drop(file);
+        address.unwrap().cast::<u8>().copy_from(expected_bytes.as_ptr(), LENGTH);
+        rustix::mm::munmap(address.unwrap(), LENGTH).unwrap();
+    }
+    wait_until("the pages are visible", || fs::read(&other_path).unwrap() == expected_bytes);
+}
+
+#[test]
+fn a_time_that_is_set_before_the_close_is_kept() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("extracted");
+    let (mut file, time) = (File::create(&path).unwrap(), UNIX_EPOCH + Duration::new(1 << 30, 7));
+    file.write_all(b"contents").unwrap();
+    file.set_modified(time).unwrap();
+    drop(file);
+    assert_eq!(fs::metadata(&other_path).unwrap().modified().unwrap(), time);
+}
+
+#[test]
+fn programs_run_from_the_mount_and_df_reports_space() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    assert_eq!(mounts.run_script(r#"cp /bin/echo echo; "$SECOND/echo" hello"#), "hello\n");
+    let usage = rustix::fs::statvfs(&mounts.second).unwrap();
+    assert!(0 < usage.f_bavail && usage.f_bavail <= usage.f_blocks);
+    assert_eq!(usage.f_files - usage.f_ffree, 2, "the root and one file");
+    assert_eq!(usage.f_namemax, 255);
+}

@@ -1,0 +1,113 @@
+//! A cluster with two mounts.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use varve_cluster::testing::{CommandOutput, TestCluster};
+
+pub(crate) const METADATA_SERVER_COUNT: usize = 4;
+pub(crate) const DATA_SERVER_COUNT: usize = 2;
+
+pub(crate) struct MountedCluster {
+    pub(crate) cluster: TestCluster,
+    /// Each mount has its own process and kernel state, like a node of its own.
+    pub(crate) first: PathBuf,
+    pub(crate) second: PathBuf,
+}
+
+/// Writes past the test harness's capture, so that the reason shows although the test passes.
+pub(crate) fn report_skip(reason: &str) {
+    let test_name = std::thread::current().name().unwrap_or_default().to_owned();
+    std::io::stderr().write_all(format!("SKIPPED {test_name}: {reason}\n").as_bytes()).unwrap();
+}
+
+/// Returns whether this process is root, and reports a skip otherwise.
+pub(crate) fn require_root() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        report_skip("only root can act as other users");
+    }
+    is_root
+}
+
+/// Returns whether FUSE works, and reports a skip otherwise. It mounts an empty file system, so
+/// that a fault of Varve never counts as a missing FUSE.
+pub(crate) fn require_fuse() -> bool {
+    struct EmptyFileSystem;
+    impl fuser::Filesystem for EmptyFileSystem {}
+    let mount_point = tempfile::tempdir().unwrap();
+    let session = fuser::Session::new(EmptyFileSystem, mount_point.path(), &Default::default());
+    session.inspect_err(|error| report_skip(&format!("FUSE is unavailable: {error}"))).is_ok()
+}
+
+impl MountedCluster {
+    /// Returns `None` where FUSE is unavailable.
+    pub(crate) fn start() -> Option<Self> {
+        // A loaded test machine must not look like a dead server.
+        Self::start_with_timeout("120")
+    }
+
+    pub(crate) fn start_with_timeout(timeout: &str) -> Option<Self> {
+        if !require_fuse() {
+            return None;
+        }
+        let program = env!("CARGO_BIN_EXE_varve");
+        let cluster = TestCluster::start(program, METADATA_SERVER_COUNT, DATA_SERVER_COUNT);
+        let [first, second] = ["first", "second"].map(|name| {
+            let path = cluster.get_scratch_path(name);
+            std::fs::create_dir(&path).unwrap();
+            cluster.run_successfully(["mount", "--timeout", timeout, path.to_str().unwrap()]);
+            path
+        });
+        Some(Self { cluster, first, second })
+    }
+
+    /// Returns the path of `name` on each mount.
+    pub(crate) fn get_paths(&self, name: &str) -> (PathBuf, PathBuf) {
+        (self.first.join(name), self.second.join(name))
+    }
+
+    /// Returns a bash script that stops at its first failure. It starts in the first mount, and has
+    /// the mounts in `$FIRST` and `$SECOND` and a local directory in `$LOCAL`.
+    pub(crate) fn create_script(&self, script: &str) -> Command {
+        let local_directory = self.cluster.get_scratch_path("local");
+        std::fs::create_dir_all(&local_directory).unwrap();
+        let mut command = Command::new("bash");
+        command.args(["-euxo", "pipefail", "-c", &format!("cd \"$FIRST\"\n{script}")]);
+        command.env("FIRST", &self.first).env("SECOND", &self.second).env("LOCAL", local_directory);
+        command.env("LC_ALL", "C");
+        command
+    }
+
+    /// Runs [`Self::create_script`], asserts its success and returns its stdout.
+    #[track_caller]
+    pub(crate) fn run_script(&self, script: &str) -> String {
+        CommandOutput::capture(&mut self.create_script(script)).expect_success()
+    }
+
+    #[track_caller]
+    pub(crate) fn check_consistency(&self) {
+        self.cluster.run_successfully(["fsck"]);
+    }
+}
+
+#[track_caller]
+pub(crate) fn get_errno<T: std::fmt::Debug>(result: std::io::Result<T>) -> i32 {
+    result.unwrap_err().raw_os_error().unwrap()
+}
+
+pub(crate) fn list_names(directory: &Path) -> Vec<String> {
+    let entries = std::fs::read_dir(directory).unwrap();
+    let mut names: Vec<_> =
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+/// Returns bytes that differ for each `seed` and repeat nowhere.
+pub(crate) fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}

@@ -1,0 +1,61 @@
+//! One mount serves all users.
+
+use varve_cluster::testing::CommandOutput;
+
+use crate::fixture::{MountedCluster, require_root};
+
+const MEMBER: &str = "setpriv --reuid 1001 --regid 1001 --groups 7,500";
+const STRANGER: &str = "setpriv --reuid 1002 --regid 1002 --clear-groups";
+
+fn start_shared_mounts() -> Option<MountedCluster> {
+    require_root().then(MountedCluster::start)?
+}
+
+#[track_caller]
+fn expect_denial(mounts: &MountedCluster, user: &str, script: &str, message: &str) {
+    let script = format!("{user} bash -c '{script}'");
+    let output = CommandOutput::capture(&mut mounts.create_script(&script));
+    assert!(output.exit_code != Some(0) && output.stderr.contains(message), "{output:#?}");
+}
+
+#[test]
+fn supplementary_groups_grant_access_and_cached_paths_deny_it() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("install -d -g 500 -m 2770 project; mkdir -m 777 project/open");
+    let script = format!("{MEMBER} sh -c 'echo result > project/open/a; touch project/b'");
+    mounts.run_script(&script);
+    assert_eq!(mounts.run_script("stat -c %u:%g project/open/a project/b"), "1001:500\n1001:500\n");
+    for script in ["cat project/open/a", "ls project", "cd project", "touch project/open/c"] {
+        expect_denial(&mounts, STRANGER, script, "Permission denied");
+    }
+
+    mounts.run_script(r#"chmod o+x "$SECOND/project""#);
+    assert_eq!(mounts.run_script(&format!("{STRANGER} cat project/open/a")), "result\n");
+    mounts.run_script(r#"chmod o-x "$SECOND/project""#);
+    expect_denial(&mounts, STRANGER, "cat project/open/a", "Permission denied");
+}
+
+#[test]
+fn file_modes_govern_open_truncate_execute_and_ownership() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("install -o 1001 -g 500 -m 750 /bin/true program; install /bin/true public");
+    mounts.run_script(&format!("{MEMBER} ./program; chmod 711 public; {STRANGER} sh -c ./public"));
+    for script in
+        ["./program", "cat public", "echo >> public", ": > public", "truncate -s 0 public"]
+    {
+        expect_denial(&mounts, STRANGER, script, "Permission denied");
+    }
+    expect_denial(&mounts, STRANGER, "chmod 777 program", "Operation not permitted");
+    expect_denial(&mounts, MEMBER, "chgrp 501 program", "Operation not permitted");
+    mounts.run_script(&format!("{MEMBER} chgrp 7 program; {STRANGER} test ! -r public"));
+}
+
+#[test]
+fn a_write_by_another_user_clears_the_setuid_bit() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = format!(
+        "install -m 6777 /dev/null file; {STRANGER} sh -c 'echo > file'; stat -c %a file
+        chmod 6777 file; {STRANGER} sh -c 'echo >> file'; stat -c %a file"
+    );
+    assert_eq!(mounts.run_script(&script), "777\n777\n");
+}
