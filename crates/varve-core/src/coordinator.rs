@@ -75,7 +75,7 @@ impl Server {
         if let Some((directory, name)) = body.change.get_released_entry() {
             self.leases.release_entry(connection, directory.inode, name.get_hash());
         }
-        let digest = xxhash_rust::xxh3::xxh3_64(bytes);
+        let digest = RequestRecord::compute_digest(bytes);
         let answer = match self.running_requests.get_mut(&id) {
             Some(running) if running.digest == digest => {
                 record_mark("duplicate_joined_running_request");

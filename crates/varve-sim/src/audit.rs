@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use varve_core::{LogRecord, TransactionRecord};
-use varve_proto::{RequestId, ServerId, ServerSet, TransactionId};
+use varve_check::history::{self, ChangeRecord, History};
+use varve_core::{LogRecord, RequestRecord, TransactionRecord};
+use varve_proto::codec::encode_value;
+use varve_proto::{ChangeBody, RequestId, ServerId, ServerSet, TransactionId};
 use varve_txn::{EngineRecord, Header, Outcome};
 
 use crate::description::decode_all;
@@ -21,12 +23,15 @@ pub struct LoggedTransaction {
     coordinator_start_count: u64,
 }
 
+/// The transaction, and the digest of the arguments if it succeeded.
+type AnsweredRequests = BTreeMap<(ServerId, RequestId), (TransactionId, Option<u64>)>;
+
 /// Replay shows records again, so every observation is idempotent.
 #[derive(Debug, Default)]
 pub struct LogAudit {
     transactions: BTreeMap<TransactionId, LoggedTransaction>,
     /// The transaction that answered each request on each coordinator.
-    answered_requests: BTreeMap<(ServerId, RequestId), TransactionId>,
+    answered_requests: AnsweredRequests,
     start_counts: BTreeMap<ServerId, u64>,
 }
 
@@ -98,6 +103,35 @@ impl LogAudit {
         }
     }
 
+    /// Removes the changes that got no reply and that no log has committed. An order without them
+    /// is an order of the whole history too, and the search for one is much shorter.
+    pub(crate) fn remove_unapplied_changes(&self, history: &mut History) {
+        let compute_digest = |record: &ChangeRecord| {
+            let (credentials, change) = (record.credentials.clone(), record.change.clone());
+            RequestRecord::compute_digest(&encode_value(&ChangeBody { credentials, change }))
+        };
+        let find_reply = |record: &ChangeRecord| {
+            record.submissions.iter().find_map(|submission| match submission.outcome {
+                history::Outcome::Replied(result) => Some(result),
+                _ => None,
+            })
+        };
+        // For each digest, the count of successes that no client has seen.
+        let mut unseen_counts = BTreeMap::<u64, i64>::new();
+        for digest in self.answered_requests.values().filter_map(|(_, digest)| *digest) {
+            *unseen_counts.entry(digest).or_default() += 1;
+        }
+        for record in
+            history.changes.iter().filter(|record| matches!(find_reply(record), Some(Ok(_))))
+        {
+            *unseen_counts.entry(compute_digest(record)).or_default() -= 1;
+        }
+        history.changes.retain(|record| {
+            find_reply(record).is_some()
+                || unseen_counts.get(&compute_digest(record)).is_some_and(|count| *count > 0)
+        });
+    }
+
     /// Returns the transactions that are prepared and undecided on some of `live_servers`, each
     /// with whether those servers alone must be able to decide it.
     pub(crate) fn find_undecided(
@@ -130,11 +164,9 @@ impl LogAudit {
     }
 }
 
-fn observe_commit(
-    answered_requests: &mut BTreeMap<(ServerId, RequestId), TransactionId>,
-    record: &TransactionRecord,
-) {
+fn observe_commit(answered_requests: &mut AnsweredRequests, record: &TransactionRecord) {
     let (id, Some(request)) = (record.header.id, &record.request) else { return };
-    let first_id = *answered_requests.entry((id.coordinator, request.id)).or_insert(id);
+    let answer = (id, request.result.is_ok().then_some(request.digest));
+    let (first_id, _) = *answered_requests.entry((id.coordinator, request.id)).or_insert(answer);
     assert_eq!(first_id, id, "two transactions committed for {:?}", request.id);
 }

@@ -62,15 +62,16 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
 
     let options =
         CheckOptions { allows_full_disk: injector.can_fill_disks(), ..CheckOptions::default() };
-    let history = check_history(&run.recorder.get_history(), &options)
-        .unwrap_or_else(|error| panic!("{error}"));
+    let mut history = run.recorder.get_history();
+    run.cluster.get_audit().remove_unapplied_changes(&mut history);
+    let report = check_history(&history, &options).unwrap_or_else(|error| panic!("{error}"));
     run.cluster.check_stores();
     if run.random.draw_one_in(8) {
         run.check_old_disk(backup_server, backup);
     }
     RunReport {
         digest: run.cluster.get_digest(),
-        operation_count: history.operation_count,
+        operation_count: report.operation_count,
         transaction_count: run.cluster.get_audit().iterate_transactions().count(),
         simulated_time: Duration::from_nanos(run.cluster.get_time().0),
     }
