@@ -16,7 +16,7 @@ const WITHHOLDING_TIMEOUT_SECONDS: f64 = 30.0;
 /// Load after the restart.
 const OBSERVATION_SECONDS: f64 = 6.0;
 /// The rate is averaged over this long, so that one slow interval does not count as a failure.
-const RATE_WINDOW_SECONDS: f64 = 0.5;
+const RATE_WINDOW_SECONDS: f64 = 1.0;
 
 /// Processes wait for the restarting server, so that all of them resend at once. Only operations
 /// that need one of `dead_servers` continue in the background.
@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn recovery_time_ignores_a_burst_that_a_stall_follows() {
-        let measurements = create_measurements(&[(10, 0), (2, 100), (10, 0), (2, 100), (20, 10)]);
+        let measurements = create_measurements(&[(10, 0), (2, 100), (10, 0), (2, 100), (30, 10)]);
         assert!((find_recovery_time(&measurements, 0.5, 90.0) - 2.3).abs() < 1e-9);
         assert_eq!(find_recovery_time(&measurements, 0.5, 110.0), f64::INFINITY);
     }
