@@ -15,3 +15,5 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A server could not restart on a completely full disk, because RocksDB writes a manifest when it opens. | Filling a tmpfs under a running server | The server frees a reserve file before it opens the store. | `server_restarts_on_a_full_disk_permits_removal_and_recovers` in `crates/varve-mds/tests/runtime/full_disk.rs` |
 | With one free window slot, a rename onto an existing name never finished: its first attempt, a wrong guess, held the slot, and the refusal of the second discarded what the first had learned. | Seeds 11 and 24, once calls in a healthy cluster had to finish | A change that has made an attempt waits for a slot. | `rename_that_needs_two_attempts_gets_through_a_nearly_full_window` |
 | A rename of a directory into a newer directory that had been removed retried until the client's timeout: the rank walk could not tell a missing directory from a locked one. | Seed 112, by the same check. 120,000 seeds had passed without it, because a timeout is a legal result under faults | The response says that the directory is gone, and the rename gives ENOENT. | `directory_rename_into_a_removed_newer_directory_gives_enoent` |
+| Handshakes used P-384, the libraries' default, so 1,000 clients took 4 to 6 s to return to a restarted server ([client-cost.md](client-cost.md)). | Timing reconnection | P-256 keys and X25519. | `handshake_uses_the_cheap_curves` in `crates/varve-net/tests/connections.rs` |
+| A coordinator answered ESTALE for a handle that named a server it had not yet heard of ([cluster-growth.md](cluster-growth.md)). | Review | Such a server counts as unreachable. | None isolates it; `crates/varve-cli/tests/growth.rs` covers growth with an absent server |

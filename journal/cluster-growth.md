@@ -14,7 +14,7 @@ work with a new one. And commit already treats a server without a connection as 
 
 **Bug found by reading.** The planner answered ESTALE for a handle that named a server outside its own list. During
 growth, a coordinator can meet such a handle before it has heard of the server, and ESTALE is final. An unknown server
-is now merely unreachable. Test: `servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server`.
+is now merely unreachable. No test forces that window, because a server hears of its peers as it connects to them.
 
 **Addresses are not stored.** A server that restarts with an old file learns them from its peers. If no running process
 has an address, that server is down anyway. The *count* is durable at no cost, because each server already logs a mark
