@@ -30,6 +30,10 @@ converges, but still breaks a working connection, which sends its transactions i
 the higher index dials, which also lets an added server connect before the others know of it. The
 lower one asks it to, with a handshake that it closes at once.
 
+In a restart with 1,000 clients, the server then still waited its whole 250 ms for silent peers. Their
+handshakes shared a queue with the clients', which is the likely cause. Peers now offer an ALPN name,
+which the server sees in the first packet, and all other handshakes run on separate threads.
+
 ## Restart time
 
 Replay reads each key that it modifies from the store, one after another. Sixteen threads now decode

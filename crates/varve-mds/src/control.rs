@@ -16,8 +16,8 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Runtime;
-use varve_net::{Connection, Purpose, Role, ServerIdentity, ServerTable};
+use tokio::runtime::{Handle, Runtime};
+use varve_net::{Connection, Purpose, Role, ServerIdentity, ServerTable, is_peer_handshake};
 use varve_proto::ServerId;
 use varve_proto::limits::MAX_SERVER_COUNT;
 
@@ -29,7 +29,8 @@ use crate::metrics::Metrics;
 use crate::server::ServerOptions;
 use crate::store::Store;
 
-const THREAD_COUNT: usize = 4;
+const CONTROL_THREAD_COUNT: usize = 2;
+const HANDSHAKE_THREAD_COUNT: usize = 4;
 /// All clients reconnect at once after a restart. The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,6 +48,8 @@ struct Control {
     is_fault_injection_enabled: bool,
     /// By server index.
     links: Vec<PeerLink>,
+    /// Serves all connections but the peers', which thus never queue behind thousands of clients.
+    handshake_runtime: Handle,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
     /// Set once the store is open.
@@ -56,7 +59,7 @@ struct Control {
 
 /// Dropping it closes the listeners and ends all tasks.
 pub(crate) struct ControlThreads {
-    _runtime: Runtime,
+    _runtimes: [Runtime; 2],
     control: Arc<Control>,
 }
 
@@ -74,22 +77,20 @@ impl ControlThreads {
         inbox.push_event(measure_disk_space(&volumes)?);
         let closure_marker = ClosureMarker::new(&options.directory);
         inbox.push_event(Event::SetClosed(closure_marker.read_value()?));
+        let handshake_runtime = create_runtime("handshake", HANDSHAKE_THREAD_COUNT)?;
         let control = Arc::new(Control {
             servers: ServerTable::new(config.clone(), config.load_credentials(Role::Server)?),
             server: options.server,
             closure_marker: Mutex::new(closure_marker),
             is_fault_injection_enabled: options.is_fault_injection_enabled,
             links: (0..MAX_SERVER_COUNT).map(|_| PeerLink::default()).collect(),
+            handshake_runtime: handshake_runtime.handle().clone(),
             inbox,
             metrics,
             store: OnceLock::new(),
             last_warning_time: Mutex::new(None),
         });
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(THREAD_COUNT)
-            .thread_name("control")
-            .enable_all()
-            .build()?;
+        let runtime = create_runtime("control", CONTROL_THREAD_COUNT)?;
         let _context = runtime.enter();
         let listener = bind_listener(get_server_address(config, options.server)?)?;
         if let Some(address) = &config.metadata_servers[options.server.to_index()].metrics_address {
@@ -98,9 +99,9 @@ impl ControlThreads {
         }
         tokio::spawn(control.clone().start_peer_tasks());
         tokio::spawn(control.servers.clone().announce_server(options.server.into()));
-        tokio::spawn(control.clone().accept_connections(listener, Control::serve_connection));
+        tokio::spawn(control.clone().accept_connections(listener, Control::dispatch_connection));
         tokio::spawn(poll_disk_space(volumes, control.inbox.clone()));
-        Ok(Self { _runtime: runtime, control })
+        Ok(Self { _runtimes: [runtime, handshake_runtime], control })
     }
 
     pub(crate) fn set_store(&self, store: &Arc<Store>) {
@@ -151,6 +152,20 @@ impl Control {
         }
     }
 
+    async fn dispatch_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+        match is_peer_handshake(&socket).await {
+            Ok(true) => self.serve_connection(socket).await,
+            Ok(false) => {
+                let (runtime, socket) = (self.handshake_runtime.clone(), socket.into_std()?);
+                let task = async { self.serve_connection(TcpStream::from_std(socket)?).await };
+                // The task is cancelled only when the server stops.
+                runtime.spawn(task).await.unwrap_or(Ok(()))
+            }
+            // The other end sent nothing.
+            Err(_) => Ok(()),
+        }
+    }
+
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         set_connection_timeout(&socket, CLIENT_TIMEOUT)?;
         let identity = ServerIdentity::new(self.servers.get_file_config(), self.server);
@@ -171,6 +186,11 @@ impl Control {
         }
         Ok(())
     }
+}
+
+fn create_runtime(thread_name: &str, thread_count: usize) -> io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).thread_name(thread_name).enable_all().build()
 }
 
 fn bind_listener(address: &str) -> Result<TcpListener> {

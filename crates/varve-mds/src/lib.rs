@@ -5,7 +5,8 @@
 //! | `event-loop` | The state machine and all established peer and client sockets |
 //! | `log` | Group commit of the update log; `log-prepare` pre-writes its segments |
 //! | `checkpoint`, `read`, `page` | Store writes, point reads and directory scans |
-//! | `control` | Handshakes, reconnection, administration, metrics and free space |
+//! | `control` | Peers' handshakes, reconnection, metrics and free space |
+//! | `handshake` | Clients' handshakes, and administration |
 //!
 //! Threads exchange batches, never single operations: one wake-up costs more than one operation.
 

@@ -15,6 +15,9 @@ use crate::{
 /// Bound on the TLS handshake and the hello exchange together.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The ALPN name that a peer offers. No server selects it.
+const PEER_PROTOCOL: &[u8] = b"varve-peer";
+
 pub type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// Why a connection was not established.
@@ -70,6 +73,8 @@ impl Connection {
     ) -> Result<Self, ConnectError> {
         socket.set_nodelay(true)?;
         let connector = TlsConnector::from(credentials.get_client_config());
+        let protocols = matches!(hello.purpose, Purpose::Peer(_)).then(|| PEER_PROTOCOL.to_vec());
+        let connector = connector.with_alpn(Vec::from_iter(protocols));
         let stream = connector.connect(get_tls_server_name(), socket).await?.into();
         let mut connection = Self { stream, decoder: FrameDecoder::default() };
         let mut output = Vec::new();
@@ -115,6 +120,14 @@ impl Connection {
         append_frame(&mut output, payload);
         write_bytes(&mut self.stream, &output).await
     }
+}
+
+/// Returns whether the first packet on the accepted `socket` claims to come from a peer, without
+/// consuming it. The claim is unauthenticated: use it only to order handshakes.
+pub async fn is_peer_handshake(socket: &TcpStream) -> Result<bool, ConnectError> {
+    let mut bytes = [0; 1024];
+    let byte_count = apply_handshake_timeout(async { Ok(socket.peek(&mut bytes).await?) }).await?;
+    Ok(bytes[..byte_count].windows(PEER_PROTOCOL.len()).any(|window| window == PEER_PROTOCOL))
 }
 
 /// Returns the next payload, or `None` if the stream ended between frames. Cancel-safe.

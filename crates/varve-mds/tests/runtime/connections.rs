@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
-use varve_net::{ConnectError, HelloRefusal, Purpose, Role, write_bytes};
+use varve_net::{
+    ConnectError, Connection, Hello, HelloRefusal, Purpose, Role, ServerIdentity,
+    is_peer_handshake, write_bytes,
+};
 use varve_proto::codec::decode_next;
 use varve_proto::{Change, Errno, Node, Query, ServerId, ServerMessage, XattrChange};
 
@@ -68,6 +72,23 @@ async fn client_that_stops_reading_is_throttled_and_loses_no_reply() {
             let reply = decode_next(&mut frame).unwrap();
             assert!(matches!(reply, ServerMessage::Answered { result: Ok(_), .. }), "{reply:?}");
             reply_count += 1;
+        }
+    }
+}
+
+#[tokio::test]
+async fn peer_handshake_is_recognized_from_its_first_packet() {
+    let cluster = Cluster::create(2);
+    let (config, credentials) =
+        (&cluster.config, cluster.config.load_credentials(Role::Server).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for (purpose, expected) in [(Purpose::Peer(ServerId(1)), true), (Purpose::Client, false)] {
+        let hello = Hello { expected: ServerIdentity::new(config, ServerId(0)), purpose };
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (accepted, _) = listener.accept().await.unwrap();
+        tokio::select! {
+            result = Connection::start_connection(socket, &credentials, hello) => panic!("{result:?}"),
+            result = is_peer_handshake(&accepted) => assert_eq!(result.unwrap(), expected),
         }
     }
 }
