@@ -53,3 +53,7 @@ bound replay at peak load too, at the price of more compaction exactly when CPU 
 
 Small batches are padded to 4 KiB, so a lightly loaded server could fill hundreds of megabytes of
 segments with few record bytes. The runtime requests a checkpoint after 64 MiB of segment space.
+
+One run of `varve fault-run restart` at a load average above 100, before peers' handshakes had their
+own threads: 5,406 transactions in doubt, 3.1 MB replayed in 292 ms, first answer after 0.64 s, and
+90% of the rate after 2.83 s. The machine sustained only 23,000 of the offered 60,000 operations per second.
