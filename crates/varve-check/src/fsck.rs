@@ -18,8 +18,7 @@ mod scanner;
 mod servers;
 mod spool;
 
-use std::io;
-
+use anyhow::Result;
 use varve_namespace::StoreReader;
 use varve_proto::{DirectoryHandle, ServerId};
 
@@ -36,14 +35,14 @@ pub use scanner::Scanner;
 struct LocalScanner<'a>(Scanner, &'a dyn StoreReader);
 
 impl ScanConnection for LocalScanner<'_> {
-    async fn send_request(&mut self, request: ScanRequest) -> io::Result<ScanResponse> {
-        self.0.handle_request(self.1, request)
+    async fn send_request(&mut self, request: ScanRequest) -> Result<ScanResponse> {
+        Ok(self.0.handle_request(self.1, request)?)
     }
 }
 
 /// Checks the stores of all servers, in their order. The stores' checkpoints must form a
 /// consistent cut: see `Server::begin_cut`. Checkpoints that start at one instant do.
-pub fn check_stores(stores: &[&dyn StoreReader], root: DirectoryHandle) -> io::Result<FsckReport> {
+pub fn check_stores(stores: &[&dyn StoreReader], root: DirectoryHandle) -> Result<FsckReport> {
     let create_scanner = |(index, store)| LocalScanner(Scanner::new(ServerId(index as u8)), store);
     let mut scanners: Vec<_> = stores.iter().copied().enumerate().map(create_scanner).collect();
     let mut ignore_progress = |_| {};

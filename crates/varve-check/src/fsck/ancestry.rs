@@ -1,8 +1,8 @@
 //! The ancestors of the directories that have faults. They give paths, and reveal cycles.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
+use anyhow::Result;
 use varve_namespace::Position;
 use varve_proto::{DirectoryHandle, InodeId, Name};
 
@@ -26,7 +26,7 @@ impl Ancestry {
         servers: &mut Servers<'_, impl ScanConnection>,
         faults: &[Fault],
         violations: &[RankBound],
-    ) -> io::Result<Self> {
+    ) -> Result<Self> {
         let mut ancestry = Self::default();
         let mut unread: Vec<_> = violations.iter().map(|violation| violation.child).collect();
         for fault in faults {

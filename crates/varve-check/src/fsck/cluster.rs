@@ -1,6 +1,6 @@
 //! Administration connections to the metadata servers, and a check through them.
 
-use std::io;
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -66,51 +66,51 @@ pub(super) struct ServerConnection {
 }
 
 impl ServerConnection {
-    async fn send_admin_request(&mut self, request: &AdminRequest) -> io::Result<AdminResponse> {
-        tokio::time::timeout(self.timeout, self.connection.send_request(request)).await?
-    }
-
-    async fn exchange_messages(
+    /// A server's own error is final; a broken or silent connection is retryable.
+    async fn send_admin_request(
         &mut self,
-        request: &MaintenanceRequest,
-    ) -> io::Result<MaintenanceResponse> {
-        match self
-            .send_admin_request(&AdminRequest::Maintenance(encode_value(request).into()))
-            .await?
-        {
-            AdminResponse::Maintenance(bytes) => decode_value(&bytes).map_err(io::Error::other),
-            _ => Err(create_response_error()),
-        }
+        request: &AdminRequest,
+        is_change: bool,
+    ) -> Result<AdminResponse> {
+        let server = self.server;
+        let cause =
+            match tokio::time::timeout(self.timeout, self.connection.send_request(request)).await {
+                Ok(Ok(response)) => return Ok(response),
+                Ok(Err(error)) if error.kind() == ErrorKind::Other => {
+                    bail!("metadata server {server}: {error}")
+                }
+                Ok(Err(error)) => Cause::Unreachable(error.to_string().into()),
+                Err(_) => Cause::Timeout,
+            };
+        bail!(if is_change {
+            Error::OutcomeUnknown { server, cause }
+        } else {
+            Error::NotApplied { server, cause }
+        })
     }
 
     pub(super) async fn send_maintenance(
         &mut self,
         request: &MaintenanceRequest,
     ) -> Result<MaintenanceResponse> {
-        let result = self.exchange_messages(request).await;
-        result.map_err(|error| convert_error(self.server, error))
-    }
-}
-
-impl ScanConnection for ServerConnection {
-    async fn send_request(&mut self, request: ScanRequest) -> io::Result<ScanResponse> {
-        match self.exchange_messages(&MaintenanceRequest::Scan(request)).await? {
-            MaintenanceResponse::Scan(response) => Ok(response),
+        use MaintenanceRequest::{FencePeer, ForgetPeerTransactions, Repair};
+        let is_change =
+            matches!(request, Repair(_) | FencePeer { .. } | ForgetPeerTransactions { .. });
+        let request = AdminRequest::Maintenance(encode_value(request).into());
+        match self.send_admin_request(&request, is_change).await? {
+            AdminResponse::Maintenance(bytes) => Ok(decode_value(&bytes)?),
             _ => Err(create_response_error()),
         }
     }
 }
 
-/// A server's own error is final; a broken or silent connection is retryable.
-fn convert_error(server: ServerId, error: io::Error) -> anyhow::Error {
-    let cause = match error.kind() {
-        io::ErrorKind::Other => {
-            return anyhow::Error::new(error).context(format!("metadata server {server}"));
+impl ScanConnection for ServerConnection {
+    async fn send_request(&mut self, request: ScanRequest) -> Result<ScanResponse> {
+        match self.send_maintenance(&MaintenanceRequest::Scan(request)).await? {
+            MaintenanceResponse::Scan(response) => Ok(response),
+            _ => Err(create_response_error()),
         }
-        io::ErrorKind::TimedOut => Cause::Timeout,
-        _ => Cause::Unreachable(error.to_string().into()),
-    };
-    Error::NotApplied { server, cause }.into()
+    }
 }
 
 /// Connections to metadata servers. They need a server's credentials and a tokio runtime.
@@ -142,10 +142,9 @@ impl Cluster {
                 Err(_) => bail!(Error::NotApplied { server, cause: Cause::Timeout }),
             };
             let mut connection = ServerConnection { server, connection, timeout };
-            let response = connection.send_admin_request(&AdminRequest::GetStatus).await;
+            let response = connection.send_admin_request(&AdminRequest::GetStatus, false).await?;
             // Inodes on a server that is left out would appear to be missing.
-            if let AdminResponse::Status { status, .. } =
-                response.map_err(|it| convert_error(server, it))?
+            if let AdminResponse::Status { status, .. } = response
                 && status.server_count > server_count
             {
                 bail!(
@@ -196,7 +195,6 @@ impl Cluster {
         report_progress: &mut dyn FnMut(Progress),
     ) -> Result<FsckReport> {
         self.take_snapshots().await?;
-        Ok(check_namespace(&mut self.connections, self.root, max_fault_count, report_progress)
-            .await?)
+        check_namespace(&mut self.connections, self.root, max_fault_count, report_progress).await
     }
 }

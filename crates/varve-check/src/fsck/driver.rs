@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
+use anyhow::Result;
 use varve_proto::{DirectoryHandle, InodeId, ServerSet};
 
 use super::analysis::{analyze_inode, analyze_root};
@@ -63,7 +64,7 @@ pub(super) async fn check_namespace(
     root: DirectoryHandle,
     max_fault_count: usize,
     report_progress: &mut dyn FnMut(Progress),
-) -> io::Result<FsckReport> {
+) -> Result<FsckReport> {
     let mut servers = Servers(connections);
     let (inode_count, half_applied_count) = complete_transactions(&mut servers).await?;
     let mut driver = Driver {
@@ -100,7 +101,7 @@ pub(super) async fn check_namespace(
 /// Returns the counts of inodes and of those transactions.
 async fn complete_transactions(
     servers: &mut Servers<'_, impl ScanConnection>,
-) -> io::Result<(u64, usize)> {
+) -> Result<(u64, usize)> {
     let (mut total_inode_count, mut all_prepared, mut all_committed) =
         (0, Vec::new(), BTreeSet::new());
     for (_, response) in servers.send_requests(|_| [ScanRequest::ReadCheckpoint]).await? {
@@ -134,7 +135,7 @@ impl<C: ScanConnection> Driver<'_, C> {
         &mut self,
         selected_buckets: Option<Vec<u32>>,
         mut visit_step: impl FnMut(&PassStep) -> io::Result<()>,
-    ) -> io::Result<ScanCounts> {
+    ) -> Result<ScanCounts> {
         let is_detail_pass = selected_buckets.is_some();
         let request = ScanRequest::StartPass { bucket_count: self.bucket_count, selected_buckets };
         self.servers.send_requests(|_| [request.clone()]).await?;
@@ -168,7 +169,7 @@ impl<C: ScanConnection> Driver<'_, C> {
     }
 
     /// An inequality has no additive digest, so the parents' ranks are read, in key order.
-    async fn check_rank_bounds(&mut self, mut bounds: Vec<RankBound>) -> io::Result<()> {
+    async fn check_rank_bounds(&mut self, mut bounds: Vec<RankBound>) -> Result<()> {
         bounds.sort_unstable();
         bounds.dedup_by_key(|bound| bound.parent);
         let parents: Vec<_> = bounds.iter().map(|bound| bound.parent).collect();
@@ -182,7 +183,7 @@ impl<C: ScanConnection> Driver<'_, C> {
     }
 
     /// Returns the buckets whose sum is not zero.
-    async fn run_digest_pass(&mut self) -> io::Result<(ScanCounts, Vec<u32>)> {
+    async fn run_digest_pass(&mut self) -> Result<(ScanCounts, Vec<u32>)> {
         let mut sums = vec![0u64; self.bucket_count as usize];
         let add_digests = |step: &PassStep| {
             for (sum, digest) in sums.iter_mut().zip(step.digests.iter().flatten()) {
@@ -194,7 +195,7 @@ impl<C: ScanConnection> Driver<'_, C> {
         Ok((counts, (0..self.bucket_count).filter(|bucket| sums[*bucket as usize] != 0).collect()))
     }
 
-    async fn run_detail_pass(&mut self, buckets: Vec<u32>) -> io::Result<()> {
+    async fn run_detail_pass(&mut self, buckets: Vec<u32>) -> Result<()> {
         let facts_per_bucket = self.total_item_count / u64::from(self.bucket_count);
         let mut spool = Spool::new(facts_per_bucket * buckets.len() as u64);
         let spool_facts =
@@ -203,6 +204,7 @@ impl<C: ScanConnection> Driver<'_, C> {
         spool.visit_inodes(|facts| {
             analyze_inode(facts, &mut self.faults);
             self.limit_faults();
-        })
+        })?;
+        Ok(())
     }
 }

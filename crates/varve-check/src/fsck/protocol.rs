@@ -1,7 +1,5 @@
 //! Messages between the driver of a check and the scanner on each server.
 
-use std::io;
-
 use serde::{Deserialize, Serialize};
 use varve_proto::{InodeId, TransactionId};
 
@@ -67,9 +65,9 @@ pub struct PassStep {
 
 /// A way to reach one server's scanner.
 pub(super) trait ScanConnection {
-    async fn send_request(&mut self, request: ScanRequest) -> io::Result<ScanResponse>;
+    async fn send_request(&mut self, request: ScanRequest) -> anyhow::Result<ScanResponse>;
 }
 
-pub(super) fn create_response_error() -> io::Error {
-    io::Error::other("a server's response to fsck does not match the request")
+pub(super) fn create_response_error() -> anyhow::Error {
+    anyhow::anyhow!("a server's response to fsck does not match the request")
 }

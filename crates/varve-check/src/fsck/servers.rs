@@ -1,8 +1,8 @@
 //! Requests to all scanners in parallel.
 
 use std::collections::BTreeMap;
-use std::io;
 
+use anyhow::Result;
 use futures::future::try_join_all;
 use varve_namespace::Position;
 use varve_proto::{DirectoryHandle, InodeId, ServerId};
@@ -20,17 +20,14 @@ impl<C: ScanConnection> Servers<'_, C> {
     pub(super) async fn send_requests<R: IntoIterator<Item = ScanRequest>>(
         &mut self,
         create_requests: impl Fn(ServerId) -> R,
-    ) -> io::Result<Vec<(ServerId, ScanResponse)>> {
+    ) -> Result<Vec<(ServerId, ScanResponse)>> {
         let create_requests = &create_requests;
         let calls = self.0.iter_mut().enumerate().map(async |(index, connection)| {
             let (server, mut responses) = (ServerId(index as u8), Vec::new());
             for request in create_requests(server) {
-                let response = connection.send_request(request).await.map_err(|error| {
-                    io::Error::new(error.kind(), format!("metadata server {server}: {error}"))
-                })?;
-                responses.push((server, response));
+                responses.push((server, connection.send_request(request).await?));
             }
-            io::Result::Ok(responses)
+            anyhow::Ok(responses)
         });
         Ok(try_join_all(calls).await?.into_iter().flatten().collect())
     }
@@ -38,7 +35,7 @@ impl<C: ScanConnection> Servers<'_, C> {
     pub(super) async fn read_stripes(
         &mut self,
         list_directories: impl Fn(ServerId) -> Vec<InodeId>,
-    ) -> io::Result<Vec<StoredStripe>> {
+    ) -> Result<Vec<StoredStripe>> {
         let create_requests = |server| {
             let directories = list_directories(server);
             let batches = directories.chunks(MAX_BATCH_LENGTH);
@@ -58,7 +55,7 @@ impl<C: ScanConnection> Servers<'_, C> {
     pub(super) async fn read_positions(
         &mut self,
         directories: &[InodeId],
-    ) -> io::Result<BTreeMap<InodeId, (DirectoryHandle, Position)>> {
+    ) -> Result<BTreeMap<InodeId, (DirectoryHandle, Position)>> {
         let select_by_home =
             |server| directories.iter().copied().filter(|it| it.get_home() == server).collect();
         let stripes = self.read_stripes(select_by_home).await?.into_iter();
@@ -70,7 +67,7 @@ impl<C: ScanConnection> Servers<'_, C> {
     pub(super) async fn find_entries(
         &mut self,
         pairs: &[(InodeId, InodeId)],
-    ) -> io::Result<Vec<StoredEntry>> {
+    ) -> Result<Vec<StoredEntry>> {
         let create_requests =
             |_| pairs.chunks(MAX_BATCH_LENGTH).map(|batch| ScanRequest::FindEntries(batch.into()));
         let mut all_entries = Vec::new();

@@ -144,7 +144,8 @@ impl Model {
         let parent_contents = self.find_inode(location.0.inode).map(|(_, inode)| &inode.contents);
         let layout = match (layout, parent_contents) {
             (LayoutRequest::Default, Some(Contents::Directory { default_stripe_count, .. })) => {
-                LayoutRequest::StripeCount(*default_stripe_count)
+                // Unlike an explicit count, a default is limited to the cluster's size.
+                LayoutRequest::StripeCount((*default_stripe_count).min(self.server_count as i16))
             }
             _ => layout,
         };

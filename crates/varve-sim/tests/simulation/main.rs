@@ -6,6 +6,7 @@ mod disks;
 mod fuzzing;
 mod isolation;
 mod leases;
+mod lost_disk;
 mod races;
 mod regressions;
 mod requests;
