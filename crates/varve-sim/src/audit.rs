@@ -33,6 +33,8 @@ pub struct LogAudit {
     /// The transaction that answered each request on each coordinator.
     answered_requests: AnsweredRequests,
     start_counts: BTreeMap<ServerId, u64>,
+    /// The server that last logged a Paxos acceptance, until the fault injector takes it.
+    pub(crate) last_acceptor: Option<ServerId>,
 }
 
 impl LogAudit {
@@ -53,6 +55,9 @@ impl LogAudit {
                 LogRecord::Transaction(record) => self.observe_prepare(server, record),
                 LogRecord::Engine(EngineRecord::Outcome { id, outcome }) => {
                     self.observe_outcome(server, id, outcome);
+                }
+                LogRecord::Engine(EngineRecord::Accepted { .. }) => {
+                    self.last_acceptor = Some(server)
                 }
                 _ => {}
             }

@@ -68,6 +68,8 @@ pub(crate) struct Injector {
     max_duration: Duration,
     stragglers: Option<Stragglers>,
     remaining_count: u32,
+    /// The count of further faults that follow an acceptance, and so interrupt a ballot.
+    recovery_fault_count: u32,
     /// The count of log writes at which the next fault is drawn.
     trigger_count: u64,
     /// Faults and repairs that are not applied yet, each with its time and whether it is a repair.
@@ -98,6 +100,7 @@ impl Injector {
             } else {
                 random.draw_log_uniform(2, 31) as u32
             },
+            recovery_fault_count: if kinds.is_empty() { 0 } else { random.draw_from(&[0, 4, 16]) },
             kinds,
             max_gap,
             max_duration: Duration::from_millis(random.draw_from(&[20, 300, 3000])),
@@ -136,21 +139,19 @@ impl Injector {
             self.schedule_fault(time, Fault::StartServer(id), true);
         }
         let (write_count, writer) = cluster.environment.last_log_write;
-        if write_count >= self.trigger_count && self.remaining_count > 0 {
+        let acceptor = cluster.environment.audit.last_acceptor.take();
+        if let Some(acceptor) =
+            acceptor.filter(|_| self.recovery_fault_count > 0 && self.random.bool())
+        {
+            self.recovery_fault_count -= 1;
+            if self.random.bool() {
+                cluster.apply_fault(Fault::RequestCheckpoint(acceptor));
+            }
+            self.schedule_random_fault(cluster, acceptor);
+        } else if write_count >= self.trigger_count && self.remaining_count > 0 {
             self.remaining_count -= 1;
             self.trigger_count = write_count + self.random.draw_log_uniform(1, self.max_gap);
-            let config = cluster.get_config();
-            let max_delay = (config.disk_latency + config.network_latency) * 4;
-            let start = now + self.random.draw_duration(max_delay / 32, max_delay);
-            let end = start + self.draw_fault_duration();
-            for (fault, repair) in self.draw_faults(cluster, writer) {
-                self.schedule_fault(start, fault, false);
-                if let Some(repair) = repair {
-                    // Repairs are staggered, so that links and servers return in any order.
-                    let time = end + self.random.draw_duration(Duration::ZERO, end - start);
-                    self.schedule_fault(time, repair, true);
-                }
-            }
+            self.schedule_random_fault(cluster, writer);
         }
         if now >= self.next_time {
             for (_, fault, _) in self.pending.extract_if(.., |(time, ..)| *time <= now) {
@@ -176,6 +177,22 @@ impl Injector {
         }
     }
 
+    /// The fault starts within a few round trips, and most often affects `target`.
+    fn schedule_random_fault(&mut self, cluster: &Cluster, target: ServerId) {
+        let config = cluster.get_config();
+        let max_delay = (config.disk_latency + config.network_latency) * 4;
+        let start = cluster.get_time() + self.random.draw_duration(max_delay / 32, max_delay);
+        let end = start + self.draw_fault_duration();
+        for (fault, repair) in self.draw_faults(cluster, target) {
+            self.schedule_fault(start, fault, false);
+            if let Some(repair) = repair {
+                // Repairs are staggered, so that links and servers return in any order.
+                let time = end + self.random.draw_duration(Duration::ZERO, end - start);
+                self.schedule_fault(time, repair, true);
+            }
+        }
+    }
+
     fn schedule_fault(&mut self, time: SimulatedTime, fault: Fault, is_repair: bool) {
         self.pending.push((time, fault, is_repair));
         self.next_time = self.next_time.min(time);
@@ -186,13 +203,13 @@ impl Injector {
     }
 
     /// Returns faults that start together, each with its repair if it needs one.
-    fn draw_faults(&mut self, cluster: &Cluster, writer: ServerId) -> Vec<(Fault, Option<Fault>)> {
+    fn draw_faults(&mut self, cluster: &Cluster, target: ServerId) -> Vec<(Fault, Option<Fault>)> {
         let (config, random) = (cluster.get_config(), &mut self.random);
         let machines: Vec<_> = (cluster.get_all_servers().iter().map(Machine::Server))
             .chain((0..config.get_client_count()).map(Machine::Client))
             .collect();
         let id =
-            if random.bool() { writer } else { ServerId(random.u8(..config.server_count as u8)) };
+            if random.bool() { target } else { ServerId(random.u8(..config.server_count as u8)) };
         let client = random.u32(..config.get_client_count() as u32) as usize;
         let mut ends = [Machine::Server(id), random.draw_from(&machines)];
         ends.rotate_left(random.draw_from(&[0, 1]));

@@ -1,7 +1,12 @@
 //! Work that touches live servers only, and so must succeed while others are dead.
 
+use varve_check::history::{Outcome, Recorder};
+use varve_check::workload::Namespace;
 use varve_client::{Client, Error};
-use varve_proto::{DirectoryHandle, LayoutRequest, Name, NewFile, Node, ServerId, ServerSet};
+use varve_proto::{
+    Change, ChangeOutput, Credentials, DirectoryHandle, LayoutRequest, Name, NewFile, Node, Query,
+    ServerId, ServerSet,
+};
 
 /// Servers beyond this count get no probe directory, which keeps large clusters cheap.
 const MAX_DIRECTORY_COUNT: usize = 5;
@@ -51,5 +56,46 @@ impl Probe {
         client.unlink_at(archive, file_name).await?;
         client.unlink_at(archive, link_name).await?;
         Ok(())
+    }
+}
+
+/// Reads and changes the workload's newest directories that lie on `live_servers`, and lists the
+/// root if it has a live replica. No transaction may be undecidable.
+pub(crate) async fn use_live_directories(
+    client: &Client,
+    recorder: &Recorder,
+    live_servers: ServerSet,
+) {
+    if !(client.get_root().servers & live_servers).is_empty() {
+        client.read_directory_of(client.get_root()).await.expect("a replica of the root is live");
+    }
+    let (history, caller) = (recorder.get_history(), Credentials::default());
+    let submissions = history.changes.iter().rev().filter_map(|record| record.submissions.first());
+    let directories = submissions.filter_map(|submission| match submission.outcome {
+        Outcome::Replied(Ok(ChangeOutput::Created {
+            node: Node::Directory(directory), ..
+        })) => live_servers.contains_all(directory.servers).then_some(directory),
+        _ => None,
+    });
+    for parent in directories.take(MAX_DIRECTORY_COUNT) {
+        let (query, start_time) =
+            (Query::GetAttributes { node: Node::Directory(parent) }, recorder.start_query());
+        let answer = client.run_query(&caller, &query).await;
+        let answer = answer.unwrap_or_else(|| panic!("{query:?} on live servers got no answer"));
+        recorder.finish_query(start_time, &caller, query, answer);
+
+        let (name, layout) = (create_name("probe"), LayoutRequest::StripeCount(-1));
+        for change in [
+            Change::Mkdir { parent, name: name.clone(), mode: 0o755, layout },
+            Change::Rmdir { parent, name },
+        ] {
+            let submission = recorder.start_submission(recorder.add_change(&caller, &change));
+            let outcome = client.run_change(&caller, &change).await;
+            assert!(
+                matches!(outcome, Outcome::Replied(_)),
+                "{change:?} on live servers returned {outcome:?}"
+            );
+            recorder.finish_submission(submission, outcome);
+        }
     }
 }

@@ -17,7 +17,7 @@ use crate::disk::Disk;
 use crate::fault::Fault;
 use crate::injector::Injector;
 use crate::online_fsck::OnlineFsck;
-use crate::probe::Probe;
+use crate::probe::{Probe, use_live_directories};
 use crate::random::RandomExt;
 use crate::scheduler::trace;
 
@@ -43,8 +43,8 @@ struct Run {
     recorder: Recorder,
     workload: Rc<Workload<AuditedClient>>,
     cache_audit: Rc<CacheAudit>,
-    /// `None` if the workload uses the root itself, where it would interfere.
-    probe: Option<Probe>,
+    /// Without directories if the workload uses the root itself, where they would interfere.
+    probe: Probe,
     tasks: Vec<Task<bool>>,
     fsck: Option<OnlineFsck>,
 }
@@ -103,10 +103,9 @@ impl Run {
         let (recorder, workload, probe) = cluster.run_task(0, async move |client| {
             let initial_state = read_initial_state(&client).await.expect("the cluster is healthy");
             let recorder = Recorder::new(initial_state, || 0);
-            let mut probe = None;
+            let mut probe = Probe::default();
             if base_name.is_some() {
-                probe =
-                    Some(Probe::create_directories(&client).await.expect("the cluster is healthy"));
+                probe = Probe::create_directories(&client).await.expect("the cluster is healthy");
             }
             let client = AuditedClient { client, audit: Rc::default() };
             let workload = Workload::create_directories(
@@ -209,7 +208,10 @@ impl Run {
         }
         let live_servers = self.cluster.get_all_servers() - dead_servers;
         self.cluster.wait_until_connected(live_servers);
-        if self.cluster.wait_until_unlocked(live_servers, PROGRESS_TIMEOUT) > 0 {
+        // Until then, new transactions may involve the dead servers.
+        self.cluster.wait_until_down(dead_servers);
+        let is_unlocked = self.cluster.wait_until_unlocked(live_servers, PROGRESS_TIMEOUT) == 0;
+        if !is_unlocked {
             record_mark("undecidable_without_dead_servers");
             assert!(
                 dead_servers.len() > 1
@@ -218,17 +220,17 @@ impl Run {
                 "the death of server {dead_servers:?} alone has left keys locked"
             );
         }
-        if let Some(probe) = self.probe.clone() {
-            self.cluster.wait_until_down(dead_servers);
-            // A new process, because an old connection or session may be lost unnoticed.
-            self.cluster.apply_fault(Fault::RestartClient(0));
-            let result = self
-                .cluster
-                .run_task(0, async move |client| probe.run_job(&client, live_servers).await);
-            result.unwrap_or_else(|error| {
-                panic!("a job on servers {live_servers:?} failed: {error}")
-            });
-        }
+        // A new process, because an old connection or session may be lost unnoticed.
+        self.cluster.apply_fault(Fault::RestartClient(0));
+        let (probe, recorder) = (self.probe.clone(), self.recorder.clone());
+        self.cluster.run_task(0, async move |client| {
+            if let Err(error) = probe.run_job(&client, live_servers).await {
+                panic!("a job on servers {live_servers:?} failed: {error}");
+            }
+            if is_unlocked {
+                use_live_directories(&client, &recorder, live_servers).await;
+            }
+        });
     }
 
     /// All servers return. Every call must end, and every transaction must settle.
