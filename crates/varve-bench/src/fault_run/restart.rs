@@ -49,7 +49,8 @@ pub(super) fn run_restart(
     let measurements = load.finish_load()?;
 
     let baseline_rate = get_rate(&measurements, baseline);
-    let recovery_seconds = find_recovery_time(&measurements, start, 0.9 * baseline_rate) - start;
+    let (recovery_time, lowest_rate) = find_recovery(&measurements, start, 0.9 * baseline_rate);
+    let lowest_percent = 100.0 * compute_ratio(lowest_rate as u64, baseline_rate);
     let figures = vec![
         Figure::new("operations_per_second_before", baseline_rate),
         Figure::new(
@@ -58,7 +59,8 @@ pub(super) fn run_restart(
         ),
         Figure::from_count("in_doubt_at_start", replayed_count).with_minimum(in_doubt_count as f64),
         Figure::new("seconds_until_first_answer", answer_seconds).with_maximum(1.0),
-        Figure::new("seconds_until_90_percent_of_rate", recovery_seconds).with_maximum(2.0),
+        Figure::new("seconds_until_90_percent_of_rate", recovery_time - start).with_maximum(2.0),
+        Figure::new("lowest_percent_of_rate_afterwards", lowest_percent).with_minimum(90.0),
         Figure::from_count("in_doubt_at_end_of_load", remaining_count),
     ];
     Ok((measurements, figures))
@@ -95,19 +97,19 @@ fn get_rate(measurements: &Measurements, (start, end): (f64, f64)) -> f64 {
     compute_ratio(latencies.get_count(), seconds)
 }
 
-/// Returns the end of the first interval after `start` that reaches `rate` and from which on every
-/// window of `RATE_WINDOW_SECONDS` does.
-fn find_recovery_time(measurements: &Measurements, start: f64, rate: f64) -> f64 {
+/// Returns the end of the first interval after `start` that reaches `rate`, as does the window of
+/// `RATE_WINDOW_SECONDS` that it begins, and the lowest rate of any window from there on. The
+/// second shows a stall that follows the burst of resent requests.
+fn find_recovery(measurements: &Measurements, start: f64, rate: f64) -> (f64, f64) {
     let step = to_seconds(INTERVAL);
     let last_time = measurements.duration_seconds - RATE_WINDOW_SECONDS - step;
     let indexes = (start / step).ceil() as usize..(last_time / step) as usize;
-    let reaches_rate = |time: f64, seconds| get_rate(measurements, (time, time + seconds)) >= rate;
-    let times = indexes.rev().map(|index| index as f64 * step);
-    let stable_times = times.take_while(|time| reaches_rate(*time, RATE_WINDOW_SECONDS));
-    stable_times
-        .filter(|time| reaches_rate(*time, step))
-        .last()
-        .map_or(f64::INFINITY, |time| time + step)
+    let get_window_rate = |time: f64| get_rate(measurements, (time, time + RATE_WINDOW_SECONDS));
+    let times = indexes.map(|index| index as f64 * step).skip_while(|time| {
+        get_rate(measurements, (*time, time + step)).min(get_window_rate(*time)) < rate
+    });
+    let recovery_time = times.clone().next().map_or(f64::INFINITY, |time| time + step);
+    (recovery_time, times.map(get_window_rate).reduce(f64::min).unwrap_or(0.0))
 }
 
 #[cfg(test)]
@@ -131,9 +133,12 @@ mod tests {
     }
 
     #[test]
-    fn recovery_time_ignores_a_burst_that_a_stall_follows() {
-        let measurements = create_measurements(&[(10, 0), (2, 100), (10, 0), (2, 100), (30, 10)]);
-        assert!((find_recovery_time(&measurements, 0.5, 90.0) - 2.3).abs() < 1e-9);
-        assert_eq!(find_recovery_time(&measurements, 0.5, 110.0), f64::INFINITY);
+    fn recovery_needs_a_full_window_and_reports_a_later_stall() {
+        let steady = create_measurements(&[(10, 0), (1, 20), (11, 0), (40, 10)]);
+        let (time, lowest_rate) = find_recovery(&steady, 0.5, 90.0);
+        assert!((time - 2.3).abs() < 1e-9 && (lowest_rate - 100.0).abs() < 1e-9, "{time}");
+        assert_eq!(find_recovery(&steady, 0.5, 110.0), (f64::INFINITY, 0.0));
+        let stalled = create_measurements(&[(10, 0), (2, 100), (12, 0), (30, 10)]);
+        assert_eq!(find_recovery(&stalled, 0.5, 90.0).1, 0.0);
     }
 }
