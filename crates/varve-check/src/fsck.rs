@@ -6,6 +6,7 @@
 mod analysis;
 mod ancestry;
 mod cluster;
+mod data;
 mod driver;
 mod fact;
 mod fault;
@@ -23,6 +24,7 @@ use varve_namespace::StoreReader;
 use varve_proto::{DirectoryHandle, ServerId};
 
 pub use cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
+pub use data::DataCounts;
 pub use driver::{Finding, FsckReport, Progress};
 pub use fact::{SharedAttributes, StoredEntry};
 pub use fault::Fault;

@@ -9,7 +9,7 @@ use varve_net::{ClusterConfig, MAX_DATA_SERVER_COUNT};
 use varve_proto::limits::MAX_SERVER_COUNT;
 
 const DEFAULT_METADATA_SERVER_COUNT: usize = 4;
-const DEFAULT_DATA_SERVER_COUNT: usize = 2;
+const DEFAULT_DATA_SERVER_COUNT: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum ClusterCommand {
@@ -39,7 +39,7 @@ pub(crate) struct StartArgs {
     #[arg(long = "metadata-servers", value_name = "N")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_SERVER_COUNT as u64))]
     metadata_server_count: Option<usize>,
-    /// Data servers of a new cluster [default: 2]
+    /// Data servers of a new cluster [default: 4]
     #[arg(long = "data-servers", value_name = "M")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(..=MAX_DATA_SERVER_COUNT as u64))]
     data_server_count: Option<usize>,

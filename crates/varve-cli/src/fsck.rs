@@ -192,32 +192,39 @@ async fn check_and_repair(
         consequences.add_findings(findings, config.get_root());
         output.print_text(|| format_findings(findings) + &format_consequences(&added))
     };
+    if args.repair && !args.dry_run {
+        let result = repair_cluster(
+            &mut cluster,
+            client,
+            report,
+            max_fault_count,
+            show_progress,
+            print_plan,
+        )
+        .await;
+        let repair = result.inspect_err(|_| {
+            // No later run can name the entries that this one has removed.
+            if args.json {
+                print_diagnostic(format_args!("{}", format_consequences(&consequences).trim_end()));
+            }
+        })?;
+        (report, repair_count) = (repair.final_report, repair.applied_count);
+        output.print_text(|| format!("repair: {repair_count} updates applied\n"))?;
+    }
+    let deletes_orphans = args.repair && !args.dry_run;
+    let data_counts =
+        cluster.check_data(client, &mut report, deletes_orphans, max_fault_count).await?;
+    if deletes_orphans {
+        output.print_text(|| {
+            format!("repair: {} orphaned objects deleted\n", data_counts.deleted_count)
+        })?;
+    }
     if args.dry_run {
-        print_plan(&report.findings)?;
-    } else {
-        if args.repair {
-            let result = repair_cluster(
-                &mut cluster,
-                client,
-                report,
-                max_fault_count,
-                show_progress,
-                print_plan,
-            )
-            .await;
-            let repair = result.inspect_err(|_| {
-                // No later run can name the entries that this one has removed.
-                if args.json {
-                    print_diagnostic(format_args!(
-                        "{}",
-                        format_consequences(&consequences).trim_end()
-                    ));
-                }
-            })?;
-            (report, repair_count) = (repair.final_report, repair.applied_count);
-            output.print_text(|| format!("repair: {repair_count} updates applied\n"))?;
-        }
-        output.print_text(|| format_findings(&report.findings))?;
+        consequences.add_findings(&report.findings, config.get_root());
+    }
+    output.print_text(|| format_findings(&report.findings))?;
+    if args.dry_run {
+        output.print_text(|| format_consequences(&consequences))?;
     }
     let seconds = start_time.elapsed().as_secs_f64();
     output.progress_bar.finish_and_clear();
@@ -228,6 +235,8 @@ async fn check_and_repair(
             "file_count": report.counts.file_count,
             "directory_count": report.counts.directory_count,
             "entry_count": report.counts.entry_count,
+            "object_count": data_counts.object_count,
+            "deleted_object_count": data_counts.deleted_count,
             "half_applied_count": report.half_applied_count,
             "seconds": seconds,
             "fault_count": report.fault_count,

@@ -3,15 +3,20 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use rustix::fs::{AtFlags, Mode, OFlags, XattrFlags};
+use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags, XattrFlags};
 use rustix::io::Errno;
+use varve_net::PAYLOAD_ALIGNMENT;
 use varve_proto::{InodeId, OBJECT_SHARD_COUNT, ObjectSummary};
 
 const EPOCH_XATTR_NAME: &str = "user.varve.epoch";
-const LISTING_PAGE_COUNT: usize = 100_000;
+/// Shorter ranges wait in the page cache, where their neighbours may join them.
+const MIN_STREAMED_BYTES: usize = 256 << 10;
+/// Objects in one reply.
+pub(crate) const LISTING_PAGE_COUNT: usize = 100_000;
 
 /// Returns a hash whose high bits depend on all of `inode`. Part of the disk format.
 pub(crate) fn hash_inode(inode: InodeId) -> usize {
@@ -44,7 +49,7 @@ impl Objects {
     }
 
     pub(crate) fn get_shard(&self, inode: InodeId) -> &File {
-        &self.shards[hash_inode(inode) % self.shards.len()]
+        &self.shards[get_shard_index(inode)]
     }
 
     pub(crate) fn open_object(&self, inode: InodeId) -> io::Result<Option<File>> {
@@ -71,6 +76,11 @@ impl Objects {
         }
     }
 
+    pub(crate) fn inspect_object(&self, inode: InodeId) -> io::Result<Option<ObjectSummary>> {
+        let Some(file) = self.open_object(inode)? else { return Ok(None) };
+        Ok(Some(ObjectSummary { inode, epoch: read_epoch(&file)?, size: file.metadata()?.len() }))
+    }
+
     /// Returns the next objects of `shard` after `after`. The result is empty only at the end.
     pub(crate) fn list_objects(
         &self,
@@ -80,17 +90,20 @@ impl Objects {
         let mut inodes = Vec::new();
         for entry in fs::read_dir(get_shard_path(&self.directory, shard))? {
             let inode = entry?.file_name().to_str().and_then(|name| name.parse().ok()).map(InodeId);
-            inodes.extend(inode.filter(|_| inode > after));
+            inodes
+                .extend(inode.filter(|&inode| {
+                    Some(inode) > after && get_shard_index(inode) == shard.into()
+                }));
         }
         inodes.sort_unstable();
-        let summarize_object = |inode| -> io::Result<_> {
-            let Some(file) = self.open_object(inode)? else { return Ok(None) };
-            let (epoch, size) = (read_epoch(&file)?, file.metadata()?.len());
-            Ok(Some(ObjectSummary { inode, epoch, size }))
-        };
-        let summaries = inodes.into_iter().filter_map(|inode| summarize_object(inode).transpose());
+        let summaries =
+            inodes.into_iter().filter_map(|inode| self.inspect_object(inode).transpose());
         summaries.take(LISTING_PAGE_COUNT).collect()
     }
+}
+
+fn get_shard_index(inode: InodeId) -> usize {
+    hash_inode(inode) % usize::from(OBJECT_SHARD_COUNT)
 }
 
 fn get_shard_path(directory: &Path, shard: u16) -> PathBuf {
@@ -130,12 +143,31 @@ pub(crate) fn read_range(file: &File, offset: u64, length: usize) -> io::Result<
     Ok(bytes)
 }
 
-/// Starts writing a range to the disk, so that the later `fsync` has little left to wait for.
-pub(crate) fn start_writeback(file: &File, offset: u64, length: usize) {
+/// Allocates a range, which reads as zeros until it is written. Direct writes to allocated blocks
+/// share the inode's lock; others hold it exclusively.
+pub(crate) fn allocate_range(file: &File, offset: u64, length: u64) {
+    // A failure only makes the writes slower, or fails them too.
+    let _ = rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length);
+}
+
+/// Writes `data` and starts it towards the disk, so that the later `fsync` has little to wait for.
+pub(crate) fn write_range(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+    if data.len() < MIN_STREAMED_BYTES {
+        return file.write_all_at(data, offset);
+    }
+    let is_aligned =
+        (offset as usize | data.len() | data.as_ptr().addr()).is_multiple_of(PAYLOAD_ALIGNMENT);
+    if is_aligned && rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok() {
+        let result = file.write_all_at(data, offset);
+        rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+        return result;
+    }
+    file.write_all_at(data, offset)?;
     // SAFETY: the call takes no pointers. Without its wait flags it consumes no write-back error,
     // so the `fsync` reports any.
     unsafe {
         let flags = libc::SYNC_FILE_RANGE_WRITE;
-        libc::sync_file_range(file.as_raw_fd(), offset as i64, length as i64, flags);
+        libc::sync_file_range(file.as_raw_fd(), offset as i64, data.len() as i64, flags);
     }
+    Ok(())
 }

@@ -13,13 +13,15 @@ use rustc_hash::FxHashMap;
 use varve_net::ClusterId;
 use varve_proto::{
     DataOutput, DataRefusal, DataReply, DataRequest, DataServerStatus, DiskId, InodeId,
-    MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, OBJECT_SHARD_COUNT, ObjectRange, ObjectReference,
-    get_size_after_cuts,
+    MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, ObjectRange, ObjectReference, get_size_after_cuts,
 };
 
 use crate::disk::Disk;
 use crate::journal::{Journal, Record, Stopped};
-use crate::objects::{Objects, apply_cut, hash_inode, read_epoch, read_range, start_writeback};
+use crate::objects::{
+    LISTING_PAGE_COUNT, Objects, allocate_range, apply_cut, hash_inode, read_epoch, read_range,
+    write_range,
+};
 
 /// Up to this size, writing the bytes twice costs less than the `fsync` calls of a new object.
 const MAX_JOURNALED_WRITE_BYTES: usize = 256 << 10;
@@ -131,35 +133,48 @@ impl Store {
         payload: &[u8],
         unsynced_files: &UnsyncedFiles,
     ) -> Option<(DataReply, Vec<u8>)> {
-        let mut reply_payload = Vec::new();
-        let result = match request {
-            DataRequest::Attach { .. } | DataRequest::GetStatus => {
-                Ok(DataOutput::Status(self.get_status()))
-            }
-            DataRequest::Read { object, range } => self.read_object(object, *range).map(|bytes| {
-                reply_payload = bytes;
-                DataOutput::Done
-            }),
-            DataRequest::Write { object, ranges, sync } => self
-                .write_object(object, ranges, payload, *sync, unsynced_files)
-                .map(|()| DataOutput::Done),
-            DataRequest::Delete { disk, inodes } => {
-                self.delete_objects(*disk, inodes).map(|()| DataOutput::Done)
-            }
-            DataRequest::List { shard, .. } if *shard >= OBJECT_SHARD_COUNT => {
-                Err(DataRefusal::Failed(format!("there is no shard {shard}")).into())
-            }
-            DataRequest::List { shard, after } => self
-                .objects
-                .list_objects(*shard, *after)
-                .map(DataOutput::Objects)
-                .map_err(Into::into),
-        };
-        match result {
-            Ok(output) => Some((Ok(output), reply_payload)),
+        match self.dispatch_request(request, payload, unsynced_files) {
+            Ok((output, payload)) => Some((Ok(output), payload)),
             Err(Failure::Refused(refusal)) => Some((Err(refusal), Vec::new())),
             Err(Failure::Stopped) => None,
         }
+    }
+
+    fn dispatch_request(
+        &self,
+        request: &DataRequest,
+        payload: &[u8],
+        unsynced_files: &UnsyncedFiles,
+    ) -> Result<(DataOutput, Vec<u8>), Failure> {
+        let report_objects =
+            |objects| Ok((DataOutput::Objects { disk: self.disk.id, objects }, Vec::new()));
+        match request {
+            DataRequest::Attach { .. } | DataRequest::GetStatus => {
+                return Ok((DataOutput::Status(self.get_status()), Vec::new()));
+            }
+            DataRequest::Read { object, range } => {
+                return Ok((DataOutput::Done, self.read_object(object, *range)?));
+            }
+            DataRequest::List { shard, after } => {
+                return report_objects(self.objects.list_objects(*shard, *after)?);
+            }
+            DataRequest::Inspect { inodes, .. } if inodes.len() > LISTING_PAGE_COUNT => {
+                let message = format!("cannot inspect more than {LISTING_PAGE_COUNT} objects");
+                return Err(DataRefusal::Failed(message).into());
+            }
+            DataRequest::Inspect { disk, inodes } => {
+                self.check_disk(*disk)?;
+                let objects =
+                    inodes.iter().filter_map(|it| self.objects.inspect_object(*it).transpose());
+                return report_objects(objects.collect::<io::Result<_>>()?);
+            }
+            DataRequest::Write { object, ranges, sync } => {
+                self.write_object(object, ranges, payload, *sync, unsynced_files)?;
+            }
+            DataRequest::Allocate { object, range } => self.allocate_object(object, *range)?,
+            DataRequest::Delete { disk, inodes } => self.delete_objects(*disk, inodes)?,
+        }
+        Ok((DataOutput::Done, Vec::new()))
     }
 
     fn get_object_lock(&self, inode: InodeId) -> &RwLock<()> {
@@ -182,10 +197,13 @@ impl Store {
         self.check_disk(object.disk)?;
         loop {
             let guard = lock_object(self.get_object_lock(object.inode));
-            let file = match creates_object {
+            let file = match creates_object && !object.must_exist {
                 true => Some(self.objects.open_or_create_object(object.inode)?),
                 false => self.objects.open_object(object.inode)?,
             };
+            if object.must_exist && file.is_none() {
+                return Err(DataRefusal::MissingObject.into());
+            }
             let current = file.as_ref().map_or(Ok(0), read_epoch)?;
             if current > object.epoch {
                 return Err(DataRefusal::StaleEpoch { current }.into());
@@ -241,7 +259,7 @@ impl Store {
         } else if sync && earlier_file.is_none() && payload.len() <= MAX_JOURNALED_WRITE_BYTES {
             self.write_through_journal(object, ranges, payload)
         } else {
-            self.write_directly(object, ranges, payload).and_then(|file| {
+            self.write_in_place(object, ranges, payload).and_then(|file| {
                 let mut files = unsynced_files.0.lock();
                 if !sync && (files.len() < MAX_UNSYNCED_FILE_COUNT || files.contains_key(&inode)) {
                     files.entry(inode).or_insert(file);
@@ -277,23 +295,26 @@ impl Store {
         Ok(self.journal.commit_records(position)?)
     }
 
-    fn write_directly(
+    fn write_in_place(
         &self,
         object: &ObjectReference,
         ranges: &[ObjectRange],
         payload: &[u8],
     ) -> Result<File, Failure> {
-        let (file, guard) = self.open_at_epoch(object, true, RwLock::read)?;
+        let (file, _guard) = self.open_at_epoch(object, true, RwLock::read)?;
         let file = file.expect("the object was created");
         split_payload(ranges, payload)
-            .try_for_each(|(offset, data)| file.write_all_at(data, offset))?;
-        drop(guard);
-        for (offset, data) in split_payload(ranges, payload) {
-            if data.len() > MAX_JOURNALED_WRITE_BYTES {
-                start_writeback(&file, offset, data.len());
-            }
-        }
+            .try_for_each(|(offset, data)| write_range(&file, offset, data))?;
         Ok(file)
+    }
+
+    fn allocate_object(&self, object: &ObjectReference, range: ObjectRange) -> Result<(), Failure> {
+        if u64::from(range.length) <= self.disk.get_space()?.0
+            && let (Some(file), _guard) = self.open_at_epoch(object, true, RwLock::read)?
+        {
+            allocate_range(&file, range.offset, range.length.into());
+        }
+        Ok(())
     }
 
     fn sync_object(&self, inode: InodeId, file: &File) -> Result<(), Stopped> {

@@ -48,7 +48,13 @@ impl Fixture {
 
     fn get_object(&self, epoch: u64, cuts: &[(u64, u64)]) -> ObjectReference {
         let cuts = cuts.iter().map(|&(epoch, size)| Cut { epoch, size }).collect();
-        ObjectReference { disk: self.store.get_status().disk, inode: INODE, epoch, cuts }
+        ObjectReference {
+            disk: self.store.get_status().disk,
+            inode: INODE,
+            epoch,
+            cuts,
+            must_exist: false,
+        }
     }
 
     fn send_request(&self, request: DataRequest, payload: &[u8]) -> Result<Vec<u8>, DataRefusal> {
@@ -71,7 +77,7 @@ impl Fixture {
         let list_shard = |shard| {
             let request = DataRequest::List { shard, after: None };
             match self.store.execute_request(&request, &[], &self.unsynced_files) {
-                Some((Ok(DataOutput::Objects(objects)), _)) => objects,
+                Some((Ok(DataOutput::Objects { objects, .. }), _)) => objects,
                 reply => panic!("unexpected reply {reply:?}"),
             }
         };

@@ -15,6 +15,10 @@ use crate::{FRAME_HEADER_BYTES, FrameError};
 /// Parts that are smaller than this share TLS records and system calls.
 const COALESCING_BYTES: usize = 64 << 10;
 
+/// A large received frame ends on a multiple of this address. A payload of whole blocks is then
+/// aligned for direct I/O.
+pub const PAYLOAD_ALIGNMENT: usize = 4096;
+
 /// An encoded frame to send. `guard` is dropped once the frame is written.
 #[derive(Debug)]
 pub struct BulkFrame<Guard = ()> {
@@ -64,15 +68,18 @@ pub async fn read_bulk_frame<Message: DeserializeOwned>(
     if byte_count > MAX_FRAME_BYTES {
         return Err(FrameError { byte_count }.into());
     }
-    let mut frame = Vec::with_capacity(byte_count);
+    let slack_bytes = if byte_count >= COALESCING_BYTES { PAYLOAD_ALIGNMENT } else { 0 };
+    let mut frame = Vec::<u8>::with_capacity(byte_count + slack_bytes);
+    let padding_bytes = (frame.as_ptr().addr() + byte_count).wrapping_neg() % slack_bytes.max(1);
+    frame.resize(padding_bytes, 0);
     let mut reader = reader.take(byte_count as u64);
-    while frame.len() < byte_count {
+    while reader.limit() > 0 {
         if reader.read_buf(&mut frame).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
     let frame = Bytes::from(frame);
-    let mut remainder = &frame[..];
+    let mut remainder = &frame[padding_bytes..];
     let (tag, message) = decode_next(&mut remainder)
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
     Ok((tag, message, frame.slice_ref(remainder)))

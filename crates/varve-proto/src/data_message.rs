@@ -35,6 +35,8 @@ pub struct ObjectReference {
     pub epoch: u64,
     /// The cuts that the server may not have applied yet, in object offsets.
     pub cuts: Vec<Cut>,
+    /// A committed write has created the object, so its absence is damage and not a hole.
+    pub must_exist: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,13 +61,17 @@ pub enum DataRequest {
     Delete { disk: DiskId, inodes: Vec<InodeId> },
     /// Returns `Objects`: the next objects of `shard` in inode order, or none at the end.
     List { shard: u16, after: Option<InodeId> },
+    /// Returns `Objects`: those of `inodes` that exist.
+    Inspect { disk: DiskId, inodes: Vec<InodeId> },
+    /// Announces writes to `range`, so that the disk can run them concurrently. Returns `Done`.
+    Allocate { object: ObjectReference, range: ObjectRange },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DataOutput {
     Done,
     Status(DataServerStatus),
-    Objects(Vec<ObjectSummary>),
+    Objects { disk: DiskId, objects: Vec<ObjectSummary> },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -74,6 +80,8 @@ pub enum DataRefusal {
     WrongDisk { expected: DiskId, actual: DiskId },
     #[error("the object has data epoch {current}, which is newer than the request's")]
     StaleEpoch { current: u64 },
+    #[error("the file's object is missing from the disk")]
+    MissingObject,
     #[error("the disk is full")]
     NoSpace,
     #[error("{0}")]

@@ -13,6 +13,8 @@ pub const MAX_RENEWAL_INODE_COUNT: usize = 4096;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataState {
     pub layout: DataLayout,
+    /// A bit for each stripe whose object a committed write has created.
+    pub written_stripes: u8,
     /// Incremented by each truncation.
     pub epoch: u64,
     /// Every data server of the layout has durably applied the cuts up to this epoch.
@@ -29,6 +31,10 @@ pub struct DataState {
 }
 
 impl DataState {
+    pub fn is_stripe_written(&self, stripe_index: usize) -> bool {
+        self.written_stripes >> stripe_index & 1 != 0
+    }
+
     /// Returns the cuts that a data server may not have applied yet.
     pub fn get_unconfirmed_cuts(&self) -> impl Iterator<Item = &Cut> {
         self.cuts.iter().filter(|cut| cut.epoch > self.confirmed_epoch)
@@ -58,8 +64,8 @@ pub struct FileState {
 pub enum DataChange {
     /// Creates the data state if there is none, and sets its layout if that is empty.
     Initialize { layout: DataLayout },
-    /// Raises the size to at least `size`, and sets the modification time.
-    CommitSize { epoch: u64, size: u64 },
+    /// Raises the size to at least `size`, adds `written_stripes`, and sets the modification time.
+    CommitSize { epoch: u64, size: u64, written_stripes: u8 },
     /// Starts a new epoch. Gives `EBUSY` if `MAX_CUT_COUNT` cuts are unconfirmed.
     Truncate { size: u64 },
     /// States that all data servers of the layout have applied the cuts up to `epoch`.

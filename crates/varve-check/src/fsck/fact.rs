@@ -53,8 +53,7 @@ impl Fact {
     }
 
     pub(super) fn get_bucket(&self, bucket_count: usize) -> usize {
-        ((u128::from(xxh3_64(&self.get_inode().0.to_le_bytes())) * bucket_count as u128) >> 64)
-            as usize
+        get_bucket(self.get_inode(), bucket_count)
     }
 
     /// `buffer` is scratch space.
@@ -85,6 +84,10 @@ impl Fact {
             }
         }
     }
+}
+
+pub(super) fn get_bucket(inode: InodeId, bucket_count: usize) -> usize {
+    ((u128::from(xxh3_64(&inode.0.to_le_bytes())) * bucket_count as u128) >> 64) as usize
 }
 
 fn hash_value(value: &impl Serialize, buffer: &mut Vec<u8>) -> u64 {

@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Position, StripeCounts};
-use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, ServerId};
+use varve_proto::{
+    DataStripe, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ServerId,
+};
 
 use super::fact::{SharedAttributes, StoredEntry};
 
@@ -91,6 +93,22 @@ pub enum Fault {
     WrongQueueEntry {
         inode: InodeId,
     },
+    /// A file's written object is gone, alone or with its disk. `entry` is one of its names.
+    LostData {
+        inode: InodeId,
+        stripe: DataStripe,
+        entry: Option<StoredEntry>,
+    },
+    /// An object that no inode's layout includes.
+    OrphanObject {
+        stripe: DataStripe,
+        object: ObjectSummary,
+    },
+    /// An object that is ahead of its inode, or lacks a cut that its server confirmed.
+    WrongObjectEpoch {
+        stripe: DataStripe,
+        object: ObjectSummary,
+    },
 }
 
 impl Fault {
@@ -111,6 +129,9 @@ impl Fault {
             Self::OrphanFile { .. } | Self::OrphanDirectory { .. } => "orphan",
             Self::InvalidRank { .. } | Self::RankOrder { .. } => "wrong_rank",
             Self::Cycle { .. } => "cycle",
+            Self::LostData { .. } => "lost_data",
+            Self::OrphanObject { .. } => "orphan_object",
+            Self::WrongObjectEpoch { .. } => "wrong_object_epoch",
             Self::WrongQueueEntry { .. } => "wrong_queue_entry",
         }
     }
@@ -118,7 +139,11 @@ impl Fault {
     /// Returns the inode that the fault is at, or a directory and the name in it.
     pub(super) fn get_location(&self) -> Option<(InodeId, Option<&Name>)> {
         Some(match self {
-            Self::InvalidKey { .. } | Self::WrongQueueEntry { .. } => return None,
+            Self::InvalidKey { .. }
+            | Self::WrongQueueEntry { .. }
+            | Self::LostData { entry: None, .. }
+            | Self::OrphanObject { .. }
+            | Self::WrongObjectEpoch { .. } => return None,
             Self::StrayEntry { directory, name, .. } => (*directory, Some(name)),
             Self::WrongStripeCounts { directory, .. } => (*directory, None),
             Self::MissingStripe { attributes, .. }
@@ -128,6 +153,7 @@ impl Fault {
             | Self::MisplacedEntry { entry }
             | Self::DuplicateEntry { entry }
             | Self::WrongLinkCount { entry, .. }
+            | Self::LostData { entry: Some(entry), .. }
             | Self::WrongParent { entry, .. } => (entry.directory.inode, Some(&entry.name)),
             Self::OrphanFile { file, .. } => (file.inode, None),
             Self::OrphanDirectory { directory, .. }
@@ -191,6 +217,17 @@ impl fmt::Display for Fault {
             Self::WrongQueueEntry { inode } => {
                 format!("the reclaim queue does not match inode {inode}")
             }
+            Self::LostData { inode, stripe: DataStripe { server, disk }, .. } => {
+                format!("data server {server} lacks the bytes of inode {inode} that were on disk {disk}")
+            }
+            Self::OrphanObject { stripe, object } => format!(
+                "no inode uses object {} of {} bytes on data server {}",
+                object.inode, object.size, stripe.server,
+            ),
+            Self::WrongObjectEpoch { stripe, object } => format!(
+                "object {} on data server {} has data epoch {}, which its inode excludes",
+                object.inode, stripe.server, object.epoch,
+            ),
             Self::Cycle { directories, .. } => {
                 let numbers: Vec<_> = directories.iter().map(InodeId::to_string).collect();
                 format!("directories {} contain each other", numbers.join(", "))

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use varve_proto::{InodeId, TransactionId};
 
+use super::data::WrittenObjects;
 use super::fact::{Fact, StoredEntry, StoredStripe};
 use super::fault::Fault;
 
@@ -24,6 +25,8 @@ pub enum ScanRequest {
     ReadStripes(Vec<InodeId>),
     /// Finds the entries of sorted (parent, child) pairs. Answered by `Entries`.
     FindEntries(Vec<(InodeId, InodeId)>),
+    /// Reads a page of inodes, from this one. Answered by `WrittenObjects`.
+    ReadWrittenObjects(InodeId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +36,7 @@ pub enum ScanResponse {
     Step(PassStep),
     Stripes(Vec<StoredStripe>),
     Entries(Vec<StoredEntry>),
+    WrittenObjects(WrittenObjects),
 }
 
 /// Counts of what a scan has read. The root and its entries count once.

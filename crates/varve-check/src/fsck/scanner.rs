@@ -61,6 +61,9 @@ impl Scanner {
                     self.pass.as_mut().ok_or_else(|| io::Error::other("no pass was started"))?;
                 ScanResponse::Step(pass.run_step(store)?)
             }
+            ScanRequest::ReadWrittenObjects(start) => {
+                ScanResponse::WrittenObjects(super::data::read_written_objects(store, start)?)
+            }
             ScanRequest::ReadStripes(directories) => {
                 let mut stripes = Vec::new();
                 for directory in directories {

@@ -71,6 +71,7 @@ pub(crate) async fn check_writes_across_crashes(
     for (path, expected) in files.iter().flatten() {
         assert_same_bytes(&read_file(&client, path).await.unwrap(), expected, path);
     }
+    cluster.run_successfully(["fsck"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -86,7 +86,8 @@ async fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
 
     let file =
         client.with_timeout(5 * SHORT_TIMEOUT).open("/file", OpenOptions::WRITE).await.unwrap();
-    file.write_at(0, &generate_bytes(1, MIB)).await.unwrap();
+    // Not whole blocks, so the write goes to the page cache and only its fsync can fail.
+    file.write_at(0, &generate_bytes(1, MIB - 1)).await.unwrap();
     file.sync().await.unwrap_err();
     wait_until("the server stops", async || cluster.get_pid(server).is_none()).await;
     let log = fs::read_to_string(cluster.get_log_path(server)).unwrap();

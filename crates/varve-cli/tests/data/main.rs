@@ -3,6 +3,7 @@
 mod commands;
 mod crashes;
 mod disk_faults;
+mod fsck;
 mod locks;
 mod loop_disk;
 mod reclaim;

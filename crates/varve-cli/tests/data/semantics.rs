@@ -53,17 +53,30 @@ async fn random_operations_match_a_byte_array() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn clients_write_disjoint_unaligned_ranges_while_one_extends_the_file() {
+    check_interleaved_writers(4, 47_001, 100).await;
+}
+
+/// The middle of each record is written with direct I/O, and its ends through the page cache.
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_write_disjoint_unaligned_ranges_of_many_stripe_units() {
+    check_interleaved_writers(2, 19 * MIB + 1, 1).await;
+}
+
+async fn check_interleaved_writers(
+    server_count: usize,
+    record_bytes: usize,
+    records_per_writer: usize,
+) {
     const WRITER_COUNT: usize = 8;
-    const RECORD_BYTES: usize = 47_001;
-    let cluster = start_cluster(4);
-    let expected = &generate_bytes(2, 100 * WRITER_COUNT * RECORD_BYTES);
+    let cluster = start_cluster(server_count);
+    let expected = &generate_bytes(2, records_per_writer * WRITER_COUNT * record_bytes);
     let client = connect_client(&cluster).await;
     client.create("/shared", 0o644).await.unwrap();
     let write_records = async |rank: usize| {
         let file = create_client(&cluster).open("/shared", OpenOptions::WRITE).await.unwrap();
-        let records = expected.chunks(RECORD_BYTES).enumerate().skip(rank).step_by(WRITER_COUNT);
+        let records = expected.chunks(record_bytes).enumerate().skip(rank).step_by(WRITER_COUNT);
         for (index, record) in records {
-            file.write_at((index * RECORD_BYTES) as u64, record).await.unwrap();
+            file.write_at((index * record_bytes) as u64, record).await.unwrap();
             if index % 11 == 0 {
                 file.sync().await.unwrap();
             }

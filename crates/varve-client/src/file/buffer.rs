@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use varve_proto::{DataLayout, ObjectRange, STRIPE_UNIT_BYTES};
+use varve_proto::{DataLayout, MAX_DATA_PAYLOAD_BYTES, ObjectRange, STRIPE_UNIT_BYTES};
 
 /// Estimated memory of one extent, beyond its bytes.
 const EXTENT_OVERHEAD_BYTES: usize = 128;
+/// A shorter request continues past a boundary, so that scattered writes share it.
+const MIN_SPLIT_BYTES: usize = 256 << 10;
 const MAX_REQUEST_RANGE_COUNT: usize = 4096;
 
 #[derive(Debug, Clone)]
@@ -95,7 +97,7 @@ impl WriteBuffer {
                 let (stripe_index, object_offset) = layout.locate_offset(offset);
                 let data = extent.data.slice((offset - start) as usize..).slice(..length);
                 let writes = &mut stripes[stripe_index];
-                if !writes.last().is_some_and(|write| write.has_space(length)) {
+                if !writes.last().is_some_and(|write| write.has_space(object_offset, length)) {
                     writes.push(ObjectWrite::default());
                 }
                 writes.last_mut().expect("one was pushed").push_data(object_offset, data);
@@ -106,8 +108,12 @@ impl WriteBuffer {
 }
 
 impl ObjectWrite {
-    fn has_space(&self, length: usize) -> bool {
-        self.byte_count + length <= STRIPE_UNIT_BYTES as usize
+    fn has_space(&self, offset: u64, length: usize) -> bool {
+        // Requests that start on a boundary are whole blocks, which servers write fastest.
+        let is_boundary = offset.is_multiple_of(MAX_DATA_PAYLOAD_BYTES as u64)
+            && self.byte_count >= MIN_SPLIT_BYTES;
+        !is_boundary
+            && self.byte_count + length <= MAX_DATA_PAYLOAD_BYTES
             && self.ranges.len() < MAX_REQUEST_RANGE_COUNT
     }
 

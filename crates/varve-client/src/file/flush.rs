@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::future::join_all;
 use varve_proto::{
-    ChangeOutput, DataChange, DataRefusal, DataRequest, DataState, Errno, ObjectReference,
-    STRIPE_UNIT_BYTES, Timestamp,
+    ChangeOutput, DataChange, DataRefusal, DataRequest, DataState, Errno, ObjectRange,
+    ObjectReference, STRIPE_UNIT_BYTES, Timestamp,
 };
 
 use super::buffer::{ObjectWrite, WriteBuffer};
@@ -45,7 +45,7 @@ pub(super) fn is_transient(error: &Error) -> bool {
 #[derive(Default)]
 struct SyncedStripes {
     epoch: u64,
-    indexes: Vec<usize>,
+    bits: u8,
 }
 
 impl OpenFile {
@@ -218,7 +218,9 @@ impl OpenFile {
         if !self.write_stripes(&batch, &data, synced_stripes).await? {
             return self.refresh_epoch(writer, epoch).await;
         }
-        let change = DataChange::CommitSize { epoch, size: batch.get_end_offset() };
+        let written_stripes = synced_stripes.bits;
+        let change =
+            DataChange::CommitSize { epoch, size: batch.get_end_offset(), written_stripes };
         let (size, time) = match self.change_data(writer, change).await {
             Ok(ChangeOutput::Committed { size, time }) => (size, time),
             Ok(output) => return Err(Error::from_unexpected_reply(output)),
@@ -228,6 +230,9 @@ impl OpenFile {
         let mut state = self.state.lock();
         if state.data.epoch == epoch {
             state.committed_size = state.committed_size.max(size);
+        }
+        if written_stripes & !state.data.written_stripes != 0 {
+            Arc::make_mut(&mut state.data).written_stripes |= written_stripes;
         }
         if time > state.change_time {
             (state.modify_time, state.change_time) = (time, time);
@@ -247,12 +252,11 @@ impl OpenFile {
         synced_stripes: &mut SyncedStripes,
     ) -> Result<bool, Error> {
         if synced_stripes.epoch != data.epoch {
-            *synced_stripes = SyncedStripes { epoch: data.epoch, indexes: Vec::new() };
+            *synced_stripes = SyncedStripes { epoch: data.epoch, bits: 0 };
         }
         let stripes = batch.plan_writes(&data.layout).into_iter().enumerate();
-        let stripes = stripes.filter(|(index, writes)| {
-            !writes.is_empty() && !synced_stripes.indexes.contains(index)
-        });
+        let stripes = stripes
+            .filter(|(index, writes)| !writes.is_empty() && synced_stripes.bits >> index & 1 == 0);
         let write_stripe = |(index, writes): (usize, Vec<ObjectWrite>)| async move {
             let (server, object) = locate_object(self.inode, data, index);
             let exchange = |connection| write_object(connection, &object, &writes);
@@ -263,7 +267,7 @@ impl OpenFile {
         let mut outcome = Ok(true);
         for (index, server, result) in results {
             match result {
-                Ok(Ok(())) => synced_stripes.indexes.push(index),
+                Ok(Ok(())) => synced_stripes.bits |= 1 << index,
                 Ok(Err(DataRefusal::StaleEpoch { .. })) => outcome = outcome.map(|_| false),
                 Ok(Err(refusal)) => outcome = Err(convert_refusal(server, refusal)),
                 Err(error) => outcome = outcome.and(Err(error)),
@@ -295,6 +299,10 @@ async fn write_object(
     if let [write] = writes {
         return send_write(write.clone(), true).await;
     }
+    if let Some(range) = find_contiguous_range(writes) {
+        let request = DataRequest::Allocate { object: object.clone(), range };
+        connection.send_request(&request, Vec::new()).await?;
+    }
     let sends: Vec<_> = writes.iter().map(|write| send_write(write.clone(), false)).collect();
     let mut results = join_all(sends).await;
     // Also after a refusal: the server keeps the object open until this request.
@@ -303,4 +311,15 @@ async fn write_object(
         return Err(RequestFailure::Disconnected);
     }
     results.into_iter().collect()
+}
+
+/// Returns the range that `writes` cover, if they leave no gap in it.
+fn find_contiguous_range(writes: &[ObjectWrite]) -> Option<ObjectRange> {
+    let mut ranges = writes.iter().flat_map(|write| &write.ranges);
+    let first = *ranges.next()?;
+    ranges.try_fold(first, |total, next| {
+        let length = total.length.checked_add(next.length)?;
+        (total.offset + u64::from(total.length) == next.offset)
+            .then_some(ObjectRange { length, ..total })
+    })
 }

@@ -5,6 +5,7 @@ mod connection;
 mod flush;
 mod hold;
 mod lock;
+mod objects;
 mod open;
 mod open_file;
 mod pool;

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, DataChange,
-    DataLayout, DataOutput, DataRequest, DataServerStatus, DataState, DirectoryHandle, Errno,
-    FileHandle, FileKind, FileState, InodeId, MonotonicTime, Name, NewFile, Node, ObjectSummary,
-    Query, QueryOutput,
+    DataLayout, DataServerStatus, DataState, DirectoryHandle, Errno, FileHandle, FileKind,
+    FileState, InodeId, MonotonicTime, Name, NewFile, Node, Query, QueryOutput,
 };
 
 use super::File;
-use super::pool::{Deadline, convert_refusal};
+use super::pool::Deadline;
 use super::service::DataService;
 use crate::{Client, Error, Symlinks};
 
@@ -181,21 +180,6 @@ impl Client {
             total_bytes: sums.total_bytes + status.total_bytes,
             free_bytes: sums.free_bytes + status.free_bytes,
         })
-    }
-
-    /// Returns the next objects of one shard of a data server, or none at the end.
-    pub async fn list_objects(
-        &self,
-        server: u16,
-        shard: u16,
-        after: Option<InodeId>,
-    ) -> Result<Vec<ObjectSummary>, Error> {
-        let (pool, request) = (&self.get_data_service()?.pool, DataRequest::List { shard, after });
-        match pool.send_request(server, self.get_data_deadline(), &request).await? {
-            Ok((DataOutput::Objects(objects), _)) => Ok(objects),
-            Ok((output, _)) => Err(Error::from_unexpected_reply(output)),
-            Err(refusal) => Err(convert_refusal(server, refusal)),
-        }
     }
 
     /// Returns a regular file's committed size and data state. Requires the `ACCESS_*` bits of

@@ -158,6 +158,7 @@ impl OpenFile {
                 None => {}
             }
         }
+        data.written_stripes |= known.written_stripes;
         state.committed_size = state.committed_size.max(file_state.size);
         if file_state.change_time >= state.change_time {
             (state.modify_time, state.change_time) =
@@ -259,5 +260,9 @@ pub(super) fn locate_object(
     let convert_cut =
         |cut: &Cut| Cut { size: data.layout.get_object_size(stripe_index, cut.size), ..*cut };
     let cuts = data.get_unconfirmed_cuts().map(convert_cut).collect();
-    (stripe.server, ObjectReference { disk: stripe.disk, inode, epoch: data.epoch, cuts })
+    let must_exist = data.is_stripe_written(stripe_index);
+    (
+        stripe.server,
+        ObjectReference { disk: stripe.disk, inode, epoch: data.epoch, cuts, must_exist },
+    )
 }

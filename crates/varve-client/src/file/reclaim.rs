@@ -81,9 +81,12 @@ impl Client {
             let (server, object) = locate_object(inode, data, stripe_index);
             let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
             match pool.send_request(server, deadline, &request).await? {
-                Ok(_) | Err(DataRefusal::StaleEpoch { .. } | DataRefusal::WrongDisk { .. }) => {
-                    Ok(())
-                }
+                Ok(_)
+                | Err(
+                    DataRefusal::StaleEpoch { .. }
+                    | DataRefusal::MissingObject
+                    | DataRefusal::WrongDisk { .. },
+                ) => Ok(()),
                 Err(refusal) => Err(convert_refusal(server, refusal)),
             }
         };

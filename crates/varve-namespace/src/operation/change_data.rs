@@ -79,7 +79,8 @@ impl Planner<'_> {
             {
                 return Err(Errno::ESTALE);
             }
-            DataChange::CommitSize { size, .. } => {
+            DataChange::CommitSize { size, written_stripes, .. } => {
+                data.written_stripes |= written_stripes;
                 set_size(inode, inode.size.max(size), caller, time)?;
                 return Ok(ChangeOutput::Committed { size: inode.size, time });
             }

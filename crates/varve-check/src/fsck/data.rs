@@ -1,0 +1,291 @@
+//! Checks data servers' objects against inodes, in both directions.
+//!
+//! Objects have no snapshot, so each suspicion is confirmed by a second read. That relies on two
+//! orders: a layout or an epoch reaches the inode before the object, and reclamation marks the
+//! inode before it deletes objects, and removes it afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::ControlFlow;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use varve_client::Client;
+use varve_namespace::{Inode, StoreKey, StoreReader};
+use varve_proto::codec::decode_value;
+use varve_proto::{DataState, DataStripe, Errno, InodeId, OBJECT_SHARD_COUNT, ObjectSummary};
+
+use super::ancestry::Ancestry;
+use super::cluster::{Cluster, ServerConnection};
+use super::driver::{Finding, FsckReport};
+use super::fact::{Fact, get_bucket};
+use super::fault::Fault;
+use super::protocol::{
+    MAX_BATCH_LENGTH, ScanConnection, ScanRequest, ScanResponse, create_response_error,
+};
+use super::servers::Servers;
+
+/// Inodes that one request reads from a snapshot.
+const PAGE_INODE_COUNT: usize = 1 << 16;
+/// Queries in flight for one data server.
+const QUERY_COUNT: usize = 1024;
+const LOCATION_BUCKET_COUNT: u32 = 1 << 24;
+
+/// The objects that committed writes have created for a range of linked inodes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenObjects {
+    objects: Vec<(DataStripe, InodeId)>,
+    next_inode: Option<InodeId>,
+}
+
+/// Runs on a metadata server. The namespace check reports values that cannot be decoded.
+pub(super) fn read_written_objects(
+    store: &dyn StoreReader,
+    start: InodeId,
+) -> io::Result<WrittenObjects> {
+    let (mut page, mut inode_count) = (WrittenObjects::default(), 0);
+    let [start, end] = [start, InodeId(u64::MAX)].map(|inode| StoreKey::Inode(inode).encode());
+    store.scan_range(&start, &end, &mut |key, value| {
+        let Some(StoreKey::Inode(id)) = StoreKey::decode(key) else {
+            return ControlFlow::Continue(());
+        };
+        inode_count += 1;
+        if inode_count > PAGE_INODE_COUNT {
+            page.next_inode = Some(id);
+            return ControlFlow::Break(());
+        }
+        if let Ok(inode @ Inode { link_count: 1.., .. }) = decode_value(value)
+            && let Some(data) = inode.get_data()
+        {
+            let stripes = data.layout.stripes.iter().enumerate();
+            let written = stripes.filter(|(index, _)| data.is_stripe_written(*index));
+            page.objects.extend(written.map(|(_, stripe)| (*stripe, id)));
+        }
+        ControlFlow::Continue(())
+    })?;
+    Ok(page)
+}
+
+/// Counts of [`Cluster::check_data`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct DataCounts {
+    pub object_count: u64,
+    pub deleted_count: u64,
+}
+
+struct Checker<'a> {
+    client: &'a Client,
+    metadata_server_count: usize,
+    deletes_orphans: bool,
+    max_fault_count: usize,
+}
+
+/// What one part of the check found.
+#[derive(Default)]
+struct Results {
+    counts: DataCounts,
+    fault_count: u64,
+    faults: Vec<Fault>,
+}
+
+impl Cluster {
+    /// Adds the faults of file data to `report`, which must be from the latest
+    /// [`Cluster::check_namespace`]. With `deletes_orphans`, deletes objects that no inode uses.
+    pub async fn check_data(
+        &mut self,
+        client: &Client,
+        report: &mut FsckReport,
+        deletes_orphans: bool,
+        max_fault_count: usize,
+    ) -> Result<DataCounts> {
+        let metadata_server_count = self.connections.len();
+        let checker = &Checker { client, metadata_server_count, deletes_orphans, max_fault_count };
+        let data_server_count = client.get_data_server_statuses().await.len() as u16;
+        if data_server_count == 0 {
+            return Ok(DataCounts::default());
+        }
+        let inode_checks = self.connections.iter_mut().map(|it| checker.check_inodes(it));
+        let mut parts = try_join_all(inode_checks).await?;
+        // The snapshots are used first, before a long listing lets their connections go idle.
+        let faults = parts.iter_mut().flat_map(|part| std::mem::take(&mut part.faults));
+        let faults = faults.take(max_fault_count).collect();
+        report.findings.extend(locate_files(Servers(&mut self.connections), faults).await?);
+        parts.extend(
+            try_join_all((0..data_server_count).map(|it| checker.check_objects(it))).await?,
+        );
+
+        let mut counts = DataCounts::default();
+        for part in parts {
+            counts.object_count += part.counts.object_count;
+            counts.deleted_count += part.counts.deleted_count;
+            report.fault_count += part.fault_count;
+            let faults =
+                part.faults.into_iter().take(max_fault_count.saturating_sub(report.findings.len()));
+            report.findings.extend(faults.map(|fault| Finding { fault, path: None }));
+        }
+        Ok(counts)
+    }
+}
+
+impl Checker<'_> {
+    fn add_fault(&self, results: &mut Results, fault: Fault) {
+        results.fault_count += 1;
+        if results.faults.len() < self.max_fault_count {
+            results.faults.push(fault);
+        }
+    }
+
+    /// Returns the present data state of `inode`, if it has one.
+    async fn read_data_state(&self, inode: InodeId) -> Result<Option<DataState>> {
+        if inode.get_home().to_index() >= self.metadata_server_count {
+            return Ok(None);
+        }
+        match self.client.get_file_state(inode, 0).await {
+            Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
+            result => Ok(result?.data),
+        }
+    }
+
+    async fn read_data_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<DataState>>> {
+        let mut states = Vec::new();
+        for inodes in inodes.chunks(QUERY_COUNT) {
+            states.extend(try_join_all(inodes.iter().map(|it| self.read_data_state(*it))).await?);
+        }
+        Ok(states)
+    }
+
+    /// Finds the written objects of one metadata server's inodes that no longer exist.
+    async fn check_inodes(&self, connection: &mut ServerConnection) -> Result<Results> {
+        let (mut results, mut next_inode) = (Results::default(), Some(InodeId(0)));
+        while let Some(start) = next_inode {
+            let ScanResponse::WrittenObjects(mut page) =
+                connection.send_request(ScanRequest::ReadWrittenObjects(start)).await?
+            else {
+                return Err(create_response_error());
+            };
+            next_inode = page.next_inode;
+            page.objects.sort_by_key(|(stripe, _)| (stripe.server, stripe.disk.0));
+            let groups = page.objects.chunk_by(|left, right| left.0 == right.0);
+            for objects in groups.flat_map(|objects| objects.chunks(MAX_BATCH_LENGTH)) {
+                let (stripe, mut inodes) =
+                    (objects[0].0, Vec::from_iter(objects.iter().map(|it| it.1)));
+                let present = self.client.inspect_objects(stripe, inodes.clone()).await?;
+                let present = BTreeSet::from_iter(present.iter().map(|object| object.inode));
+                inodes.retain(|inode| !present.contains(inode));
+                for (&inode, state) in inodes.iter().zip(self.read_data_states(&inodes).await?) {
+                    if state.is_some_and(|data| !data.is_reclaiming) {
+                        self.add_fault(
+                            &mut results,
+                            Fault::LostData { inode, stripe, entry: None },
+                        );
+                    }
+                }
+            }
+        }
+        Ok(results)
+    }
+
+    /// Finds the objects of one data server that disagree with their inodes.
+    async fn check_objects(&self, server: u16) -> Result<Results> {
+        let mut results = Results::default();
+        for shard in 0..OBJECT_SHARD_COUNT {
+            let mut after = None;
+            loop {
+                let (stripe, objects) = self.client.list_objects(server, shard, after).await?;
+                let Some(last) = objects.last() else { break };
+                after = Some(last.inode);
+                results.counts.object_count += objects.len() as u64;
+                for objects in objects.chunks(MAX_BATCH_LENGTH) {
+                    self.check_listed_objects(stripe, objects, &mut results).await?;
+                }
+            }
+        }
+        Ok(results)
+    }
+
+    async fn check_listed_objects(
+        &self,
+        stripe: DataStripe,
+        objects: &[ObjectSummary],
+        results: &mut Results,
+    ) -> Result<()> {
+        let inodes = Vec::from_iter(objects.iter().map(|object| object.inode));
+        let mut suspects = BTreeMap::new();
+        for (object, state) in objects.iter().zip(self.read_data_states(&inodes).await?) {
+            match state.filter(|data| data.layout.stripes.contains(&stripe)) {
+                Some(data) if object.epoch > data.epoch => {
+                    self.add_fault(results, Fault::WrongObjectEpoch { stripe, object: *object });
+                }
+                Some(data) if object.epoch >= data.confirmed_epoch || data.is_reclaiming => {}
+                state => drop(suspects.insert(object.inode, state)),
+            }
+        }
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let mut orphans = Vec::new();
+        for object in
+            self.client.inspect_objects(stripe, suspects.keys().copied().collect()).await?
+        {
+            match suspects.get(&object.inode) {
+                Some(None) if self.deletes_orphans => orphans.push(object.inode),
+                Some(None) => self.add_fault(results, Fault::OrphanObject { stripe, object }),
+                Some(Some(data)) if object.epoch < data.confirmed_epoch => {
+                    self.add_fault(results, Fault::WrongObjectEpoch { stripe, object });
+                }
+                _ => {}
+            }
+        }
+        results.counts.deleted_count += orphans.len() as u64;
+        Ok(self.client.delete_objects(stripe, orphans).await?)
+    }
+}
+
+/// Gives each `LostData` the path of one entry of its file.
+async fn locate_files(
+    mut servers: Servers<'_, ServerConnection>,
+    mut faults: Vec<Fault>,
+) -> Result<Vec<Finding>> {
+    let get_inode = |fault: &Fault| match fault {
+        Fault::LostData { inode, .. } => Some(*inode),
+        _ => None,
+    };
+    let inodes = BTreeSet::from_iter(faults.iter().filter_map(get_inode));
+    if inodes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let bucket_count = LOCATION_BUCKET_COUNT;
+    let buckets =
+        BTreeSet::from_iter(inodes.iter().map(|it| get_bucket(*it, bucket_count as usize) as u32));
+    let request =
+        ScanRequest::StartPass { bucket_count, selected_buckets: Some(Vec::from_iter(buckets)) };
+    servers.send_requests(|_| [request.clone()]).await?;
+    let (mut entries, mut finished) = (BTreeMap::new(), BTreeSet::new());
+    while finished.len() < servers.0.len() {
+        let create_request =
+            |server| (!finished.contains(&server)).then_some(ScanRequest::ContinuePass);
+        for (server, response) in servers.send_requests(create_request).await? {
+            let ScanResponse::Step(step) = response else { return Err(create_response_error()) };
+            finished.extend(step.digests.map(|_| server));
+            for fact in step.facts {
+                if let Fact::Entry(entry) = fact
+                    && inodes.contains(&entry.node.get_inode())
+                {
+                    entries.insert(entry.node.get_inode(), entry);
+                }
+            }
+        }
+    }
+    for fault in &mut faults {
+        if let Fault::LostData { inode, entry, .. } = fault {
+            *entry = entries.get(inode).cloned();
+        }
+    }
+    let ancestry = Ancestry::read_ancestors(&mut servers, &faults, &[]).await?;
+    let create_finding = |fault: Fault| Finding {
+        path: fault.get_location().map(|(inode, name)| ancestry.build_path(inode, name)),
+        fault,
+    };
+    Ok(faults.into_iter().map(create_finding).collect())
+}

@@ -1,0 +1,110 @@
+//! `varve fsck` on file data.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use varve_client::OpenOptions;
+use varve_cluster::testing::TestCluster;
+use varve_proto::{InodeId, LayoutRequest};
+
+use crate::support::*;
+
+/// Returns the kind and the path of each fault, sorted.
+fn list_faults(cluster: &TestCluster, options: &[&str]) -> Vec<String> {
+    let output = cluster.run_command([&["fsck", "--json"], options].concat());
+    let report: serde_json::Value = serde_json::from_str(&output.stdout).expect(&output.stderr);
+    let describe_fault = |fault: &serde_json::Value| {
+        format!("{} {}", fault["kind"].as_str().unwrap(), fault["path"].as_str().unwrap_or("-"))
+    };
+    let mut faults: Vec<_> =
+        report["faults"].as_array().unwrap().iter().map(describe_fault).collect();
+    assert_eq!(output.exit_code, Some(i32::from(!faults.is_empty())));
+    faults.sort();
+    faults
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missing_orphaned_and_outdated_objects_are_reported() {
+    let cluster = start_cluster(1);
+    let client = connect_client(&cluster).await;
+    client.mkdir("/run", 0o755, LayoutRequest::StripeCount(2)).await.unwrap();
+    let mut paths = Vec::new();
+    for name in ["/run/missing", "/run/outdated", "/run/intact"] {
+        write_file(&client, name, &generate_bytes(1, 2 * MIB)).await.unwrap();
+        let inode = client.stat(name).await.unwrap().node.get_inode();
+        let is_object = |path: &std::path::PathBuf| path.ends_with(inode.to_string());
+        paths.push((inode, list_object_paths(&cluster).into_iter().find(is_object).unwrap()));
+    }
+    client.open("/run/outdated", OpenOptions::WRITE).await.unwrap().truncate(1).await.unwrap();
+    let get_data = async |inode| client.get_file_state(inode, 0).await.unwrap().data.unwrap();
+    wait_until("the cut is confirmed", async || get_data(paths[1].0).await.confirmed_epoch == 1)
+        .await;
+    assert_eq!(list_faults(&cluster, &[]), [""; 0]);
+
+    fs::remove_file(&paths[0].1).unwrap();
+    fs::remove_file(&paths[1].1).unwrap();
+    fs::write(&paths[1].1, b"a copy from before the cut").unwrap();
+    let orphan = InodeId(1 << 40).to_string();
+    for shard in fs::read_dir(paths[2].1.ancestors().nth(2).unwrap()).unwrap() {
+        // Only the copy in the inode's own shard is an object.
+        fs::write(shard.unwrap().path().join(&orphan), b"orphan").unwrap();
+    }
+    let error = read_file(&client, "/run/missing").await.unwrap_err();
+    assert!(error.to_string().contains("object is missing"), "{error}");
+    let all_faults = ["lost_data /run/missing", "orphan_object -", "wrong_object_epoch -"];
+    assert_eq!(list_faults(&cluster, &[]), all_faults);
+    assert_eq!(list_faults(&cluster, &["--repair", "--dry-run"]), all_faults);
+    assert_eq!(list_faults(&cluster, &["--repair"]), [all_faults[0], all_faults[2]]);
+
+    client.unlink("/run/missing").await.unwrap();
+    client.unlink("/run/outdated").await.unwrap();
+    wait_until("the outdated object is deleted", async || !paths[1].1.exists()).await;
+    assert_eq!(list_faults(&cluster, &[]), [""; 0]);
+    assert_eq!(read_file(&client, "/run/intact").await.unwrap().len(), 2 * MIB);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_on_a_replaced_disk_are_listed_by_path() {
+    let cluster = start_cluster(2);
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/striped", &generate_bytes(1, 2 * MIB)).await.unwrap();
+    write_file(&client, "/small", b"small").await.unwrap();
+    let small = client.open("/small", OpenOptions::READ).await.unwrap();
+    let victim = get_stripe_servers(&client, &small).await[1];
+    cluster.kill_server(victim).unwrap();
+    cluster.run_command(["fsck", "--timeout", "5"]).expect_failure(75, &[&victim.to_string()]);
+    fs::remove_dir_all(cluster.get_server_directory(victim)).unwrap();
+    cluster.format_server(victim).unwrap();
+    cluster.start_all().unwrap();
+    assert_eq!(list_faults(&cluster, &[]), ["lost_data /striped"]);
+    assert_eq!(read_contents(&small).await.unwrap(), b"small");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_is_clean_while_files_are_written_truncated_and_reclaimed() {
+    static IS_DONE: AtomicBool = AtomicBool::new(false);
+    let cluster = start_cluster(2);
+    let client = connect_client(&cluster).await;
+    let first_inode = client.create_and_open("/first", 0o644).await.unwrap().get_handle().inode;
+    client.unlink("/first").await.unwrap();
+    let writer = client.clone();
+    let writer = tokio::spawn(async move {
+        for index in (0..).take_while(|_| !IS_DONE.load(Relaxed)) {
+            let file = writer.create_and_open(format!("/{index}"), 0o644).await.unwrap();
+            file.write_at(MIB as u64 - 10, &[1; 20]).await.unwrap();
+            file.truncate(index % 3).await.unwrap();
+            if index >= 10 {
+                writer.unlink(format!("/{}", index - 10)).await.unwrap();
+            }
+        }
+    });
+    let mut reclaiming_check_count = 0;
+    wait_until("checks have overlapped reclamation", async || {
+        assert_eq!(list_faults(&cluster, &[]), [""; 0]);
+        reclaiming_check_count += u32::from(client.get_file_state(first_inode, 0).await.is_err());
+        reclaiming_check_count >= 5
+    })
+    .await;
+    IS_DONE.store(true, Relaxed);
+    writer.await.unwrap();
+}
