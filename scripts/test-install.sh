@@ -9,7 +9,8 @@ scripts/install-packages.sh dpkg-dev fuse3 iproute2 man-db systemd
 work_directory=$(mktemp --directory)
 trap 'rm -rf "$work_directory"' EXIT
 
-# The checkout's target directory already has the dependencies, RocksDB among them.
+# The checkout's target directory already has the dependencies, RocksDB among them. Cargo moves
+# the binary out of it, and the next `cargo build --release` restores that.
 cargo install --locked --git "file://$checkout" --rev "$(git rev-parse HEAD)" \
     --root "$work_directory" --target-dir "${CARGO_TARGET_DIR:-target}" varve-cli
 export VARVE=$work_directory/bin/varve

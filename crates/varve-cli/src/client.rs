@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_client::{Client, ClientOptions, Connector};
 use varve_net::{ClusterConfig, Role};
@@ -35,6 +35,18 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {
         .ok_or_else(|| "expected a positive number of seconds".into())
 }
 
+/// A client, and the runtime of its connections. Tasks that use the client run there, so that no
+/// operation wakes another thread.
+#[derive(Clone)]
+pub(crate) struct Worker {
+    pub client: Client,
+    pub runtime: Handle,
+}
+
+fn create_thread_runtime() -> std::io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
+}
+
 impl ClientArgs {
     pub(crate) fn create_connector(&self) -> anyhow::Result<Connector> {
         let mut config = ClusterConfig::load_file(&self.config)?;
@@ -55,12 +67,14 @@ impl ClientArgs {
         connector: &Connector,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        self.run_on_runtime(runtime, connector, 1, async |clients| command(&clients[0]).await)
+        let runtime = create_thread_runtime()?;
+        let handles = vec![runtime.handle().clone()];
+        self.run_on_runtime(runtime, connector, handles, async |workers| {
+            command(&workers[0].client).await
+        })
     }
 
-    /// Runs `command` on `thread_count` threads, with as many clients. A client connects at its
-    /// first use, so those that a short command leaves unused cost nothing.
+    /// Runs `command` on a pool of `thread_count` threads, with as many clients.
     pub(crate) fn run_with_clients<T>(
         &self,
         thread_count: usize,
@@ -68,31 +82,57 @@ impl ClientArgs {
     ) -> anyhow::Result<T> {
         let runtime =
             Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-        self.run_on_runtime(runtime, &self.create_connector()?, thread_count, command)
+        let handles = vec![runtime.handle().clone(); thread_count];
+        self.run_on_runtime(runtime, &self.create_connector()?, handles, async |workers| {
+            command(&workers.iter().map(|worker| worker.client.clone()).collect::<Vec<_>>()).await
+        })
     }
 
-    /// Closes the clients, and so their sessions, also after SIGINT or SIGTERM.
+    /// Runs `command` with `worker_count` workers, the first of them on this thread. A client
+    /// connects at its first use, so those that a short command leaves unused cost almost nothing.
+    pub(crate) fn run_with_workers<T>(
+        &self,
+        worker_count: usize,
+        command: impl AsyncFnOnce(&[Worker]) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let runtime = create_thread_runtime()?;
+        let mut handles = vec![runtime.handle().clone()];
+        for _ in 1..worker_count {
+            let runtime = create_thread_runtime()?;
+            handles.push(runtime.handle().clone());
+            // The thread ends with the process.
+            std::thread::Builder::new()
+                .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        }
+        self.run_on_runtime(runtime, &self.create_connector()?, handles, command)
+    }
+
+    /// Creates one client on each of `handles`. Closes the clients, and so their sessions, also
+    /// after SIGINT or SIGTERM.
     fn run_on_runtime<T>(
         &self,
         runtime: Runtime,
         connector: &Connector,
-        client_count: usize,
-        command: impl AsyncFnOnce(&[Client]) -> anyhow::Result<T>,
+        handles: Vec<Handle>,
+        command: impl AsyncFnOnce(&[Worker]) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         // Without a cache a command holds no lease, so even SIGKILL delays no other client.
         let options =
             ClientOptions { timeout: Some(self.timeout), cache_capacity: 0, ..Default::default() };
+        let create_worker = |runtime: Handle| {
+            let _context = runtime.enter();
+            Worker { client: connector.create_client(options.clone()), runtime: runtime.clone() }
+        };
+        let workers: Vec<_> = handles.into_iter().map(create_worker).collect();
         let result = runtime.block_on(async {
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut terminate = signal(SignalKind::terminate())?;
-            let clients: Vec<_> =
-                (0..client_count).map(|_| connector.create_client(options.clone())).collect();
             let result = tokio::select! {
-                result = command(&clients) => result,
+                result = command(&workers) => result,
                 _ = interrupt.recv() => Err(Interrupted(libc::SIGINT).into()),
                 _ = terminate.recv() => Err(Interrupted(libc::SIGTERM).into()),
             };
-            futures::future::join_all(clients.iter().map(Client::close)).await;
+            futures::future::join_all(workers.iter().map(|worker| worker.client.close())).await;
             result
         });
         // A pending name resolution must not delay the exit.

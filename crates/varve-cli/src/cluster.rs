@@ -157,7 +157,7 @@ fn restart_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
     cluster.start_all()?;
     for server in cluster.list_servers()? {
         cluster.stop_server(server)?;
-        cluster.start_server(server)?;
+        cluster.start_all()?;
         eprintln!("Restarted {server}.");
     }
     Ok(())

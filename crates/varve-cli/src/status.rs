@@ -14,6 +14,7 @@ use crate::watch::IntervalArgs;
 
 /// A write of the update log that takes this long makes a server slow. A healthy one takes 1 ms.
 const SLOW_LOG_MICROSECONDS: u64 = 100_000;
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub(crate) struct StatusArgs {
@@ -94,10 +95,13 @@ pub(crate) fn run_status(args: StatusArgs) -> anyhow::Result<()> {
 }
 
 async fn collect_report(connector: &Connector, client: &Client) -> Report {
-    // The refresh reveals servers that the cluster file lacks.
-    let config = connector.get_server_table().refresh_config(Duration::ZERO).await;
-    let (statuses, data_statuses) =
-        futures::join!(client.get_cluster_status(), client.get_data_server_statuses());
+    let table = connector.get_server_table();
+    let (statuses, data_statuses) = futures::join!(client.get_cluster_status(), async {
+        // The refresh reveals data servers that the cluster file lacks.
+        let _ = tokio::time::timeout(REFRESH_TIMEOUT, table.refresh_config(Duration::ZERO)).await;
+        client.get_data_server_statuses().await
+    });
+    let config = table.get_config();
     let mut report = Report {
         healthy: false,
         problems: Vec::new(),

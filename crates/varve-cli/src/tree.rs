@@ -6,140 +6,58 @@
 
 pub(crate) mod du;
 pub(crate) mod find;
+mod visitor;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
-use varve_client::{Client, Error, Symlinks};
-use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Name, Node};
+use varve_client::{Client, DirectoryReader, Error, Symlinks};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Node};
 
-use crate::client::{ClientArgs, Failures};
+use self::visitor::{Directory, Origin};
+pub(crate) use self::visitor::{Entry, Visitor};
+use crate::client::{ClientArgs, Failures, Worker};
 use crate::text::VarvePath;
 
-const MAX_THREAD_COUNT: usize = 12;
+const MAX_WORKER_COUNT: usize = 8;
 /// Directories that are read at the same time.
-const MAX_OPEN_DIRECTORY_COUNT: usize = 512;
+const MAX_OPEN_DIRECTORY_COUNT: usize = 4096;
+/// Those of them that have several batches. Each holds up to two pages per stripe.
+const MAX_LARGE_DIRECTORY_COUNT: usize = 64;
 /// Entries that one task visits together.
 const BATCH_ENTRY_COUNT: usize = 512;
 /// Entries that are visited at the same time. It bounds memory and the servers' queues.
-const MAX_PENDING_ENTRY_COUNT: usize = 16384;
-/// One more client is used after each this many tasks, so small trees open few connections.
-const TASKS_PER_ADDED_CLIENT: usize = 32;
+const MAX_PENDING_ENTRY_COUNT: usize = 32768;
+/// One more worker is used after each this many tasks, so small trees open few connections.
+const TASKS_PER_ADDED_WORKER: usize = 32;
 
-/// What a visitor is called for.
-#[derive(Clone, Copy)]
-pub(crate) struct Entry<'a> {
-    pub node: Node,
-    origin: Origin<'a>,
-}
-
-#[derive(Clone, Copy)]
-enum Origin<'a> {
-    Operand(&'a VarvePath),
-    Listing(&'a Directory, &'a Name),
-}
-
-impl Entry<'_> {
-    /// Returns 0 for an operand of the command.
-    pub(crate) fn get_depth(&self) -> usize {
-        match self.origin {
-            Origin::Operand(_) => 0,
-            Origin::Listing(parent, _) => parent.depth + 1,
-        }
-    }
-
-    pub(crate) fn get_name(&self) -> &[u8] {
-        match self.origin {
-            Origin::Operand(path) => path.split_last().1,
-            Origin::Listing(_, name) => name.as_bytes(),
-        }
-    }
-
-    pub(crate) fn create_path(&self) -> VarvePath {
-        match self.origin {
-            Origin::Operand(path) => path.clone(),
-            Origin::Listing(parent, name) => parent.path.join_name(name.as_bytes()),
-        }
-    }
-
-    /// Returns the parent and the name.
-    pub(crate) async fn resolve_location(
-        &self,
-        client: &Client,
-    ) -> Result<(DirectoryHandle, Name), Error> {
-        match self.origin {
-            // Boxed to keep the common future small.
-            Origin::Operand(path) => Box::pin(client.resolve_parent(path)).await,
-            Origin::Listing(parent, name) => Ok((parent.handle, name.clone())),
-        }
-    }
-}
-
-/// The work of one command on a tree.
-pub(crate) trait Visitor: Send + Sync + 'static {
-    /// Completes "cannot ... PATH".
-    const VERB: &str;
-    /// Whether the visitor writes to stdout during the walk.
-    const IS_PRINTING: bool = false;
-    type Output: Send;
-
-    /// Called for each entry; for a directory, before it is listed.
-    fn visit_entry(
-        &self,
-        client: &Client,
-        entry: Entry<'_>,
-    ) -> impl Future<Output = Result<Self::Output, Error>> + Send;
-
-    /// Receives the successful results of one batch of visits. An error ends the walk.
-    fn finish_batch(&self, _outputs: Vec<(Entry<'_>, Self::Output)>) -> anyhow::Result<()> {
-        Ok(())
-    }
-
-    /// Called for each directory below the operand after its subtree, unless that had a failure.
-    fn leave_directory(
-        &self,
-        _client: &Client,
-        _entry: Entry<'_>,
-    ) -> impl Future<Output = Result<(), Error>> + Send {
-        async { Ok(()) }
-    }
-
-    /// Returns the greatest depth to visit.
-    fn get_max_depth(&self) -> usize {
-        usize::MAX
-    }
-}
-
-struct Directory {
-    path: VarvePath,
-    handle: DirectoryHandle,
-    depth: usize,
-    parent: Option<(Arc<Directory>, Name)>,
-    /// Unfinished subdirectories, plus one until this directory's own entries are visited.
-    pending_count: AtomicUsize,
-    has_failure: AtomicBool,
+enum Listing<'a> {
+    /// At most one batch.
+    Small(Vec<DirectoryEntry>),
+    Large(Box<DirectoryReader>, SemaphorePermit<'a>),
 }
 
 pub(crate) struct TreeWalker<V> {
-    clients: Vec<Client>,
+    workers: Vec<Worker>,
     visitor: Arc<V>,
     failures: Arc<Failures>,
     task_count: AtomicUsize,
     entry_permits: Arc<Semaphore>,
+    large_directory_permits: Semaphore,
     progress: ProgressBar,
 }
 
-pub(crate) fn get_thread_count() -> usize {
-    std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT))
+pub(crate) fn get_worker_count() -> usize {
+    std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_WORKER_COUNT))
 }
 
 /// Visits each of `paths` and everything below it.
@@ -149,8 +67,8 @@ pub(crate) fn walk_paths<V: Visitor>(
     symlinks: Symlinks,
     visitor: Arc<V>,
 ) -> anyhow::Result<ExitCode> {
-    client_args.run_with_clients(get_thread_count(), async |clients| {
-        let walker = TreeWalker::new(clients, visitor, Arc::default());
+    client_args.run_with_workers(get_worker_count(), async |workers| {
+        let walker = TreeWalker::new(workers, visitor, Arc::default());
         for path in paths {
             walker.walk_path(path, symlinks).await?;
         }
@@ -172,13 +90,14 @@ fn create_progress_bar(is_printing: bool) -> ProgressBar {
 }
 
 impl<V: Visitor> TreeWalker<V> {
-    pub(crate) fn new(clients: &[Client], visitor: Arc<V>, failures: Arc<Failures>) -> Arc<Self> {
+    pub(crate) fn new(workers: &[Worker], visitor: Arc<V>, failures: Arc<Failures>) -> Arc<Self> {
         Arc::new(Self {
-            clients: clients.into(),
+            workers: workers.into(),
             visitor,
             failures,
             task_count: AtomicUsize::new(0),
             entry_permits: Arc::new(Semaphore::new(MAX_PENDING_ENTRY_COUNT)),
+            large_directory_permits: Semaphore::new(MAX_LARGE_DIRECTORY_COUNT),
             progress: create_progress_bar(V::IS_PRINTING),
         })
     }
@@ -197,13 +116,14 @@ impl<V: Visitor> TreeWalker<V> {
         path: &VarvePath,
         symlinks: Symlinks,
     ) -> anyhow::Result<bool> {
-        let result = self.clients[0].resolve_path(path, symlinks).await;
+        let client = &self.workers[0].client;
+        let result = client.resolve_path(path, symlinks).await;
         let Some(node) =
             self.check_result(result.with_context(|| format!("cannot access '{path}'")))
         else {
             return Ok(false);
         };
-        self.visit_batch(vec![Entry { node, origin: Origin::Operand(path) }]).await?;
+        self.visit_batch(client, vec![Entry { node, origin: Origin::Operand(path) }]).await?;
         if let (Node::Directory(handle), 1..) = (node, self.visitor.get_max_depth()) {
             self.walk_directory(path, handle).await?;
         }
@@ -223,94 +143,146 @@ impl<V: Visitor> TreeWalker<V> {
             while tasks.len() < MAX_OPEN_DIRECTORY_COUNT
                 && let Some(directory) = stack.pop()
             {
-                tasks.spawn(self.clone().process_directory(directory));
+                let index = self.select_worker();
+                let task = self.clone().process_directory(index, directory);
+                tasks.spawn_on(task, &self.workers[index].runtime);
             }
             let Some(result) = tasks.join_next().await else { return Ok(()) };
             stack.append(&mut result??);
         }
     }
 
-    fn select_client(&self) -> &Client {
+    fn select_worker(&self) -> usize {
         let task_count = self.task_count.fetch_add(1, Ordering::Relaxed);
-        &self.clients[task_count % self.clients.len().min(1 + task_count / TASKS_PER_ADDED_CLIENT)]
+        task_count % self.workers.len().min(1 + task_count / TASKS_PER_ADDED_WORKER)
     }
 
     /// Visits the entries of `directory`, and returns its subdirectories.
     async fn process_directory(
         self: Arc<Self>,
+        worker_index: usize,
         directory: Arc<Directory>,
     ) -> anyhow::Result<Vec<Arc<Directory>>> {
-        let (mut subdirectories, mut batches) = (Vec::new(), JoinSet::new());
-        let result = self.read_entries(&directory, &mut subdirectories, &mut batches).await?;
+        let client = &self.workers[worker_index].client;
+        let mut subdirectories = Vec::new();
+        let result = match self.open_directory(client, directory.handle).await {
+            Ok(Listing::Small(entries)) => {
+                self.add_subdirectories(&directory, &entries, &mut subdirectories);
+                let _permit = self.entry_permits.acquire_many(entries.len() as u32).await?;
+                self.visit_entries(client, &directory, &entries).await?;
+                Ok(())
+            }
+            Ok(Listing::Large(reader, _permit)) => {
+                Box::pin(self.distribute_entries(&directory, *reader, &mut subdirectories)).await?
+            }
+            Err(error) => Err(error),
+        };
         if !self.check_call(result, || format!("cannot read directory '{}'", directory.path))? {
             directory.has_failure.store(true, Ordering::Relaxed);
         }
-        while let Some(result) = batches.join_next().await {
-            result??;
-        }
         directory.pending_count.fetch_add(subdirectories.len(), Ordering::Relaxed);
-        self.leave_finished_directories(directory).await?;
+        self.leave_finished_directories(client, directory).await?;
         Ok(subdirectories)
     }
 
-    /// Starts a task for each batch of entries. The inner error is that of the listing.
-    async fn read_entries(
+    async fn open_directory(
+        &self,
+        client: &Client,
+        handle: DirectoryHandle,
+    ) -> Result<Listing<'_>, Error> {
+        let reader = client.read_directory_of(handle).await?;
+        if reader.get_attributes().size <= BATCH_ENTRY_COUNT as u64 {
+            return Ok(Listing::Small(reader.collect_entries().await?));
+        }
+        if let Ok(permit) = self.large_directory_permits.try_acquire() {
+            return Ok(Listing::Large(reader.into(), permit));
+        }
+        // The servers would drop a snapshot that waits for long.
+        drop(reader);
+        let permit = self.large_directory_permits.acquire().await.expect("it is never closed");
+        Ok(Listing::Large(client.read_directory_of(handle).await?.into(), permit))
+    }
+
+    fn add_subdirectories(
+        &self,
+        directory: &Arc<Directory>,
+        entries: &[DirectoryEntry],
+        subdirectories: &mut Vec<Arc<Directory>>,
+    ) {
+        let is_descending = directory.depth + 1 < self.visitor.get_max_depth();
+        for DirectoryEntry { name, node } in entries {
+            if let (&Node::Directory(handle), true) = (node, is_descending) {
+                let path = directory.path.join_name(name.as_bytes());
+                let parent = Some((directory.clone(), name.clone()));
+                subdirectories.push(Directory::new(path, handle, parent));
+            }
+        }
+    }
+
+    /// Spreads a large directory's batches over the workers. The inner error is the listing's.
+    async fn distribute_entries(
         self: &Arc<Self>,
         directory: &Arc<Directory>,
+        reader: DirectoryReader,
         subdirectories: &mut Vec<Arc<Directory>>,
-        batches: &mut JoinSet<anyhow::Result<()>>,
     ) -> anyhow::Result<Result<(), Error>> {
-        let is_descending = directory.depth + 1 < self.visitor.get_max_depth();
-        let mut chunks = match self.select_client().read_directory_of(directory.handle).await {
-            Ok(reader) => reader.try_chunks(BATCH_ENTRY_COUNT),
-            Err(error) => return Ok(Err(error)),
-        };
-        while let Some(chunk) = chunks.next().await {
-            let entries = match chunk {
-                Ok(entries) => entries,
-                Err(error) => return Ok(Err(error.1)),
+        let (mut chunks, mut batches) = (reader.try_chunks(BATCH_ENTRY_COUNT), JoinSet::new());
+        let listing_result = loop {
+            let entries = match chunks.next().await {
+                Some(Ok(entries)) => entries,
+                Some(Err(error)) => break Err(error.1),
+                None => break Ok(()),
             };
-            for DirectoryEntry { name, node } in &entries {
-                if let (&Node::Directory(handle), true) = (node, is_descending) {
-                    let path = directory.path.join_name(name.as_bytes());
-                    let parent = Some((directory.clone(), name.clone()));
-                    subdirectories.push(Directory::new(path, handle, parent));
-                }
-            }
+            self.add_subdirectories(directory, &entries, subdirectories);
             let permit =
                 self.entry_permits.clone().acquire_many_owned(entries.len() as u32).await?;
-            batches.spawn(self.clone().visit_entries(directory.clone(), entries, permit));
+            let (walker, directory, index) =
+                (self.clone(), directory.clone(), self.select_worker());
+            let task = async move {
+                let _permit = permit;
+                walker.visit_entries(&walker.workers[index].client, &directory, &entries).await
+            };
+            batches.spawn_on(task, &self.workers[index].runtime);
             while let Some(result) = batches.try_join_next() {
                 result??;
             }
+        };
+        while let Some(result) = batches.join_next().await {
+            result??;
         }
-        Ok(Ok(()))
+        Ok(listing_result)
     }
 
     async fn visit_entries(
-        self: Arc<Self>,
-        directory: Arc<Directory>,
-        entries: Vec<DirectoryEntry>,
-        _permit: OwnedSemaphorePermit,
+        &self,
+        client: &Client,
+        directory: &Directory,
+        entries: &[DirectoryEntry],
     ) -> anyhow::Result<()> {
         let batch: Vec<_> = (entries.iter())
             .map(|entry| Entry {
                 node: entry.node,
-                origin: Origin::Listing(&directory, &entry.name),
+                origin: Origin::Listing(directory, &entry.name),
             })
             .collect();
-        if !self.visit_batch(batch).await? {
+        if !self.visit_batch(client, batch).await? {
             directory.has_failure.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
 
     /// Returns whether no visit failed.
-    async fn visit_batch(&self, entries: Vec<Entry<'_>>) -> anyhow::Result<bool> {
-        let client = self.select_client();
-        let visits: Vec<_> =
-            entries.iter().map(|&entry| self.visitor.visit_entry(client, entry)).collect();
-        let results = join_all(visits).await;
+    async fn visit_batch(&self, client: &Client, entries: Vec<Entry<'_>>) -> anyhow::Result<bool> {
+        let mut results = Vec::with_capacity(entries.len());
+        if self.visitor.is_sending_requests() {
+            let visits: Vec<_> =
+                entries.iter().map(|&entry| self.visitor.visit_entry(client, entry)).collect();
+            results = join_all(visits).await;
+        } else {
+            for &entry in &entries {
+                results.push(self.visitor.visit_entry(client, entry).await);
+            }
+        }
         self.progress.inc(entries.len() as u64);
         let (mut outputs, mut is_complete) = (Vec::with_capacity(entries.len()), true);
         for (entry, result) in entries.into_iter().zip(results) {
@@ -325,6 +297,7 @@ impl<V: Visitor> TreeWalker<V> {
     /// Leaves `directory` if nothing in it is pending, and then likewise its ancestors.
     async fn leave_finished_directories(
         &self,
+        client: &Client,
         mut directory: Arc<Directory>,
     ) -> anyhow::Result<()> {
         while directory.pending_count.fetch_sub(1, Ordering::AcqRel) == 1
@@ -333,7 +306,7 @@ impl<V: Visitor> TreeWalker<V> {
             let node = Node::Directory(directory.handle);
             let entry = Entry { node, origin: Origin::Listing(&parent, &name) };
             let is_complete = !directory.has_failure.load(Ordering::Relaxed) && {
-                let result = self.visitor.leave_directory(self.select_client(), entry).await;
+                let result = self.visitor.leave_directory(client, entry).await;
                 self.check_call(result, || format!("cannot {} '{}'", V::VERB, directory.path))?
             };
             parent.has_failure.fetch_or(!is_complete, Ordering::Relaxed);
@@ -355,17 +328,5 @@ impl<V: Visitor> TreeWalker<V> {
             }
             Err(error) => Err(error).with_context(describe_call),
         }
-    }
-}
-
-impl Directory {
-    fn new(
-        path: VarvePath,
-        handle: DirectoryHandle,
-        parent: Option<(Arc<Self>, Name)>,
-    ) -> Arc<Self> {
-        let depth = parent.as_ref().map_or(0, |(parent, _)| parent.depth + 1);
-        let (pending_count, has_failure) = (AtomicUsize::new(1), AtomicBool::new(false));
-        Arc::new(Self { path, handle, depth, parent, pending_count, has_failure })
     }
 }

@@ -6,18 +6,19 @@ use varve_net::{
     ClusterConfig, Connection, Hello, Purpose, ServerAddress, ServerIdentity, ServerKind,
     TlsCredentials,
 };
-use varve_proto::codec::encode_value;
-use varve_proto::{ClientMessage, Credentials, Query, ServerId};
+use varve_proto::codec::{decode_next, encode_value};
+use varve_proto::{ClientMessage, Credentials, Query, QueryOutput, ServerId, ServerMessage};
 
 /// Bound on one probe, after which the caller checks again that the process lives.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Succeeds if `server` accepts a connection and, for a metadata server, answers a query.
+/// Returns the peers that it has no connection with.
 pub(crate) async fn probe_server(
     config: &ClusterConfig,
     credentials: &TlsCredentials,
     server: ServerAddress,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<ServerId>> {
     let address = &config.get_servers(server.kind)[usize::from(server.index)].address;
     let purpose = match server.kind {
         ServerKind::Metadata => Purpose::Client,
@@ -26,14 +27,18 @@ pub(crate) async fn probe_server(
     let hello = Hello { expected: ServerIdentity::new(config, server), purpose };
     let probe = async {
         let mut connection = Connection::connect_server(address, credentials, hello).await?;
-        if server.kind == ServerKind::Metadata {
-            let query = Query::GetStatus { server: ServerId(server.index as u8) };
-            let message =
-                ClientMessage::Query { tag: 0, credentials: Credentials::default(), query };
-            connection.write_frame(&encode_value(&message)).await?;
-            connection.read_required_frame().await?;
+        if server.kind == ServerKind::Data {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let query = Query::GetStatus { server: ServerId(server.index as u8) };
+        let message = ClientMessage::Query { tag: 0, credentials: Credentials::default(), query };
+        connection.write_frame(&encode_value(&message)).await?;
+        match decode_next(&mut connection.read_required_frame().await?)? {
+            ServerMessage::Answered { result: Ok(QueryOutput::Status(status)), .. } => {
+                Ok(status.unreachable_peers)
+            }
+            message => anyhow::bail!("unexpected answer {message:?}"),
+        }
     };
     tokio::time::timeout(PROBE_TIMEOUT, probe)
         .await

@@ -14,6 +14,8 @@ use crate::local_cluster::run_for_each_server;
 use crate::probe::probe_server;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// Servers that cannot connect within this time still serve, so the start succeeds.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A process that this call started, and the size of its log file before that.
@@ -23,9 +25,28 @@ struct StartedServer {
 }
 
 impl LocalCluster {
-    /// Starts each server that is not running, and returns when all serve.
+    /// Starts each server that is not running, and returns when all serve and are connected with
+    /// each other, so that a directory made next is striped over all of them.
     pub fn start_all(&self) -> anyhow::Result<()> {
-        self.start_servers(&self.list_servers()?)
+        let servers = self.list_servers()?;
+        self.start_servers(&servers)?;
+        let config = self.load_config()?;
+        let credentials = config.load_credentials(Role::Client)?;
+        let deadline = Instant::now() + CONNECTION_TIMEOUT;
+        run_for_each_server(&servers, "start", |server| {
+            let runtime = create_runtime()?;
+            while Instant::now() < deadline {
+                match runtime.block_on(probe_server(&config, &credentials, server)) {
+                    Ok(unreachable_peers) if unreachable_peers.is_empty() => break,
+                    // A late peer may have shown that the server's disk is outdated.
+                    Err(_) if self.find_process(server).is_none() => {
+                        bail!("{}", self.read_exit_cause(server, 0)?)
+                    }
+                    _ => std::thread::sleep(PROBE_INTERVAL),
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Starts `server` if it is not running, and returns when it serves.
@@ -51,7 +72,7 @@ impl LocalCluster {
         credentials: &TlsCredentials,
         server: ServerAddress,
     ) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = create_runtime()?;
         let deadline = Instant::now() + START_TIMEOUT;
         let mut started: Option<StartedServer> = None;
         loop {
@@ -109,6 +130,10 @@ impl LocalCluster {
         };
         Ok(if cause.trim().is_empty() { "it exited" } else { cause.trim() }.to_owned())
     }
+}
+
+fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
 
 /// Gives the process its own session, and none of the caller's descriptors above stderr: an

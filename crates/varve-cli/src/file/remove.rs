@@ -11,7 +11,7 @@ use varve_proto::{Change, Errno, Node};
 use super::change_runner::ChangeArgs;
 use super::{find_node, ignore_errno};
 use crate::text::VarvePath;
-use crate::tree::{Entry, TreeWalker, Visitor, get_thread_count};
+use crate::tree::{Entry, TreeWalker, Visitor, get_worker_count};
 
 #[derive(clap::Args, Serialize)]
 pub(crate) struct RmArgs {
@@ -45,12 +45,12 @@ pub(crate) struct RmdirArgs {
 
 pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
     let mut runner = args.change.create_runner("rm", &args)?;
-    let thread_count = if args.recursive { get_thread_count() } else { 1 };
-    args.change.client.run_with_clients(thread_count, async |clients| {
-        let walker = TreeWalker::new(clients, Arc::new(Remover), runner.failures.clone());
+    let worker_count = if args.recursive { get_worker_count() } else { 1 };
+    args.change.client.run_with_workers(worker_count, async |workers| {
+        let walker = TreeWalker::new(workers, Arc::new(Remover), runner.failures.clone());
         for (index, path) in args.paths.iter().enumerate() {
-            let plan = async || plan_removal(&clients[0], &walker, &args, path).await;
-            let result = runner.start_operand(&clients[0], index).apply_change(plan).await;
+            let plan = async || plan_removal(&workers[0].client, &walker, &args, path).await;
+            let result = runner.start_operand(&workers[0].client, index).apply_change(plan).await;
             let result = ignore_errno(result, Errno::ENOENT, args.force);
             walker.check_result(result.with_context(|| format!("cannot remove '{path}'")));
         }

@@ -10,7 +10,7 @@ use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::InodeId;
 
-use super::{Entry, TreeWalker, Visitor, get_thread_count};
+use super::{Entry, TreeWalker, Visitor, get_worker_count};
 use crate::client::{ClientArgs, Failures};
 use crate::text::{VarvePath, write_json, write_stdout};
 
@@ -97,12 +97,12 @@ impl Visitor for UsageCounter {
 }
 
 pub(crate) fn run_du(args: DuArgs) -> anyhow::Result<ExitCode> {
-    args.client.run_with_clients(get_thread_count(), async |clients| {
+    args.client.run_with_workers(get_worker_count(), async |workers| {
         let failures = Arc::new(Failures::default());
         let mut results = Vec::new();
         for path in &args.paths {
             let counter = Arc::new(UsageCounter(Mutex::default()));
-            let walker = TreeWalker::new(clients, counter.clone(), failures.clone());
+            let walker = TreeWalker::new(workers, counter.clone(), failures.clone());
             if walker.walk_path(path, Symlinks::NoFollow).await? {
                 results
                     .push(PathUsage { path, usage: std::mem::take(&mut counter.0.lock().usage) });

@@ -172,6 +172,10 @@ impl Visitor for Finder {
         if lines.is_empty() { Ok(()) } else { write_stdout(lines) }
     }
 
+    fn is_sending_requests(&self) -> bool {
+        self.options.tsv || self.options.delete || self.options.filters.needs_attributes()
+    }
+
     fn get_max_depth(&self) -> usize {
         self.options.max_depth.unwrap_or(usize::MAX)
     }

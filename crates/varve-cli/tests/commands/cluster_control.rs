@@ -52,6 +52,7 @@ fn start_creates_the_documented_files_and_starts_only_stopped_servers() {
         assert!(cluster.get_directory().join(name).exists(), "{name}");
     }
     cluster.run_successfully(["mkdir", "/kept"]);
+    assert!(cluster.run_successfully(["layout", "/kept"]).contains("servers: 0,1,2\n"));
 
     let first_pids = list_pids(&cluster);
     // No wait for the exit, as in a script.
@@ -72,6 +73,22 @@ fn start_creates_the_documented_files_and_starts_only_stopped_servers() {
     run_stop(&cluster).expect_success();
     run_start(&cluster).expect_success();
     assert_eq!(cluster.run_successfully(["ls", "/"]), "kept\n");
+}
+
+#[test]
+fn start_mounts_once_and_stop_unmounts() {
+    let cluster = reserve_cluster();
+    let mount_point = cluster.get_scratch_path("mount point");
+    for _ in 0..2 {
+        CommandOutput::capture(create_start_command(&cluster).arg("--mount").arg(&mount_point))
+            .expect_success();
+    }
+    assert_eq!(cluster.list_mount_points().unwrap(), [mount_point.canonicalize().unwrap()]);
+    fs::write(mount_point.join("file"), "contents").unwrap();
+    assert_eq!(cluster.run_successfully(["cat", "/file"]), "contents");
+
+    run_stop(&cluster).expect_success();
+    assert_eq!(mount_point.read_dir().unwrap().count(), 0);
 }
 
 #[test]

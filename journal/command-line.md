@@ -1,0 +1,47 @@
+# Decisions in the command line
+
+## Which process is a server
+
+A pid file outlives its process, and the pid may be reused. Three ways to tell were considered.
+
+- An inherited `flock` on the pid file. A concurrent fork in the starting process holds it too until its exec, and it
+  says nothing about the number in the file.
+- A POSIX lock, whose holder the kernel reports. Closing any descriptor of the file releases it, which exec does.
+- Comparing `/proc/PID/cmdline`, and then signalling through a pidfd. Chosen.
+
+A killed process loses its command line before it releases its ports and its directory lock. `cluster start` therefore
+waits for a process that has `PF_EXITING`, and repeats the check until the server answers.
+
+A server serves 250 ms after its start even if peers are silent. A script that makes a striped directory right after
+`cluster start` would then get fewer stripes on a loaded machine, so the command also waits for the peer connections.
+
+## Request files
+
+Saving only a request ID is not enough: after `mv /a/f /b` has been applied, resolving the paths again gives another
+change, or an error. The file holds the resolved change for each step, and also the result of a step that ended during
+resolution. It is replaced atomically, so a file that does not parse is damage, never an unsent request.
+
+Commands use no cache. That costs one round trip per path component, and means that a killed command holds no lease
+that could delay other clients.
+
+## Attributing load
+
+Counting every request by job, user and directory would add three hash lookups to the hot path. Servers sample instead:
+an unsampled request costs one decrement. The sample interval starts at 1 in each window and doubles when the buffer is
+full, so a quiet cluster gets exact figures. Sampling in the client would have provided paths for free, but a mount has
+only handles. `varve top` finds the paths of its few rows by searching each ancestor.
+
+A mount cannot read `/proc/PID/environ` while it handles that process's request: the read takes locks that the process
+holds in a page fault or an exec. A background thread reads it. Refreshing once a second attributed only 15% of a
+storm of short processes, because the first read came between fork and exec. It now also reads after the 1st, 2nd, 4th
+and so on of a thread's requests.
+
+## Root squash
+
+Squashing every connection left nobody who could create a project directory for a user. Holders of the server
+credentials are exempt, which needs no list of trusted addresses.
+
+## Found by the install test
+
+`cargo package` builds each crate alone, and showed that `varve-net` relied on a tokio feature that only other crates
+enabled.
