@@ -14,7 +14,7 @@ trap 'rm -rf "$work_directory"' EXIT
 cargo install --locked --git "file://$checkout" --rev "$(git rev-parse HEAD)" \
     --root "$work_directory" --target-dir "${CARGO_TARGET_DIR:-target}" varve-cli
 export VARVE=$work_directory/bin/varve
-install -D -t "$work_directory/scripts" scripts/demo.sh
+cp -r docs scripts "$work_directory"
 "$work_directory/scripts/demo.sh" --processes 128 --clients 8 --duration 2
 
 package_path=$(packaging/build-deb.sh "$work_directory")
