@@ -17,3 +17,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A rename of a directory into a newer directory that had been removed retried until the client's timeout: the rank walk could not tell a missing directory from a locked one. | Seed 112, by the same check. 120,000 seeds had passed without it, because a timeout is a legal result under faults | The response says that the directory is gone, and the rename gives ENOENT. | `directory_rename_into_a_removed_newer_directory_gives_enoent` |
 | Handshakes used P-384, the libraries' default, so 1,000 clients took 4 to 6 s to return to a restarted server ([client-cost.md](client-cost.md)). | Timing reconnection | P-256 keys and X25519. | `handshake_uses_the_cheap_curves` in `crates/varve-net/tests/connections.rs` |
 | A coordinator answered ESTALE for a handle that named a server it had not yet heard of ([cluster-growth.md](cluster-growth.md)). | Review | Such a server counts as unreachable. | None isolates it; `crates/varve-cli/tests/growth.rs` covers growth with an absent server |
+| A record that waited for a lock or a store read was prepared although its coordinator had died meanwhile. Its keys stayed locked for up to 1.5 s more, and in a cluster of two servers until the coordinator returned. | Seed 41291 | The participant refuses it. | `record_that_waits_while_its_coordinator_dies_takes_no_lock` |

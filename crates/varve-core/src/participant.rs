@@ -90,6 +90,12 @@ impl Server {
 
     #[inline]
     fn check_record(&mut self, task: &PrepareTask, locks: &LockSet) -> Result<(), Obstacle> {
+        // A coordinator that went down while its record waited cannot release the locks.
+        let coordinator = task.record.header.id.coordinator;
+        if !self.membership.reachable.contains(coordinator) {
+            record_mark("refused_for_dead_coordinator");
+            return Err(Obstacle::Refusal(RefusalCause::Busy { server: self.id }));
+        }
         if let Some(conflict) = self.locks.find_conflict(locks, self.now.monotonic) {
             let deadline = self.get_lock_deadline(task, &conflict);
             let Some(server) = self.find_reason_to_give_up(&conflict, deadline) else {

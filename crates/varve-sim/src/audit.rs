@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use varve_check::history::{self, ChangeRecord, History};
-use varve_core::{LogRecord, RequestRecord, TransactionRecord};
-use varve_proto::codec::encode_value;
-use varve_proto::{ChangeBody, RequestId, ServerId, ServerSet, TransactionId};
+use varve_check::history::Recorder;
+use varve_core::{LogRecord, TransactionRecord};
+use varve_proto::{RequestId, ServerId, ServerSet, TransactionId};
 use varve_txn::{EngineRecord, Header, Outcome};
 
 use crate::description::decode_all;
+use crate::unknown_outcomes::Success;
 
 /// What the durable logs hold of one multi-server transaction.
 #[derive(Debug)]
@@ -23,15 +23,38 @@ pub struct LoggedTransaction {
     coordinator_start_count: u64,
 }
 
-/// The transaction, and the digest of the arguments if it succeeded.
-type AnsweredRequests = BTreeMap<(ServerId, RequestId), (TransactionId, Option<u64>)>;
+#[derive(Default)]
+pub(crate) struct Answers {
+    /// The transaction that answered each request on each coordinator.
+    requests: BTreeMap<(ServerId, RequestId), (TransactionId, Option<Success>)>,
+    /// Its clock dates the successes.
+    pub(crate) recorder: Option<Recorder>,
+}
+
+impl Answers {
+    fn observe_commit(&mut self, record: &TransactionRecord) {
+        let (id, Some(request)) = (record.header.id, &record.request) else { return };
+        let (first_id, _) =
+            *self.requests.entry((id.coordinator, request.id)).or_insert_with(|| {
+                let time = self.recorder.as_ref().map_or(0, Recorder::start_query);
+                (
+                    id,
+                    request.result.ok().map(|output| Success {
+                        digest: request.digest,
+                        output,
+                        time,
+                    }),
+                )
+            });
+        assert_eq!(first_id, id, "two transactions committed for {:?}", request.id);
+    }
+}
 
 /// Replay shows records again, so every observation is idempotent.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct LogAudit {
     transactions: BTreeMap<TransactionId, LoggedTransaction>,
-    /// The transaction that answered each request on each coordinator.
-    answered_requests: AnsweredRequests,
+    pub(crate) answers: Answers,
     start_counts: BTreeMap<ServerId, u64>,
     /// The server that last logged a Paxos acceptance, until the fault injector takes it.
     pub(crate) last_acceptor: Option<ServerId>,
@@ -50,7 +73,7 @@ impl LogAudit {
         for record in decode_all(records) {
             match record {
                 LogRecord::Transaction(record) if record.is_local() => {
-                    observe_commit(&mut self.answered_requests, &record);
+                    self.answers.observe_commit(&record);
                 }
                 LogRecord::Transaction(record) => self.observe_prepare(server, record),
                 LogRecord::Engine(EngineRecord::Outcome { id, outcome }) => {
@@ -104,37 +127,12 @@ impl LogAudit {
         if outcome == Outcome::Commit {
             let missing = transaction.record.header.participants - transaction.prepared;
             assert!(missing.is_empty(), "transaction {id} committed without servers {missing:?}");
-            observe_commit(&mut self.answered_requests, &transaction.record);
+            self.answers.observe_commit(&transaction.record);
         }
     }
 
-    /// Removes the changes that got no reply and that no log has committed. An order without them
-    /// is an order of the whole history too, and the search for one is much shorter.
-    pub(crate) fn remove_unapplied_changes(&self, history: &mut History) {
-        let compute_digest = |record: &ChangeRecord| {
-            let (credentials, change) = (record.credentials.clone(), record.change.clone());
-            RequestRecord::compute_digest(&encode_value(&ChangeBody { credentials, change }))
-        };
-        let find_reply = |record: &ChangeRecord| {
-            record.submissions.iter().find_map(|submission| match submission.outcome {
-                history::Outcome::Replied(result) => Some(result),
-                _ => None,
-            })
-        };
-        // For each digest, the count of successes that no client has seen.
-        let mut unseen_counts = BTreeMap::<u64, i64>::new();
-        for digest in self.answered_requests.values().filter_map(|(_, digest)| *digest) {
-            *unseen_counts.entry(digest).or_default() += 1;
-        }
-        for record in
-            history.changes.iter().filter(|record| matches!(find_reply(record), Some(Ok(_))))
-        {
-            *unseen_counts.entry(compute_digest(record)).or_default() -= 1;
-        }
-        history.changes.retain(|record| {
-            find_reply(record).is_some()
-                || unseen_counts.get(&compute_digest(record)).is_some_and(|count| *count > 0)
-        });
+    pub(crate) fn iterate_successes(&self) -> impl Iterator<Item = Success> {
+        self.answers.requests.values().filter_map(|(_, success)| *success)
     }
 
     /// Returns the transactions that are prepared and undecided on some of `live_servers`, each
@@ -167,11 +165,4 @@ impl LogAudit {
                 && (is_unacknowledged
                     || live_servers.contains_all(participants - id.coordinator.into()))
     }
-}
-
-fn observe_commit(answered_requests: &mut AnsweredRequests, record: &TransactionRecord) {
-    let (id, Some(request)) = (record.header.id, &record.request) else { return };
-    let answer = (id, request.result.is_ok().then_some(request.digest));
-    let (first_id, _) = *answered_requests.entry((id.coordinator, request.id)).or_insert(answer);
-    assert_eq!(first_id, id, "two transactions committed for {:?}", request.id);
 }

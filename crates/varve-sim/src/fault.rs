@@ -19,6 +19,8 @@ pub enum Fault {
     /// Unsynced writes are lost or torn, and peers notice late.
     CutPower(ServerId),
     StartServer(ServerId),
+    /// A server that is down starts to repair its log, and loses power before it has finished.
+    InterruptStart(ServerId),
     PauseServer(ServerId),
     ResumeServer(ServerId),
     SetDiskLatency(ServerId, Duration),
@@ -58,6 +60,7 @@ impl Cluster {
             Fault::KillServer(id) => servers[id.to_index()].kill_process(false, environment),
             Fault::CutPower(id) => servers[id.to_index()].kill_process(true, environment),
             Fault::StartServer(id) => servers[id.to_index()].start_process(environment),
+            Fault::InterruptStart(id) => servers[id.to_index()].interrupt_start(environment),
             Fault::PauseServer(id) => servers[id.to_index()].pause_process(),
             Fault::ResumeServer(id) => servers[id.to_index()].resume_process(environment),
             Fault::SetDiskLatency(id, latency) => {

@@ -21,6 +21,7 @@ use crate::time::SimulatedTime;
 enum FaultKind {
     Kill,
     PowerLoss,
+    InterruptedStart,
     /// Of several servers, up to all.
     SharedPowerLoss,
     Pause,
@@ -38,11 +39,12 @@ enum FaultKind {
     ClientDeath,
 }
 
-const FAULT_KINDS: [FaultKind; 15] = {
+const FAULT_KINDS: [FaultKind; 16] = {
     use FaultKind::*;
     [
         Kill,
         PowerLoss,
+        InterruptedStart,
         SharedPowerLoss,
         Pause,
         SlowDisk,
@@ -219,6 +221,13 @@ impl Injector {
         let (fault, repair) = match random.draw_from(&self.kinds) {
             FaultKind::Kill => (Fault::KillServer(id), Some(Fault::StartServer(id))),
             FaultKind::PowerLoss => (Fault::CutPower(id), Some(Fault::StartServer(id))),
+            FaultKind::InterruptedStart => {
+                let crash = random.draw_from(&[Fault::KillServer(id), Fault::CutPower(id)]);
+                return vec![
+                    (crash, None),
+                    (Fault::InterruptStart(id), Some(Fault::StartServer(id))),
+                ];
+            }
             FaultKind::SharedPowerLoss => {
                 let period = random.draw_from(&[1, 2, 3]);
                 let servers =

@@ -25,6 +25,7 @@ mod run;
 mod scheduler;
 mod server;
 mod time;
+mod unknown_outcomes;
 
 pub use audit::{LogAudit, LoggedTransaction};
 pub use campaign::{CampaignReport, run_campaign};

@@ -36,8 +36,8 @@ enum Command {
     SeededBugs {
         /// The bugs to check [default: all].
         names: Vec<String>,
-        /// The count of seeds within which each must be caught.
-        #[arg(long, default_value_t = 100_000)]
+        /// The count of seeds to try before the scripted scenarios.
+        #[arg(long, default_value_t = 20_000)]
         count: u64,
         /// The count of threads [default: one for each core].
         #[arg(long)]

@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Output};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
@@ -61,20 +61,39 @@ fn copy_workspace(destination: &Path) -> Result<()> {
     Ok(())
 }
 
+fn run_cargo(workspace: &Path, command: &str, arguments: &[&str]) -> Result<Output> {
+    Command::new(env!("CARGO"))
+        .current_dir(workspace)
+        .env("CARGO_TARGET_DIR", workspace.join("target"))
+        .env("CARGO_INCREMENTAL", "1")
+        .args([command, "--profile=simulation", "--package=varve-sim"])
+        .args(arguments)
+        .output()
+        .context("cannot run cargo")
+}
+
+/// Runs the scripted scenarios in `workspace`, and returns the name of one that fails.
+fn find_failing_scenario(workspace: &Path) -> Result<Option<String>> {
+    let output = run_cargo(workspace, "test", &["--test=simulation", "--", "--skip=seeds::"])?;
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    let name =
+        stdout.lines().find_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
+    ensure!(
+        name.is_some() || output.status.success(),
+        "the tests did not run:\n{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(name.map(str::to_owned))
+}
+
 /// Builds and runs the simulator in `workspace`. Returns the lowest failing seed and its cause.
 fn find_first_failure(
     workspace: &Path,
     seed_count: u64,
     thread_count: usize,
 ) -> Result<Option<(u64, String)>> {
-    let output = Command::new(env!("CARGO"))
-        .current_dir(workspace)
-        .env("CARGO_TARGET_DIR", workspace.join("target"))
-        .env("CARGO_INCREMENTAL", "1")
-        .args(["run", "--quiet", "--profile=simulation", "--package=varve-sim", "--", "run"])
-        .args([format!("--count={seed_count}"), format!("--threads={thread_count}")])
-        .output()
-        .context("cannot run cargo")?;
+    let (count, threads) = (format!("--count={seed_count}"), format!("--threads={thread_count}"));
+    let output = run_cargo(workspace, "run", &["--", "run", &count, &threads])?;
     if output.status.success() {
         return Ok(None);
     }
@@ -91,7 +110,7 @@ fn find_first_failure(
 }
 
 /// Prints one table row for each bug whose name is in `names`, or for all if that is empty.
-/// Returns whether all were caught within `seed_count` seeds.
+/// Returns whether all were caught, within `seed_count` seeds or else by a scripted scenario.
 pub(crate) fn check_seeded_bugs(
     names: &[String],
     seed_count: u64,
@@ -106,25 +125,34 @@ pub(crate) fn check_seeded_bugs(
     copy_workspace(copy.path())?;
 
     println!("| Seeded bug | First failing seed | Failure |\n|---|---|---|");
-    let (mut caught_count, mut highest_seed) = (0, 0);
+    let (mut caught_count, mut highest_seed, mut has_run_scenarios) = (0, 0, false);
     for bug in &bugs {
         let path = copy.path().join("crates").join(&bug.file);
         let (text, changed_text) = bug.substitute_text(copy.path())?;
         fs::write(&path, changed_text)?;
         let failure =
             find_first_failure(copy.path(), seed_count, thread_count).context(bug.name.clone())?;
-        fs::write(&path, text)?;
-        match failure {
+        let (seed, cause) = match failure {
             Some((seed, cause)) => {
-                println!("| `{}` | {seed} | {cause} |", bug.name);
-                (caught_count, highest_seed) = (caught_count + 1, highest_seed.max(seed));
+                highest_seed = highest_seed.max(seed);
+                (seed.to_string(), Some(cause))
             }
-            None => println!("| `{}` | none below {seed_count} | NOT CAUGHT |", bug.name),
-        }
+            None => {
+                has_run_scenarios = true;
+                let scenario = find_failing_scenario(copy.path())?;
+                (format!("none below {seed_count}"), scenario.map(|name| format!("`{name}`")))
+            }
+        };
+        fs::write(&path, text)?;
+        caught_count += usize::from(cause.is_some());
+        println!("| `{}` | {seed} | {} |", bug.name, cause.as_deref().unwrap_or("NOT CAUGHT"));
     }
-    // Otherwise a seed could have failed for another reason than its bug.
+    // Otherwise a failure above could have had another cause than its bug.
     if let Some((seed, cause)) = find_first_failure(copy.path(), highest_seed + 1, thread_count)? {
         bail!("seed {seed} fails without a seeded bug: {cause}");
+    }
+    if has_run_scenarios && let Some(name) = find_failing_scenario(copy.path())? {
+        bail!("{name} fails without a seeded bug");
     }
     println!("\n{caught_count} of {} seeded bugs were caught", bugs.len());
     Ok(caught_count == bugs.len())

@@ -5,7 +5,8 @@ mod process;
 
 use std::time::Duration;
 
-use varve_core::{Config, Server};
+use varve_core::{Config, Server, ServerState};
+use varve_log::{LogError, LogWriter, Storage};
 use varve_proto::ServerId;
 
 use self::process::Process;
@@ -93,6 +94,18 @@ impl ServerMachine {
                 self.run_process(environment, |_, _, _| Ok(()));
             }
             Err(cause) => self.exit_process(cause, environment),
+        }
+    }
+
+    pub(crate) fn interrupt_start(&mut self, environment: &mut Environment) {
+        if self.process.is_none() {
+            let Disk { log, store } = &self.host.disk;
+            let state = ServerState::read_from_store(store).expect("the store has a checkpoint");
+            let file_count = log.list_files().expect("listing cannot fail").len() as u64;
+            // Each file is synced first, and the repair of a torn tail follows.
+            log.set_operation_budget(Some(environment.scheduler.random.u64(..file_count + 4)));
+            let _ = LogWriter::open(log.clone(), state.position, |_| Ok::<_, LogError>(()));
+            self.kill_process(true, environment);
         }
     }
 

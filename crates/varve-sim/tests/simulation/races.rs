@@ -198,3 +198,20 @@ fn thousands_of_links_to_one_file_survive_power_loss() {
     assert_eq!(cluster.read_tree()["/files/file"].1, LINK_COUNT + 1);
     cluster.finish_scenario();
 }
+
+#[test]
+fn cycle_that_forms_after_the_source_name_is_gone_is_not_reported() {
+    let mut cluster = start_cluster(3);
+    let [left, right] =
+        [1, 0].map(|index| cluster.create_directory(&format!("/d{index}"), &[index]));
+    let older = cluster.create_directory("/d1/older", &[1]);
+    let newer = cluster.create_directory("/d0/newer", &[2]);
+    // The walk up from the new parent waits while two other renames finish.
+    cluster.set_blocked(get_machine(1), get_machine(2), true);
+    let rename = cluster.spawn_change(build_rename((left, "older"), (newer, "older")));
+    cluster.run_for(MILLISECOND * 5);
+    cluster.run_change(build_rename((left, "older"), (left, "renamed"))).unwrap();
+    cluster.run_change(build_rename((right, "newer"), (older, "newer"))).unwrap();
+    cluster.set_blocked(get_machine(1), get_machine(2), false);
+    assert_eq!(cluster.finish_task(&rename), Err(Errno::ENOENT.into()));
+}

@@ -1,7 +1,7 @@
 //! One test for each bug that the simulator or a review has found. See `journal/bugs-found.md`.
 
 use varve_namespace::{StoreKey, WriteBatch};
-use varve_proto::{DirectoryHandle, Errno, Name, ServerId};
+use varve_proto::{Change, DirectoryHandle, Errno, Name, ServerId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 
 use crate::support::*;
@@ -181,4 +181,32 @@ fn directory_rename_into_a_removed_newer_directory_gives_enoent() {
         cluster.run_change(build_rename((source, "moved"), (target, "moved"))),
         Err(Errno::ENOENT.into())
     );
+}
+
+#[test]
+fn record_that_waits_while_its_coordinator_dies_takes_no_lock() {
+    let mut cluster = start_cluster(4);
+    let [first, second, _] =
+        [0, 1, 3].map(|index| cluster.create_directory(&format!("/d{index}"), &[index]));
+    let file = cluster.create_file("/d3/file");
+    let build_link = |parent| Change::Link { file, parent, name: create_name("link") };
+    // The first link holds the file's lock, and the second waits for it.
+    cluster.set_blocked(get_machine(3), get_machine(0), true);
+    cluster.spawn_change(build_link(first));
+    cluster.run_for(MILLISECOND * 5);
+    cluster.spawn_change(build_link(second));
+    assert!(
+        cluster.run_until(SECOND, |cluster| cluster
+            .get_status(ServerId(3))
+            .counters
+            .lock_wait_count
+            > 0)
+    );
+    cluster.apply_fault(Fault::KillServer(ServerId(1)));
+    cluster.run_for(MILLISECOND);
+    cluster.set_blocked(get_machine(3), get_machine(0), false);
+
+    cluster.run_for(MILLISECOND * 50);
+    assert_eq!(cluster.get_status(ServerId(3)).locked_key_count, 0);
+    cluster.finish_scenario();
 }

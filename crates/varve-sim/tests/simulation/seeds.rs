@@ -35,6 +35,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "quorum_without_choice",
     "rank_lowered",
     "rank_repair_restarted",
+    "refused_for_dead_coordinator",
     "refused_for_lock",
     "refused_for_overload",
     "refused_for_revocation",

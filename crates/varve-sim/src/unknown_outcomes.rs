@@ -1,0 +1,86 @@
+//! Replaces unknown outcomes in a history with what the logs show.
+//!
+//! Each unknown change multiplies the orders that the checker must search. The replacements only
+//! remove orders, so a history that passes afterwards would also have passed before.
+
+use std::collections::BTreeMap;
+
+use varve_check::history::{ChangeRecord, History, Outcome, Submission};
+use varve_core::RequestRecord;
+use varve_proto::codec::encode_value;
+use varve_proto::{ChangeBody, ChangeOutput};
+
+/// A successful change in the logs.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Success {
+    pub(crate) digest: u64,
+    pub(crate) output: ChangeOutput,
+    /// When its commit was durable, on the history's clock.
+    pub(crate) time: u64,
+}
+
+/// The changes with one set of arguments. The logs do not tell them apart.
+#[derive(Default)]
+struct Group {
+    /// The outputs of the successes that no client has seen.
+    unseen_outputs: Vec<ChangeOutput>,
+    last_time: u64,
+    unanswered: Vec<ChangeRecord>,
+}
+
+fn has_outcome(record: &ChangeRecord, outcome: Outcome) -> bool {
+    record.submissions.iter().any(|submission| submission.outcome == outcome)
+}
+
+impl Group {
+    /// Returns the unanswered changes that may have been applied.
+    fn resolve_changes(mut self) -> Vec<ChangeRecord> {
+        let Some(&output) = self.unseen_outputs.first() else { return Vec::new() };
+        self.unanswered.retain(|record| has_outcome(record, Outcome::Unknown));
+        let are_interchangeable = self.unseen_outputs.iter().all(|other| *other == output)
+            && !self.unanswered.iter().any(|record| has_outcome(record, Outcome::NotApplied));
+        if are_interchangeable {
+            // The earliest starts and the latest end allow every order that any other choice would.
+            self.unanswered.sort_by_key(|record| record.submissions[0].start_time);
+            self.unanswered.truncate(self.unseen_outputs.len());
+            for record in &mut self.unanswered {
+                let (start_time, outcome) =
+                    (record.submissions[0].start_time, Outcome::Replied(Ok(output)));
+                record.submissions =
+                    vec![Submission { start_time, end_time: self.last_time, outcome }];
+            }
+        }
+        self.unanswered
+    }
+}
+
+pub(crate) fn resolve_unknown_outcomes(
+    history: &mut History,
+    successes: impl Iterator<Item = Success>,
+) {
+    let mut groups = BTreeMap::<u64, Group>::new();
+    for success in successes {
+        let group = groups.entry(success.digest).or_default();
+        group.unseen_outputs.push(success.output);
+        group.last_time = group.last_time.max(success.time);
+    }
+    for record in std::mem::take(&mut history.changes) {
+        let body =
+            ChangeBody { credentials: record.credentials.clone(), change: record.change.clone() };
+        let group = groups.entry(RequestRecord::compute_digest(&encode_value(&body))).or_default();
+        if !record
+            .submissions
+            .iter()
+            .any(|submission| matches!(submission.outcome, Outcome::Replied(_)))
+        {
+            group.unanswered.push(record);
+            continue;
+        }
+        let is_seen = |output: &ChangeOutput| has_outcome(&record, Outcome::Replied(Ok(*output)));
+        if let Some(index) = group.unseen_outputs.iter().position(is_seen) {
+            group.unseen_outputs.swap_remove(index);
+        }
+        history.changes.push(record);
+    }
+    history.changes.extend(groups.into_values().flat_map(Group::resolve_changes));
+}

@@ -1,0 +1,53 @@
+# The simulator: what made it find bugs
+
+## Problem
+
+A run must cost about 10 ms of CPU, or a million seeds are unaffordable. That buys some 200 operations. The bugs that
+matter need two or three faults inside one transaction, which lasts 2 ms of a run's 5 simulated seconds.
+
+## Choices
+
+- **Faults follow log writes, not the clock.** Timed faults were never built: with the ratio above, almost all would hit an
+  idle cluster.
+- **A violation is a panic**, in production code and in the checks alike, so both report the same way. The release profile
+  aborts on panic, so the simulator has its own profile, which also enables overflow checks.
+- **Seeded bugs are source substitutions.** Switches in production code would put branches on the hot path and bugs into the
+  binary. The cost is one incremental build for each bug, and a table that edits can break, which a unit test reports.
+
+## What the seeded bugs showed
+
+The first version passed 100,000 seeds. Seeded bugs showed how little that meant: 5 of 32 survived 6,000 seeds, and
+several others fell only near that limit. Four changes went in together, so their gains are not separated:
+
+1. Heavy-tailed latency on packets and disk operations.
+2. A few favored kinds of operation in each run.
+3. A read of every client's cache at the instant of an acknowledgement.
+4. A direct check that one death in an undisturbed cluster leaves no lock. Until then the oracle took the record's witness
+   on trust, and so accepted a coordinator that never named one.
+
+| Seeded bug | First failing seed before | After |
+|---|---|---|
+| `commit_by_votes_after_a_promise` | 4,329 | 4 |
+| `stripes_read_at_different_instants` | 4,257 | 1,330 |
+| `leases_forgotten_at_restart` | 3,792 | 124 |
+| `no_margin_for_clock_drift` | none below 6,000 | 1,176 |
+| `no_witness` | none below 6,000 | 1,197 |
+| `half_is_a_quorum` | none below 6,000 | 11,778 |
+| `checkpoint_omits_acceptances` | 4,476 | none below 15,000 |
+
+Each figure is one draw from a geometric distribution. The last row led to faults that follow Paxos acceptances.
+
+One seeded bug was dropped: caching a store read although a frozen generation has the key. Reads of one key are merged, and
+nearly every change loads its key first, so no operation of the workload can change a key while its read is in flight.
+
+## Wrong guesses
+
+- **Safety checks alone are enough.** A timeout is a legal result under faults, so two livelocks passed every seed. One was
+  a plain rename into a removed directory. Both fell within 120 seeds once calls in a healthy cluster had to finish.
+- **Random runs find everything that a review does.** The reuse of a stripe version after a crash needs a listing that spans
+  a restart, with three links delayed in order. Only the review found it.
+- **The history checker can take all unknown outcomes.** With favored kinds, 2 seeds in 10,000 exhausted its 2 million states.
+  The logs tell which unanswered changes never committed, and leaving those out cannot turn a wrong history into a right one.
+  One seed in 50,000 still failed, so the committed ones now get their result and an end time from the logs too.
+- **A client that fails fast can run the final checks.** After a power loss its connection may be half open for seconds, and
+  an early failure is then correct. The final checks use a client without that option.
