@@ -1,4 +1,4 @@
-# Example alert rules for Varve's metadata servers. docs/monitoring.md describes the metrics.
+# Example alert rules for Varve's servers. docs/monitoring.md describes the metrics.
 groups:
   - name: varve
     rules:
@@ -7,7 +7,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Metadata server {{ $labels.instance }} does not serve"
+          summary: "Server {{ $labels.instance }} does not serve"
       - alert: VarvePeerUnreachable
         expr: count by (peer) (varve_mds_unreachable_peer) > 0
         for: 1m
@@ -38,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} has {{ $value | humanizePercentage }} free space"
+      - alert: VarveLowDataSpace
+        expr: varve_data_free_bytes / varve_data_capacity_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Data server {{ $labels.server }} has {{ $value | humanizePercentage }} free space"
       - alert: VarveCompactionBehind
         expr: varve_mds_store_unmerged_files > 20
         for: 5m

@@ -6,6 +6,7 @@
 mod connection;
 mod disk;
 mod journal;
+mod metrics;
 mod objects;
 mod server;
 mod store;

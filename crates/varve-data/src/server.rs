@@ -12,9 +12,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_net::{
     ClusterConfig, Connection, Role, ServerAddress, ServerIdentity, ServerTable, TlsCredentials,
+    answer_scrape,
 };
 
 use crate::connection::Service;
+use crate::metrics::encode_metrics;
 use crate::store::Store;
 
 /// Threads for TLS. Each one handles 1 to 2 GB/s.
@@ -52,9 +54,15 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
         .build()?;
     let result = runtime.block_on(async {
         let mut terminations = signal(SignalKind::terminate())?;
-        let listener = TcpListener::bind(&entry.address)
-            .await
-            .with_context(|| format!("{server} cannot listen on {}", entry.address))?;
+        if let Some(address) = &entry.metrics_address {
+            let service = service.clone();
+            let serve_scrape = move |socket, _| {
+                let status = service.store.get_status();
+                answer_scrape(socket, async move { encode_metrics(server.index, status) })
+            };
+            tokio::spawn(accept_connections(bind_listener(server, address).await?, serve_scrape));
+        }
+        let listener = bind_listener(server, &entry.address).await?;
         let disk = service.store.get_status().disk;
         tracing::info!(server = args.server, address = entry.address, %disk, "serving");
         let checkpoints = tokio::task::spawn_blocking({
@@ -63,7 +71,10 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
         });
         let identity = ServerIdentity::new(&config, server);
         tokio::spawn(ServerTable::new(config.clone(), credentials.clone()).announce_server(server));
-        tokio::spawn(accept_connections(listener, credentials, identity, service.clone()));
+        let service = service.clone();
+        tokio::spawn(accept_connections(listener, move |socket, address| {
+            serve_socket(socket, address, credentials.clone(), identity, service.clone())
+        }));
         tokio::select! {
             result = checkpoints => result?.with_context(|| format!("{server} stopped")),
             _ = terminations.recv() => Ok(()),
@@ -76,18 +87,17 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     result
 }
 
-async fn accept_connections(
+async fn bind_listener(server: ServerAddress, address: &str) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("{server} cannot listen on {address}"))
+}
+
+async fn accept_connections<Task: Future<Output: Send> + Send + 'static>(
     listener: TcpListener,
-    credentials: TlsCredentials,
-    identity: ServerIdentity,
-    service: Arc<Service>,
+    create_task: impl Fn(TcpStream, SocketAddr) -> Task,
 ) {
     loop {
         match listener.accept().await {
-            Ok((socket, address)) => {
-                let (credentials, service) = (credentials.clone(), service.clone());
-                tokio::spawn(serve_socket(socket, address, credentials, identity, service));
-            }
+            Ok((socket, address)) => drop(tokio::spawn(create_task(socket, address))),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(Duration::from_millis(100)).await;

@@ -2,8 +2,8 @@
 //!
 //! A connection is TCP, then TLS 1.3 with certificates on both sides, then length-prefixed frames.
 //! The first frame in each direction is the hello exchange: the connecting side sends a [`Hello`],
-//! and the server replies with [`ServerIdentity::answer_hello`]. Only `stream` and `bulk` perform
-//! network I/O, so servers with their own event loop share the rest.
+//! and the server replies with [`ServerIdentity::answer_hello`]. Only `stream` and `bulk` read and
+//! write frames, so servers with their own event loop share the rest.
 
 mod admin;
 mod bulk;
@@ -11,6 +11,7 @@ mod cluster_file;
 mod credentials;
 mod frame;
 mod hello;
+mod scrape;
 mod server_table;
 mod stream;
 
@@ -20,5 +21,6 @@ pub use cluster_file::*;
 pub use credentials::*;
 pub use frame::*;
 pub use hello::*;
+pub use scrape::*;
 pub use server_table::*;
 pub use stream::*;

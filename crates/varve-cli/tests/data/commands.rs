@@ -1,6 +1,8 @@
-//! `varve cp` and `varve cat`.
+//! `varve cp`, `varve cat` and the data server's metrics.
 
 use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
 
 use crate::support::*;
 
@@ -43,4 +45,17 @@ fn cp_and_cat_name_the_cause_and_keep_the_target() {
     cluster.kill_server(get_data_server(0)).unwrap();
     expect_failure(&["cp", "--timeout", "5", "varve:/file", &local], 75, &["data server 0"]);
     assert_eq!(fs::read(&local).unwrap(), b"text");
+}
+
+#[test]
+fn data_server_exports_its_counters() {
+    let cluster = start_cluster(1);
+    let local = cluster.get_scratch_path("local").into_os_string().into_string().unwrap();
+    fs::write(&local, "text").unwrap();
+    cluster.run_successfully(["cp", &local, "varve:/file"]);
+    let address = cluster.load_config().unwrap().data_servers.remove(0).metrics_address.unwrap();
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+    let response = io::read_to_string(socket).unwrap();
+    assert!(response.contains("varve_data_written_bytes_total{server=\"0\"} 4\n"), "{response}");
 }
