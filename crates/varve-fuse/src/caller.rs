@@ -11,13 +11,6 @@ use crate::job_id::get_job_id;
 /// Holds `/proc/PID/status` in one read, unless the process has hundreds of groups.
 const STATUS_BUFFER_BYTES: usize = 4096;
 
-#[cfg(target_arch = "x86_64")]
-const RENAME_SYSTEM_CALLS: &[libc::c_long] =
-    &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
-/// In the generic table, `renameat` is 38.
-#[cfg(not(target_arch = "x86_64"))]
-const RENAME_SYSTEM_CALLS: &[libc::c_long] = &[38, libc::SYS_renameat2];
-
 /// What the kernel says about a caller. Supplementary groups are not part of it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Caller {
@@ -57,13 +50,6 @@ impl Caller {
             return Err(Errno::EINVAL);
         }
         Ok(credentials)
-    }
-
-    /// Returns false only if the caller is certainly in another system call than a rename.
-    pub(crate) fn may_be_renaming(self) -> bool {
-        let text = std::fs::read_to_string(format!("/proc/{}/syscall", self.thread_id));
-        let number = text.ok().and_then(|text| text.split(' ').next()?.parse().ok());
-        number.is_none_or(|number| RENAME_SYSTEM_CALLS.contains(&number))
     }
 
     /// Returns whether a signal is terminating the caller, which the kernel records as a pending

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -20,6 +21,11 @@ use tokio::sync::Notify;
 /// How long the thread polls before it sleeps. It covers a caller's next request or a server's
 /// reply, and the blocked caller leaves its core idle meanwhile.
 const POLL_DURATION: Duration = Duration::from_micros(200);
+/// A longer `sched_yield` shows that another thread needs the core.
+const MAX_IDLE_YIELD_DURATION: Duration = Duration::from_micros(100);
+/// How long the thread then does without polling. Wake-ups are cheap on a busy core, and each
+/// yield to a thread that never sleeps, such as an MPI rank, costs a whole time slice.
+const POLL_SUSPENSION: Duration = Duration::from_millis(100);
 /// Requests that are read in a row before the tasks run, so that they share frames.
 const MAX_BATCH_REQUEST_COUNT: u64 = 16;
 /// How often the backup thread checks that the tasks run.
@@ -35,6 +41,7 @@ pub(crate) struct EventLoop {
     request_count: AtomicU64,
     is_running: AtomicBool,
     reply_signal: Notify,
+    poll_resume_time: Mutex<Instant>,
 }
 
 impl EventLoop {
@@ -49,6 +56,7 @@ impl EventLoop {
             request_count: AtomicU64::new(0),
             is_running: AtomicBool::new(false),
             reply_signal: Notify::new(),
+            poll_resume_time: Mutex::new(Instant::now()),
         })
     }
 
@@ -102,30 +110,40 @@ impl EventLoop {
     }
 
     async fn wait_for_request(&self) {
+        while !self.poll_for_request().await && !self.sleep_until_event().await {}
+    }
+
+    /// Runs the tasks for at most `POLL_DURATION`. Returns whether a request has arrived.
+    async fn poll_for_request(&self) -> bool {
+        let start_time = Instant::now();
         loop {
-            let start_time = Instant::now();
-            loop {
-                // Runs the ready tasks and polls the sockets.
-                tokio::task::yield_now().await;
-                if self.has_request() {
-                    return;
-                } else if start_time.elapsed() >= POLL_DURATION {
-                    break;
-                }
-                // On a busy machine, other threads get the core.
-                std::thread::yield_now();
+            // Runs the ready tasks and polls the sockets.
+            tokio::task::yield_now().await;
+            let time = Instant::now();
+            if self.has_request() {
+                return true;
+            } else if time - start_time >= POLL_DURATION || time < *self.poll_resume_time.lock() {
+                return false;
             }
-            loop {
-                tokio::select! {
-                    readiness = self.device.ready(Interest::READABLE | Interest::ERROR) => {
-                        // Cleared before the check, so that a later request signals again.
-                        readiness.expect("the runtime outlives the mount").clear_ready();
-                        if self.has_request() {
-                            return;
-                        }
+            std::thread::yield_now();
+            if time.elapsed() >= MAX_IDLE_YIELD_DURATION {
+                *self.poll_resume_time.lock() = time + POLL_SUSPENSION;
+            }
+        }
+    }
+
+    /// Returns true when a request has arrived, and false when a task has replied.
+    async fn sleep_until_event(&self) -> bool {
+        loop {
+            tokio::select! {
+                readiness = self.device.ready(Interest::READABLE | Interest::ERROR) => {
+                    // Cleared before the check, so that a later request signals again.
+                    readiness.expect("the runtime outlives the mount").clear_ready();
+                    if self.has_request() {
+                        return true;
                     }
-                    () = self.reply_signal.notified() => break,
                 }
+                () = self.reply_signal.notified() => return false,
             }
         }
     }

@@ -14,10 +14,12 @@ mod file;
 mod inode_table;
 mod job_id;
 mod lock;
+mod lookup;
 mod mount;
 mod namespace;
 mod recent_lookup;
 mod reply;
+mod system_call;
 mod xattr;
 
 pub use command::{MountArgs, run_mount};

@@ -2,21 +2,19 @@
 
 use bytes::Bytes;
 use fuser::{FileAttr, FileHandle as HandleNumber, INodeNo, SetAttr};
-use varve_client::engine::Clock;
-use varve_client::{BootClock, Client, Error};
+use varve_client::{Client, Error};
 use varve_proto::{
-    ACCESS_EXECUTE, AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle, FileKind,
+    ACCESS_EXECUTE, AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle,
     LayoutRequest, Name, NewFile, Node, Permissions, Timestamp,
 };
 
 use crate::caller::Caller;
 use crate::convert::{convert_attributes, convert_changes};
 use crate::mount::Mount;
-use crate::recent_lookup::RecentLookup;
 use crate::reply::Usage;
 
 /// The execute bits of owner, group and others.
-const MODE_EXECUTE_ALL: u16 = 0o111;
+pub(crate) const MODE_EXECUTE_ALL: u16 = 0o111;
 /// Metadata bytes per file with room for compaction, from which `statfs` estimates free inodes.
 const BYTES_PER_INODE: u64 = 256;
 
@@ -34,7 +32,7 @@ pub(crate) fn report_stale_inode(error: Error) -> Error {
 
 /// Returns attributes for an entry reply, without a round trip. The kernel asks again for every
 /// `stat`, so only the type counts, and the size of a regular file.
-fn create_entry_attributes(node: Node, permissions: Permissions) -> Attributes {
+pub(crate) fn create_entry_attributes(node: Node, permissions: Permissions) -> Attributes {
     Attributes {
         node,
         permissions,
@@ -50,7 +48,7 @@ fn create_entry_attributes(node: Node, permissions: Permissions) -> Attributes {
 
 /// The real attributes would need every stripe. The caller is named as the owner because the
 /// kernel checks `O_NOATIME` against it.
-fn create_directory_attributes(directory: Node, caller: Caller) -> Attributes {
+pub(crate) fn create_directory_attributes(directory: Node, caller: Caller) -> Attributes {
     let permissions = Permissions { mode: 0o755, uid: caller.uid, gid: caller.gid };
     create_entry_attributes(directory, permissions)
 }
@@ -64,7 +62,7 @@ impl Mount {
     }
 
     /// Counts an entry reply. No `await` may follow, or an interrupt would leak the count.
-    fn register_entry(&self, parent: INodeNo, attributes: &Attributes) -> FileAttr {
+    pub(crate) fn register_entry(&self, parent: INodeNo, attributes: &Attributes) -> FileAttr {
         self.inodes.lock().add_lookup(parent, attributes.node);
         convert_attributes(attributes)
     }
@@ -78,81 +76,6 @@ impl Mount {
         let mut attributes = client.get_attributes_of(node).await?;
         client.overlay_attributes(&mut attributes);
         Ok(attributes)
-    }
-
-    pub(crate) async fn look_up_entry(
-        &self,
-        (caller, previous_lookup): (Caller, Option<RecentLookup>),
-        location: Location,
-    ) -> Result<FileAttr, Error> {
-        let (parent_number, start_time) = (location.parent, BootClock.get_time());
-        let (parent, name) = self.resolve_location(location)?;
-        let attributes = self.find_entry(caller, parent, &name).await?;
-        let lookup = RecentLookup { parent, name, inode: attributes.node.get_inode(), start_time };
-        if let Some(previous) = previous_lookup
-            && self.is_rename_overtaken(caller, &previous, &lookup, &attributes).await?
-        {
-            // Kept, because the kernel repeats a lookup that failed to revalidate a cached name.
-            self.recent_lookups.lock().insert_lookup(caller.thread_id, previous);
-            return Err(Errno::ESTALE.into());
-        }
-        self.recent_lookups.lock().insert_lookup(caller.thread_id, lookup);
-        Ok(self.register_entry(parent_number, &attributes))
-    }
-
-    async fn find_entry(
-        &self,
-        caller: Caller,
-        parent: DirectoryHandle,
-        name: &Name,
-    ) -> Result<Attributes, Error> {
-        // Most path components end here, without a read of the caller's groups.
-        if let Some((directory, permissions)) = self.client.find_cached_directory(parent, name)
-            && permissions.mode & MODE_EXECUTE_ALL == MODE_EXECUTE_ALL
-        {
-            return Ok(create_directory_attributes(Node::Directory(directory), caller));
-        }
-        let client = self.create_client(caller)?;
-        let mut attributes = match client.lookup_with_attributes_at(parent, name.clone()).await {
-            Ok((_, Some(attributes))) => attributes,
-            Ok((directory, None)) => create_directory_attributes(directory, caller),
-            // A file whose inode is on a dead server can still be renamed.
-            Err(error @ Error::NotApplied { server, .. })
-                if !parent.get_entry_servers(name).contains(server) =>
-            {
-                match client.lookup_at(parent, name.clone()).await? {
-                    node @ Node::File(FileHandle { kind: FileKind::Regular, .. }) => {
-                        create_entry_attributes(node, Permissions { mode: 0, uid: 0, gid: 0 })
-                    }
-                    _ => return Err(error),
-                }
-            }
-            Err(error) => return Err(error),
-        };
-        client.overlay_attributes(&mut attributes);
-        Ok(attributes)
-    }
-
-    /// The kernel looks up a rename's source and then its target, and reports success without a
-    /// request if both are one inode. That is wrong if another node made the same rename between
-    /// the two lookups: both renames would succeed.
-    async fn is_rename_overtaken(
-        &self,
-        caller: Caller,
-        source: &RecentLookup,
-        target: &RecentLookup,
-        attributes: &Attributes,
-    ) -> Result<bool, Error> {
-        let is_same_entry = source.parent == target.parent && source.name == target.name;
-        if source.inode != target.inode || is_same_entry || !caller.may_be_renaming() {
-            return Ok(false);
-        } else if attributes.node.is_directory() || attributes.link_count == 1 {
-            return Ok(true);
-        }
-        match self.create_client(caller)?.lookup_at(source.parent, source.name.clone()).await {
-            Err(Error::Errno(_)) => Ok(true),
-            result => Ok(result? != attributes.node),
-        }
     }
 
     pub(crate) async fn get_attributes(

@@ -51,6 +51,17 @@ fn file_modes_govern_open_truncate_execute_and_ownership() {
 }
 
 #[test]
+fn the_mode_of_a_fifo_governs_its_open_but_not_its_metadata() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("install -d -m 777 shared; mkfifo -m 644 shared/fifo");
+    for script in [": <> shared/fifo", "dd of=shared/fifo oflag=nonblock count=0"] {
+        expect_denial(&mounts, STRANGER, script, "Permission denied");
+    }
+    let script = "dd if=fifo iflag=nonblock count=0; ls -l; mv fifo moved; rm -f moved";
+    mounts.run_script(&format!("cd shared; {STRANGER} sh -ec '{script}'"));
+}
+
+#[test]
 fn a_write_by_another_user_clears_the_setuid_bit() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = format!(
