@@ -36,6 +36,7 @@ impl Clock for BootClock {
 #[derive(Debug, Clone)]
 pub struct Connector {
     servers: Arc<ServerTable>,
+    pub(crate) data_runtime: Option<tokio::runtime::Handle>,
 }
 
 impl Client {
@@ -53,11 +54,18 @@ impl Connector {
     /// Presents the credentials of `role`. A server's machine may have only its own.
     pub fn with_role(config: ClusterConfig, role: Role) -> Result<Self, ClusterFileError> {
         let credentials = config.load_credentials(role)?;
-        Ok(Self { servers: ServerTable::new(config, credentials) })
+        Ok(Self { servers: ServerTable::new(config, credentials), data_runtime: None })
     }
 
     pub fn from_cluster_file(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
         Self::new(ClusterConfig::load_file(path.as_ref())?)
+    }
+
+    /// Runs the connections to data servers on `runtime`, so that encrypting file contents does
+    /// not occupy the runtime of the calls.
+    #[must_use]
+    pub fn with_data_runtime(self, runtime: tokio::runtime::Handle) -> Self {
+        Self { data_runtime: Some(runtime), ..self }
     }
 
     /// Returns the cluster file as it was read.

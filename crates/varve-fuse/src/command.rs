@@ -23,6 +23,8 @@ use crate::mount::Mount;
 /// `--timeout` is `never`.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Threads for the connections to data servers. Each encrypts about a gigabyte per second.
+const DATA_THREAD_COUNT: usize = 4;
 /// Marks the background process, which reports on stdout when it has mounted.
 const BACKGROUND_VARIABLE: &str = "VARVE_MOUNT_BACKGROUND";
 
@@ -162,7 +164,14 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
 async fn connect_client(args: &MountArgs) -> anyhow::Result<Client> {
     let Timeout(unreachable_timeout) = args.timeout;
     let options = ClientOptions { timeout: None, unreachable_timeout, ..Default::default() };
-    let client = Connector::from_cluster_file(&args.config)?.create_client(options);
+    let data_runtime = Builder::new_multi_thread()
+        .worker_threads(DATA_THREAD_COUNT)
+        .thread_name("data")
+        .enable_all()
+        .build()?;
+    let data_runtime = Box::leak(Box::new(data_runtime)).handle().clone();
+    let connector = Connector::from_cluster_file(&args.config)?.with_data_runtime(data_runtime);
+    let client = connector.create_client(options);
     let root = Node::Directory(client.get_root());
     client.with_timeout(TRANSITION_TIMEOUT).get_permissions_of(root).await?;
     Ok(client)

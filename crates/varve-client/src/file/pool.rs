@@ -95,7 +95,7 @@ impl DataPool {
                 link: sender,
             };
             let (task, handle) = keeper.maintain_link().remote_handle();
-            self.runtime.spawn(task);
+            self.connector.data_runtime.as_ref().unwrap_or(&self.runtime).spawn(task);
             Server { link, _task: handle }
         };
         servers[index].get_or_insert_with(start_server).link.clone()
