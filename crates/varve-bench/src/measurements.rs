@@ -63,10 +63,16 @@ pub(crate) struct Interval {
     pub(crate) change_count: u64,
     pub(crate) cross_server_count: u64,
     pub(crate) mkdir_count: u64,
+    pub(crate) isolated_count: u64,
+    /// The operations that were due in this interval, in a fault run.
+    pub(crate) offered: OfferedOperations,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct OfferedOperations {
+    pub(crate) count: u64,
+    pub(crate) isolated_count: u64,
     pub(crate) isolated_latencies: Latencies<1>,
-    /// Counted at the scheduled time, as is `offered_count`.
-    pub(crate) isolated_offered_count: u64,
-    pub(crate) offered_count: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -137,9 +143,10 @@ impl Interval {
         self.change_count += other.change_count;
         self.cross_server_count += other.cross_server_count;
         self.mkdir_count += other.mkdir_count;
-        self.isolated_latencies.merge_from(&other.isolated_latencies);
-        self.isolated_offered_count += other.isolated_offered_count;
-        self.offered_count += other.offered_count;
+        self.isolated_count += other.isolated_count;
+        self.offered.count += other.offered.count;
+        self.offered.isolated_count += other.offered.isolated_count;
+        self.offered.isolated_latencies.merge_from(&other.offered.isolated_latencies);
     }
 }
 

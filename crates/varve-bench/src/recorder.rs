@@ -79,9 +79,7 @@ impl IntervalRecorder {
         interval.change_count += u64::from(sample.kind.is_change());
         interval.cross_server_count += u64::from(sample.is_cross_server());
         interval.mkdir_count += u64::from(sample.kind == OperationKind::Mkdir);
-        if is_isolated {
-            interval.isolated_latencies.record_latency(sample.latency);
-        }
+        interval.isolated_count += u64::from(is_isolated);
     }
 
     #[cold]

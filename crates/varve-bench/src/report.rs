@@ -137,14 +137,14 @@ pub(crate) struct IsolationSummary {
 impl IsolationSummary {
     pub(crate) fn new(measurements: &Measurements, start_seconds: f64, end_seconds: f64) -> Self {
         let (sum, seconds) = measurements.sum_intervals(start_seconds, end_seconds);
-        let completed_count = sum.isolated_latencies.get_count();
-        let offered_count = sum.isolated_offered_count;
+        let completed_count = sum.isolated_count;
+        let offered_count = sum.offered.isolated_count;
         Self {
             offered_ops_per_second: compute_ratio(offered_count, seconds),
             completed_ops_per_second: compute_ratio(completed_count, seconds),
             completed_percent: 100.0 * compute_ratio(completed_count, offered_count as f64),
-            share_percent: 100.0 * compute_ratio(offered_count, sum.offered_count as f64),
-            p99_ms: sum.isolated_latencies.get_quantile_ms(0.99),
+            share_percent: 100.0 * compute_ratio(offered_count, sum.offered.count as f64),
+            p99_ms: sum.offered.isolated_latencies.get_quantile_ms(0.99),
             job_starts_per_second: compute_ratio(sum.mkdir_count, seconds),
         }
     }
@@ -214,9 +214,9 @@ pub(crate) fn summarize_timeline(measurements: &Measurements) -> Vec<TimelinePoi
         cross_server_operations: interval.cross_server_count,
         p99_ms: interval.latencies.get_quantile_ms(0.99),
         isolated: (!measurements.faulty_servers.is_empty()).then(|| IsolatedTimelinePoint {
-            isolated_offered: interval.isolated_offered_count,
-            isolated_completed: interval.isolated_latencies.get_count(),
-            isolated_p99_ms: interval.isolated_latencies.get_quantile_ms(0.99),
+            isolated_offered: interval.offered.isolated_count,
+            isolated_completed: interval.isolated_count,
+            isolated_p99_ms: interval.offered.isolated_latencies.get_quantile_ms(0.99),
         }),
     };
     (0..).zip(&measurements.timeline).map(summarize_interval).collect()

@@ -46,7 +46,7 @@ impl Figure {
 }
 
 /// Compares the operations that avoid the faulty server, from `start` to `end`, with the baseline.
-/// The p99 leaves out the first second, in which the fault is detected.
+/// The p99 leaves out those due in the first second, in which the fault is detected.
 pub(super) fn summarize_isolation(
     measurements: &Measurements,
     start: f64,
@@ -61,7 +61,8 @@ pub(super) fn summarize_isolation(
         Figure::new("isolated_offered_per_second", during.offered_ops_per_second),
         Figure::new("isolated_completed_per_second", during.completed_ops_per_second),
         Figure::new("isolated_completed_percent", during.completed_percent).with_minimum(90.0),
-        Figure::new("isolated_p99_ms_before", before.p99_ms),
+        // An overloaded baseline would make the next target easy.
+        Figure::new("isolated_p99_ms_before", before.p99_ms).with_maximum(20.0),
         Figure::new("isolated_p99_ms", after_detection.p99_ms).with_maximum(2.0 * before.p99_ms),
         Figure::new("job_starts_per_second_before", before.job_starts_per_second),
         Figure::new("job_starts_per_second", after_detection.job_starts_per_second),

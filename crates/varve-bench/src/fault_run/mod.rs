@@ -170,8 +170,10 @@ impl Experiment<'_> {
             LoadRun::start_run(plan, Insertion::new(InsertionKind::StripedMkdir, 0))?
         };
         run.set_expected_duration(2.0 * BASELINE_SECONDS + duration.as_secs_f64());
+        run.set_detaching(false);
         let mut load = ScenarioLoad(run);
         load.wait_until(BASELINE_SECONDS)?;
+        load.0.set_detaching(true);
         Ok(load)
     }
 }

@@ -93,8 +93,8 @@ fn withhold_outcomes(
 fn get_rate(measurements: &Measurements, (start, end): (f64, f64)) -> f64 {
     let (sum, seconds) = measurements.sum_intervals(start, end);
     let has_dead_server = !measurements.faulty_servers.is_empty();
-    let latencies = if has_dead_server { &sum.isolated_latencies } else { &sum.latencies };
-    compute_ratio(latencies.get_count(), seconds)
+    let count = if has_dead_server { sum.isolated_count } else { sum.latencies.get_count() };
+    compute_ratio(count, seconds)
 }
 
 /// Returns the end of the first interval after `start` that reaches `rate`, as does the window of

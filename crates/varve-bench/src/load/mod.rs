@@ -9,7 +9,7 @@ mod worker;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
@@ -107,6 +107,8 @@ struct SharedState {
     progress_counter: ProgressCounter,
     /// Present in a fault run.
     entries: Option<EntryTable>,
+    /// Whether operations on the faulty servers may continue in the background.
+    is_detaching: AtomicBool,
     measurements: Mutex<Measurements>,
 }
 
@@ -178,6 +180,7 @@ impl LoadRun {
             ready_process_count: AtomicUsize::new(0),
             progress_counter: ProgressCounter::default(),
             entries: (!plan.faulty_servers.is_empty()).then(EntryTable::default),
+            is_detaching: AtomicBool::new(true),
             measurements: Mutex::new(measurements),
             plan,
         });
@@ -207,6 +210,11 @@ impl LoadRun {
             }
             std::thread::sleep(Duration::from_secs_f64(remaining_seconds.min(0.05)));
         }
+    }
+
+    /// Without faults, a slow reply is no reason to abandon a job.
+    pub(crate) fn set_detaching(&self, is_detaching: bool) {
+        self.shared.is_detaching.store(is_detaching, Relaxed);
     }
 
     /// Sets the length that the progress bar assumes for a run without a duration.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
 use tokio::task::spawn_local;
-use varve_proto::Node;
+use varve_proto::{Node, ServerSet};
 
 use super::footprint::EntryTable;
 use super::worker::Worker;
@@ -244,7 +244,7 @@ impl Process {
         Err(Interruption::Finished)
     }
 
-    /// Waits for an operation that may need a faulty server only until the next one is due.
+    /// Waits for an operation that needs a faulty server only until the next one is due.
     async fn issue_in_fault_run(
         &self,
         entries: &EntryTable,
@@ -253,32 +253,41 @@ impl Process {
         timing: Timing,
     ) -> Result<Reply, Interruption> {
         let Executor { worker, backend } = &self.executor;
-        let is_isolated =
-            (entries.predict_servers(request) & self.get_plan().faulty_servers).is_empty();
-        // Only the reply tells which servers the file system selected for a new directory.
-        let is_certain = is_isolated && !matches!(request, Operation::Mkdir(..));
-        worker.count_offered(timing.1, (1, is_certain.into()));
-        if is_certain {
+        let faulty_servers = self.get_plan().faulty_servers;
+        let avoids_faulty_servers = |servers: ServerSet| (servers & faulty_servers).is_empty();
+        let is_isolated = avoids_faulty_servers(entries.predict_servers(request));
+        worker.count_offered(timing.1, (1, 0));
+        if is_isolated {
+            // A mkdir waits even if the file system selects a faulty server. Starting another job
+            // instead would turn every operation of the process into a mkdir.
             let result = backend.execute_request(request).await;
             let answer = result.map_err(|error| self.fail_run(error))?;
             let reply = self.executor.check_answer(request, expected, answer)?;
+            let is_isolated = !matches!(reply.node, Some(Node::Directory(new)) if !avoids_faulty_servers(new.servers));
+            worker.count_offered(timing.1, (0, is_isolated.into()));
             worker.update_cross_server_fraction(reply.participant_count >= 2);
-            self.executor.record_reply(timing, &reply, true);
+            self.executor.record_reply(timing, &reply, is_isolated);
             return Ok(reply);
         }
         worker.background_task_count.update(|count| count + 1);
         let operation = request.map_paths(|path| path.to_vec());
         let executor = self.executor.clone();
-        let task =
-            spawn_local(executor.execute_detachable(operation, expected, timing, is_isolated));
-        let deadline = self.next_scheduled_time.max(read_clock() + MIN_FOREGROUND_WAIT);
+        let task = spawn_local(executor.execute_detachable(operation, expected, timing));
+        let detach_operation = async {
+            let mut deadline = self.next_scheduled_time.max(read_clock() + MIN_FOREGROUND_WAIT);
+            loop {
+                worker.timer.wait_until(worker.timer.round_up(deadline)).await;
+                if worker.shared.is_detaching.load(Relaxed) {
+                    break;
+                }
+                deadline += MIN_FOREGROUND_WAIT;
+            }
+            worker.recorder.borrow_mut().counts.background_count += 1;
+        };
         let result = tokio::select! {
             biased;
             result = task => result.unwrap_or(Err(Interruption::Failed)),
-            () = worker.timer.wait_until(worker.timer.round_up(deadline)) => {
-                worker.recorder.borrow_mut().counts.background_count += 1;
-                Err(Interruption::Detached)
-            }
+            () = detach_operation => Err(Interruption::Detached),
         };
         worker.update_cross_server_fraction(
             result.map_or(timing.0.is_change(), |reply| reply.participant_count >= 2),
@@ -329,7 +338,6 @@ impl Executor {
         operation: Operation<Vec<u8>>,
         expected: Expected,
         timing: Timing,
-        is_path_isolated: bool,
     ) -> Result<Reply, Interruption> {
         let request = operation.map_paths(Vec::as_slice);
         let result = self.backend.execute_request(request).await;
@@ -339,12 +347,7 @@ impl Executor {
             return Err(Interruption::Detached);
         };
         let reply = self.check_answer(request, expected, answer)?;
-        let faulty_servers = self.worker.shared.plan.faulty_servers;
-        let is_isolated = is_path_isolated
-            && matches!(reply.node, Some(Node::Directory(directory))
-                if (directory.servers & faulty_servers).is_empty());
-        self.worker.count_offered(timing.1, (0, is_isolated.into()));
-        self.record_reply(timing, &reply, is_isolated);
+        self.record_reply(timing, &reply, false);
         Ok(reply)
     }
 }

@@ -10,7 +10,7 @@ use tokio::task::{JoinSet, spawn_local};
 
 use super::{Process, SharedState, Workload};
 use crate::clock::{Nanoseconds, SECOND, Timer, read_clock};
-use crate::measurements::{INTERVAL, get_or_extend};
+use crate::measurements::{INTERVAL, Interval, OfferedOperations, get_or_extend};
 use crate::progress::ProgressBatch;
 use crate::recorder::{IntervalRecorder, Recorder, Sample};
 
@@ -29,8 +29,8 @@ pub(super) struct Worker {
     /// Operations of a fault run that run as separate tasks.
     pub(super) background_task_count: Cell<u64>,
     interval_recorder: RefCell<IntervalRecorder>,
-    /// All and isolated operations of a fault run, by the interval in which they were due.
-    offered_counts: RefCell<Vec<(u64, u64)>>,
+    /// The operations of a fault run, by the interval in which they were due.
+    offered: RefCell<Vec<OfferedOperations>>,
     pub(super) progress_batch: ProgressBatch,
     cross_server_fraction: Cell<f64>,
     fraction_window_size: Cell<f64>,
@@ -48,7 +48,7 @@ pub(super) async fn run_worker<W: Workload>(
         recorder: RefCell::default(),
         background_task_count: Cell::new(0),
         interval_recorder: RefCell::default(),
-        offered_counts: RefCell::default(),
+        offered: RefCell::default(),
         progress_batch: ProgressBatch::default(),
         cross_server_fraction: Cell::new(if plan.is_rate_cross_server { 0.5 } else { 1.0 }),
         fraction_window_size: Cell::new(FRACTION_WINDOW_SIZES.0),
@@ -113,6 +113,11 @@ impl Worker {
         if now < self.shared.timed_start.load(Relaxed) {
             return;
         }
+        if is_isolated {
+            self.update_offered(now - sample.latency, |offered| {
+                offered.isolated_latencies.record_latency(sample.latency);
+            });
+        }
         let index = self.get_interval_index(now);
         self.recorder.borrow_mut().record_sample(sample, index.is_some());
         if let Some(index) = index {
@@ -123,10 +128,15 @@ impl Worker {
 
     /// Adds `counts` (all, isolated) to the offered operations at `scheduled_time`.
     pub(super) fn count_offered(&self, scheduled_time: Nanoseconds, counts: (u64, u64)) {
-        if let Some(index) = self.get_interval_index(scheduled_time) {
-            let mut offered_counts = self.offered_counts.borrow_mut();
-            let totals = get_or_extend(&mut offered_counts, index);
-            *totals = (totals.0 + counts.0, totals.1 + counts.1);
+        self.update_offered(scheduled_time, |offered| {
+            offered.count += counts.0;
+            offered.isolated_count += counts.1;
+        });
+    }
+
+    fn update_offered(&self, time: Nanoseconds, update: impl FnOnce(&mut OfferedOperations)) {
+        if let Some(index) = self.get_interval_index(time) {
+            update(get_or_extend(&mut self.offered.borrow_mut(), index));
         }
     }
 
@@ -142,10 +152,9 @@ impl Worker {
         self.interval_recorder.borrow_mut().publish_interval(&self.shared.measurements);
         let mut measurements = self.shared.measurements.lock();
         measurements.counts.merge_from(&self.recorder.take().into_counts());
-        for (index, (count, isolated_count)) in self.offered_counts.take().into_iter().enumerate() {
-            let interval = get_or_extend(&mut measurements.timeline, index);
-            interval.offered_count += count;
-            interval.isolated_offered_count += isolated_count;
+        for (index, offered) in self.offered.take().into_iter().enumerate() {
+            let interval = Interval { offered, ..Interval::default() };
+            get_or_extend(&mut measurements.timeline, index).merge_from(&interval);
         }
     }
 }

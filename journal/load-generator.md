@@ -1,0 +1,40 @@
+# The load generator
+
+## Problem
+
+The generator shares the machine with 16 servers, must stand for up to 40,000 processes on 1,000 clients, and must
+not hide a stall or a wrong answer.
+
+## Decisions
+
+**Threads own clients.** Each thread runs a single-threaded runtime with its clients, their sockets, one timer and its
+histograms. Waking another core costs more than an operation, so nothing crosses threads but one lock per 100 ms.
+
+**One timer on a 1 ms grid.** Tokio's timers round up to a millisecond and then wait in `epoll_wait`, which rounds
+again; counted from the scheduled time, that would be latency. A `timerfd` expires on the grid, and scheduled times
+are defined to lie on it.
+
+**Offering a rate of cross-server operations.** Whether an operation is cross-server is known only from its reply.
+
+1. Advance the schedule only after cross-server replies. Exact, but the other operations then have no scheduled
+   time of their own. Not built.
+2. A fixed ratio per workload. Wrong as soon as the server count, the read ratio or a fault changes the mix. Not built.
+3. Space all operations by a moving average of the cross-server fraction (chosen). The first version started the
+   average from the set-up, which has no reads, with a fixed window of 1,024: a short run at 5,000 per second got
+   3,714. The average now starts with the load, and its window grows from 16.
+
+**Steady purging.** At 60,000 per second over 40,000 processes, a job with five reads per update takes 22 s, so purging
+would start after a minute, with all processes at the same step. Set-up runs two jobs and a random count of further
+changes at full speed instead.
+
+**Names are functions of keys.** A run is a key and a count, and a populated file's path follows from the seed and its
+index. Listings are compared by a sum of hashes of name and inode.
+
+**Traces.** Directory parts and names are stored once, and each line becomes about 12 bytes. A 3.5 GB trace of 25.9
+million lines, with 9.6 million distinct names, takes 1.4 GB and 19 s to read on a heavily loaded machine.
+
+## Where the time goes
+
+One thread, 2,048 processes of `climate`, on a loaded machine: the generator's own functions have about a fifth of the
+samples, nearly all on the first loads from a resumed task's state. The rest is the client library, of which the
+cache lookup in the path walk is the largest part, and the kernel. Prefetching a task's state when it is woken is untried.
