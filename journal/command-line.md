@@ -45,3 +45,7 @@ credentials are exempt, which needs no list of trusted addresses.
 
 `cargo package` builds each crate alone, and showed that `varve-net` relied on a tokio feature that only other crates
 enabled.
+
+The test's second run passed its first steps with the previous commit's binary: `cargo install --git` took the crates in
+a shared target directory as fresh, and `cargo package` reused its earlier unpacked crates. The script now removes the
+former, and packages in a new directory.

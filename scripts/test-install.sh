@@ -9,10 +9,12 @@ scripts/install-packages.sh dpkg-dev fuse3 iproute2 man-db systemd
 work_directory=$(mktemp --directory)
 trap 'rm -rf "$work_directory"' EXIT
 
-# The checkout's target directory already has the dependencies, RocksDB among them. Cargo moves
-# the binary out of it, and the next `cargo build --release` restores that.
+# The checkout's target directory already has the dependencies, RocksDB among them. Cargo would
+# also confuse Varve's own crates from the two sources, so their artifacts go before and after.
+cargo clean --release --workspace
 cargo install --locked --git "file://$checkout" --rev "$(git rev-parse HEAD)" \
     --root "$work_directory" --target-dir "${CARGO_TARGET_DIR:-target}" varve-cli
+cargo clean --release --workspace
 export VARVE=$work_directory/bin/varve
 cp -r docs scripts "$work_directory"
 "$work_directory/scripts/demo.sh" --processes 128 --clients 8 --duration 2
@@ -22,5 +24,7 @@ unshare=(unshare --mount --net --pid --kill-child --mount-proc)
 [[ $EUID -eq 0 ]] || unshare=(sudo "${unshare[@]}")
 "${unshare[@]}" packaging/test-deb.sh "$package_path"
 
-cargo package --locked --allow-dirty -p varve-proto -p varve-net -p varve-client
+# In a target directory that it has used before, Cargo verifies against the earlier packages.
+cargo package --locked --allow-dirty --target-dir "$work_directory/target" \
+    -p varve-proto -p varve-net -p varve-client
 echo "All ways to install work."
