@@ -9,6 +9,7 @@ use crate::cluster::{Cluster, PROGRESS_TIMEOUT};
 use crate::disk::Disk;
 use crate::fault::Fault;
 use crate::online_fsck::run_fsck;
+use crate::scheduler::Machine;
 use crate::server::ExitCause;
 
 impl Cluster {
@@ -30,7 +31,14 @@ impl Cluster {
     pub fn wait_until_down(&mut self, dead_servers: ServerSet) {
         self.wait_until(PROGRESS_TIMEOUT, |cluster| {
             (cluster.get_all_servers() - dead_servers).iter().try_for_each(|id| {
-                match cluster.get_unreachable_peers(id) == dead_servers {
+                // A late frame makes its sender seem alive again.
+                let has_late_frame = dead_servers.iter().any(|dead| {
+                    cluster
+                        .environment
+                        .network
+                        .has_frames_in_flight(Machine::Server(dead), Machine::Server(id))
+                });
+                match !has_late_frame && cluster.get_unreachable_peers(id) == dead_servers {
                     true => Ok(()),
                     false => {
                         Err(format!("server {id} has not noticed that {dead_servers:?} are down"))

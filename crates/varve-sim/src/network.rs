@@ -92,6 +92,14 @@ impl Network {
         &self.open_sockets[self.get_machine_index(machine)]
     }
 
+    /// Returns whether a frame that `source` has sent is still on its way to `destination`.
+    pub(crate) fn has_frames_in_flight(&self, source: Machine, destination: Machine) -> bool {
+        let sockets = self.get_open_sockets(destination).iter();
+        let sockets = sockets.filter(|socket| self.get_remote_machine(**socket) == source);
+        let mut packets = sockets.flat_map(|socket| &self.sockets[socket.0].inbound);
+        packets.any(|(_, packet)| matches!(packet, Packet::Frame(_)))
+    }
+
     /// Starts a connection. The returned socket receives `Accept` or `Close`.
     pub(crate) fn connect(
         &mut self,

@@ -26,6 +26,11 @@ use crate::unknown_outcomes::resolve_unknown_outcomes;
 /// that work goes on while most of them wait for a faulty server.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The promised bound on locks after the death of one server.
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same after any faults, during which ballots may have backed off.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// Concurrent calls that start as the dead servers return.
 const LATE_OPERATION_COUNT: usize = 8;
 
@@ -208,17 +213,24 @@ impl Run {
         if dead_servers.is_empty() {
             return;
         }
-        let live_servers = self.cluster.get_all_servers() - dead_servers;
+        let (live_servers, death_time) =
+            (self.cluster.get_all_servers() - dead_servers, self.cluster.get_time());
         self.cluster.wait_until_connected(live_servers);
         // Until then, new transactions may involve the dead servers.
         self.cluster.wait_until_down(dead_servers);
-        let is_unlocked = self.cluster.wait_until_unlocked(live_servers, PROGRESS_TIMEOUT) == 0;
+        let is_unlocked = self.cluster.wait_until_unlocked(live_servers, RECOVERY_TIMEOUT) == 0;
+        let (delay, is_only_fault) = (
+            self.cluster.get_time() - death_time,
+            dead_servers.len() == 1 && !injector.has_disturbed_servers(),
+        );
+        assert!(
+            !is_only_fault || delay < UNLOCK_TIMEOUT,
+            "keys were locked for {delay:?} after one death"
+        );
         if !is_unlocked {
             record_mark("undecidable_without_dead_servers");
             assert!(
-                dead_servers.len() > 1
-                    || live_servers.len() < 2
-                    || injector.has_disturbed_servers(),
+                !is_only_fault || live_servers.len() < 2,
                 "the death of server {dead_servers:?} alone has left keys locked"
             );
         }

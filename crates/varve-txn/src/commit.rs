@@ -185,6 +185,8 @@ impl<P> Engine<P> {
     ) {
         if self.is_forgotten(id) {
             record_mark("covered_outcome");
+        } else if sender != id.coordinator && self.is_proposing(id) {
+            self.finish_recovery(id, outcome, effects);
         } else {
             self.learn_outcome(id, outcome, effects);
         }

@@ -361,8 +361,14 @@ impl<P> Engine<P> {
     pub fn handle_peer_down(&mut self, peer: ServerId, effects: &mut impl Effects) {
         self.reachable.remove(peer);
         let (server, reachable) = (self.server, self.reachable);
-        for transaction in self.tables[peer.to_index()].transactions.values_mut() {
-            if let Phase::Prepared { header, .. } = &transaction.phase {
+        for transaction in self.tables.iter_mut().flat_map(|table| table.transactions.values_mut())
+        {
+            let promised = transaction.recovery.as_ref().map(|recovery| recovery.promised);
+            let is_deferring =
+                promised.is_some_and(|ballot| ballot.round > 0 && ballot.server == peer);
+            if let Phase::Prepared { header, .. } = &transaction.phase
+                && (header.id.coordinator == peer || is_deferring)
+            {
                 let order = (header.participants & reachable)
                     .iter()
                     .take_while(|&other| other != server)

@@ -107,8 +107,9 @@ impl<P> Engine<P> {
         let (ballot, servers) = (proposer.ballot, header.get_queried_servers() & reachable);
         if let Some(outcome) = proposer.proposal {
             let message = EngineMessage::Accept { id, ballot, outcome };
-            return effects.send_engine_message(servers, message, Release::Durable);
+            effects.send_engine_message(servers, message, Release::Durable);
         }
+        // Also after a proposal: a participant without the record ends recovery with no quorum.
         for (servers, is_witness) in
             [(servers & header.participants, false), (servers - header.participants, true)]
         {
@@ -168,7 +169,25 @@ impl<P> Engine<P> {
             return;
         }
         record_mark("ballot_succeeded");
+        self.finish_recovery(id, outcome, effects);
+    }
+
+    pub(crate) fn is_proposing(&mut self, id: TransactionId) -> bool {
+        let recovery =
+            self.get_transaction(id).and_then(|transaction| transaction.recovery.as_ref());
+        recovery.is_some_and(|recovery| recovery.proposer.is_some())
+    }
+
+    /// Logs the outcome, and tells the other participants, which have deferred to this proposer.
+    pub(crate) fn finish_recovery(
+        &mut self,
+        id: TransactionId,
+        outcome: Outcome,
+        effects: &mut impl Effects,
+    ) {
+        let Some((header, _)) = self.get_recovery(id) else { return };
         self.learn_outcome(id, outcome, effects);
+        // A coordinator has just done so.
         if id.coordinator != self.server {
             let peers = (header.participants & self.reachable) - self.server.into();
             effects.send_engine_message(

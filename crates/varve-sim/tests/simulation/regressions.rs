@@ -3,6 +3,7 @@
 use varve_namespace::{StoreKey, WriteBatch};
 use varve_proto::{Change, DirectoryHandle, Errno, Name, ServerId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
+use varve_txn::coverage::take_marks;
 
 use crate::support::*;
 
@@ -209,4 +210,53 @@ fn record_that_waits_while_its_coordinator_dies_takes_no_lock() {
     cluster.run_for(MILLISECOND * 50);
     assert_eq!(cluster.get_status(ServerId(3)).locked_key_count, 0);
     cluster.finish_scenario();
+}
+
+#[test]
+fn outcome_that_one_participant_reports_reaches_all_while_the_coordinator_is_dead() {
+    let mut cluster = start_cluster(16);
+    let parent = cluster.create_directory("/parent", &[0]);
+    cluster.set_blocked(get_machine(0), get_machine(15), true);
+    cluster.spawn_change(build_mkdir(parent, "striped", &Vec::from_iter(0..16)));
+    cluster.run_for(MILLISECOND * 10);
+    cluster.apply_fault(Fault::KillServer(ServerId(0)));
+
+    let live_servers = cluster.get_all_servers() - ServerId(0).into();
+    assert_eq!(cluster.wait_until_unlocked(live_servers, MILLISECOND * 100), 0);
+}
+
+#[test]
+fn participants_stop_deferring_to_a_proposer_that_dies() {
+    let mut cluster = start_cluster(5);
+    let parent = cluster.create_directory("/parent", &[4]);
+    // The coordinator misses one vote, and server 0 hears no promise for its ballot.
+    cluster.set_blocked(get_machine(0), get_machine(4), true);
+    cluster.spawn_change(build_mkdir(parent, "striped", &[0, 1, 2, 3]));
+    cluster.run_for(MILLISECOND * 10);
+    (1..4).for_each(|index| cluster.set_blocked(get_machine(index), get_machine(0), true));
+    cluster.apply_fault(Fault::KillServer(ServerId(4)));
+    cluster.run_for(MILLISECOND * 10);
+    let ballot_count = take_marks()["participant_ballot"];
+    cluster.apply_fault(Fault::KillServer(ServerId(0)));
+
+    cluster.run_for(MILLISECOND * 2);
+    assert_eq!((ballot_count, take_marks().get("participant_ballot")), (1, Some(&1)));
+}
+
+#[test]
+fn participant_without_the_record_ends_a_ballot_that_has_lost_its_quorum() {
+    let mut cluster = start_cluster(4);
+    let parent = cluster.create_directory("/parent", &[0]);
+    cluster.wait_until_settled();
+    cluster.apply_fault(Fault::PauseServer(ServerId(3)));
+    cluster.spawn_change(build_mkdir(parent, "striped", &[1, 2, 3]));
+    cluster.run_for(MILLISECOND * 10);
+    take_marks();
+    cluster.apply_fault(Fault::KillServer(ServerId(3)));
+    assert!(cluster.run_until(SECOND, |_| take_marks().contains_key("chose_abort")));
+    cluster.apply_fault(Fault::KillServer(ServerId(1)));
+    cluster.apply_fault(Fault::KillServer(ServerId(2)));
+    cluster.apply_fault(Fault::StartServer(ServerId(3)));
+
+    assert_eq!(cluster.wait_until_unlocked(collect_servers(&[0, 3]), SECOND * 2), 0);
 }
