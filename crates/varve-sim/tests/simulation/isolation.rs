@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use varve_client::Error;
-use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, ServerId, ServerSet};
+use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, ServerId};
 use varve_sim::{Cluster, ClusterConfig, Fault, Probe, Task};
 
 use crate::support::*;
@@ -26,38 +26,44 @@ fn spawn_cross_server_load(
     changes.map(|change| cluster.spawn_change(change)).collect()
 }
 
+/// Applies `death` to server `dead` at `delay` into a burst of transactions.
+fn check_one_death(server_count: usize, dead: ServerId, death: Fault, delay: Duration) {
+    let mut cluster = start_cluster(server_count);
+    let probe =
+        cluster.run_task(1, async |client| Probe::create_directories(&client).await).unwrap();
+    let parents = create_directory_on_each_server(&mut cluster);
+    let tasks = spawn_cross_server_load(&mut cluster, &parents);
+    cluster.run_for(delay);
+    cluster.apply_fault(death);
+
+    cluster.run_for(SECOND * 2);
+    let live_servers = cluster.get_all_servers() - dead.into();
+    for id in live_servers.iter() {
+        assert_eq!(
+            cluster.get_status(id).locked_key_count,
+            0,
+            "server {id}, {death:?} after {delay:?}"
+        );
+    }
+    for path in live_servers.iter().map(|id| format!("/server{id}")) {
+        cluster.run_task(1, async move |client| client.read_directory(path).await).unwrap();
+    }
+    cluster.run_task(1, async move |client| probe.run_job(&client, live_servers).await).unwrap();
+
+    cluster.apply_fault(Fault::ResumeServer(dead));
+    cluster.apply_fault(Fault::StartServer(dead));
+    tasks.iter().for_each(|task| cluster.finish_task(task).unwrap());
+    cluster.finish_scenario();
+}
+
 #[test]
 fn one_dead_server_leaves_no_lock_after_two_seconds() {
-    for dead in ServerSet::from_count(4).iter() {
-        for delay in (0..16).map(|index| Duration::from_micros(300) * index) {
-            let mut cluster = start_cluster(4);
-            let probe = cluster
-                .run_task(1, async |client| Probe::create_directories(&client).await)
-                .unwrap();
-            let parents = create_directory_on_each_server(&mut cluster);
-            let tasks = spawn_cross_server_load(&mut cluster, &parents);
-            cluster.run_for(delay);
-            // A pause is the hardest case: no connection is ever reset.
-            cluster.apply_fault(Fault::PauseServer(dead));
-
-            cluster.run_for(SECOND * 2);
-            let live_servers = cluster.get_all_servers() - dead.into();
-            for id in live_servers.iter() {
-                assert_eq!(
-                    cluster.get_status(id).locked_key_count,
-                    0,
-                    "server {id}, {dead} dead after {delay:?}"
-                );
-                let path = format!("/server{id}");
-                cluster.run_task(1, async move |client| client.read_directory(path).await).unwrap();
+    for (server_count, index) in [(3, 0), (3, 2), (4, 1), (16, 0), (16, 9)] {
+        let dead = ServerId(index);
+        for death in [Fault::PauseServer(dead), Fault::KillServer(dead), Fault::CutPower(dead)] {
+            for step in 0..12 {
+                check_one_death(server_count, dead, death, Duration::from_micros(300) * step);
             }
-            cluster
-                .run_task(1, async move |client| probe.run_job(&client, live_servers).await)
-                .unwrap();
-
-            cluster.apply_fault(Fault::ResumeServer(dead));
-            tasks.iter().for_each(|task| cluster.finish_task(task).unwrap());
-            cluster.finish_scenario();
         }
     }
 }
