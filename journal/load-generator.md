@@ -23,6 +23,14 @@ are defined to lie on it.
    average from the set-up, which has no reads, with a fixed window of 1,024: a short run at 5,000 per second got
    3,714. The average now starts with the load, and its window grows from 16.
 
+**One schedule per thread, not per process.** At first each process added the current gap to its own schedule. Processes
+that were due together got the same gap, so every fluctuation of the average pushed them closer, round after round. With
+10,000 processes, some 100 ms intervals had no operation due and others had twice their share, and the bursts counted as
+the file system's latency. It passed for noise of the machine until the offered counts showed the empty intervals. Each
+thread now has one evenly spaced schedule, from which idle processes take their turn. That left an oscillation between
+2,900 and 6,500 operations per interval, because all processes began with a change and then read in step. With reads in
+the last operations of the set-up, intervals differ from their mean by at most 14%.
+
 **Steady purging.** At 60,000 per second over 40,000 processes, a job with five reads per update takes 22 s, so purging
 would start after a minute, with all processes at the same step. Set-up runs two jobs and a random count of further
 changes at full speed instead.

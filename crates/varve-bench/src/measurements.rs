@@ -41,7 +41,7 @@ pub(crate) struct Counts {
     /// Successful changes, indexed by participant count.
     pub(crate) by_participant_count: Vec<u64>,
     pub(crate) job_count: u64,
-    /// Operations that were due before the end but whose process was behind its schedule.
+    /// Operations that were due before the end but found no idle process.
     pub(crate) unsent_count: u64,
     /// Operations that continued in the background while their process started another job.
     pub(crate) background_count: u64,

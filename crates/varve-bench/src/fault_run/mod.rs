@@ -27,7 +27,7 @@ use crate::workloads::{Climate, Insertion, InsertionKind};
 const WARM_UP: Duration = Duration::from_secs(2);
 /// Timed load before the first fault, which gives the figures to compare with.
 const BASELINE_SECONDS: f64 = 3.0;
-/// (processes, clients). At the default rate, a process has about 50 ms for each operation.
+/// (processes, clients). At the default rate, they sustain a mean latency of about 50 ms.
 const DEFAULT_COUNTS: (usize, usize) = (8192, 64);
 
 /// Arguments of `varve fault-run`.

@@ -17,8 +17,8 @@ use crate::names::derive_key;
 use crate::operation::{Answer, Expected, Layout, Operation, OperationKind, Reply, Request};
 use crate::recorder::Sample;
 
-/// Shortest wait for an operation on a faulty server before it continues in the background.
-const MIN_FOREGROUND_WAIT: Nanoseconds = 20 * MILLISECOND;
+/// Wait for an operation on a faulty server before it continues in the background.
+const FOREGROUND_TIMEOUT: Nanoseconds = 50 * MILLISECOND;
 
 /// Why an operation returned no reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,8 +47,7 @@ pub(crate) struct Process {
     pub(crate) key: u64,
     executor: Executor,
     stage: Stage,
-    rate: Option<f64>,
-    next_scheduled_time: Nanoseconds,
+    is_open_loop: bool,
 }
 
 /// The part of a process that a background operation needs.
@@ -66,8 +65,7 @@ impl Process {
             random: Rng::with_seed(derive_key(plan.seed, index as u64)),
             key: derive_key(plan.run_key, index as u64),
             stage: Stage::SetUp,
-            rate: plan.rate,
-            next_scheduled_time: 0,
+            is_open_loop: plan.rate.is_some(),
             executor: Executor { worker, backend },
         }
     }
@@ -83,8 +81,13 @@ impl Process {
         &self.executor.worker.shared.plan
     }
 
-    pub(crate) fn is_in_load_stage(&self) -> bool {
-        self.stage == Stage::Load
+    /// Returns whether the load has started, or starts within `operation_count` operations.
+    #[inline]
+    pub(crate) fn is_load_within(&self, operation_count: u32) -> bool {
+        match self.stage {
+            Stage::LeadIn(remaining_count) => remaining_count <= operation_count,
+            stage => stage == Stage::Load,
+        }
     }
 
     /// Waits for all processes, and returns true in one of them.
@@ -100,13 +103,8 @@ impl Process {
             worker.shared.schedule_stages().map_err(|error| self.fail_run(error))?;
         }
         self.synchronize_processes().await;
-        let load_start = worker.shared.load_start.load(Relaxed);
-        // Evenly spaced phases make the arrivals of all processes together uniform.
-        let gap = self.rate.map_or(0, |rate| worker.get_operation_gap(rate));
-        self.next_scheduled_time =
-            load_start + gap / self.get_plan().process_count as u64 * self.index as u64;
         self.stage = Stage::Load;
-        worker.timer.wait_until(load_start).await;
+        worker.timer.wait_until(worker.shared.load_start.load(Relaxed)).await;
         Ok(())
     }
 
@@ -120,7 +118,7 @@ impl Process {
     pub(crate) async fn delay_closed_loop(&mut self, fraction: f64) {
         let Worker { shared, timer, .. } = &*self.executor.worker;
         let (start, end) = (shared.timed_start.load(Relaxed), shared.timed_end.load(Relaxed));
-        self.rate = None;
+        self.is_open_loop = false;
         timer.wait_until(start + (end.saturating_sub(start) as f64 * fraction) as u64).await;
     }
 
@@ -198,7 +196,7 @@ impl Process {
             _ => {}
         }
         let scheduled_time =
-            if self.is_in_load_stage() { Some(self.wait_for_schedule().await?) } else { None };
+            if self.stage == Stage::Load { Some(self.wait_for_schedule().await?) } else { None };
         let Executor { worker, backend } = &self.executor;
         if let Some((entries, scheduled_time)) = worker.shared.entries.as_ref().zip(scheduled_time)
         {
@@ -220,31 +218,28 @@ impl Process {
     async fn wait_for_schedule(&mut self) -> Result<Nanoseconds, Interruption> {
         let worker = &*self.executor.worker;
         let get_end = || worker.shared.timed_end.load(Relaxed);
-        let Some(rate) = self.rate else {
+        if !self.is_open_loop {
             return Some(read_clock()).filter(|now| *now < get_end()).ok_or(Interruption::Finished);
-        };
-        let scheduled_time = worker.timer.round_up(self.next_scheduled_time);
-        if scheduled_time >= get_end() {
-            return Err(Interruption::Finished);
         }
-        worker.timer.wait_until(scheduled_time).await;
-        let (gap, end) = (worker.get_operation_gap(rate), get_end());
-        if read_clock() < end {
-            self.next_scheduled_time += gap;
-            return Ok(scheduled_time);
-        }
-        worker.recorder.borrow_mut().counts.unsent_count +=
-            end.saturating_sub(scheduled_time).div_ceil(gap);
-        if worker.shared.entries.is_some() {
-            // Their servers are unknown. Counting them as isolated cannot hide a stall.
-            for time in (scheduled_time..end).step_by(gap as usize) {
-                worker.count_offered(time, (1, 1));
+        while let scheduled_time = worker.take_scheduled_time()
+            && scheduled_time < get_end()
+        {
+            worker.timer.wait_until(scheduled_time).await;
+            if read_clock() < get_end() {
+                return Ok(scheduled_time);
+            }
+            if worker.get_interval_index(scheduled_time).is_some() {
+                worker.recorder.borrow_mut().counts.unsent_count += 1;
+            }
+            if worker.shared.entries.is_some() {
+                // Its servers are unknown. Counting it as isolated cannot hide a stall.
+                worker.count_offered(scheduled_time, (1, 1));
             }
         }
         Err(Interruption::Finished)
     }
 
-    /// Waits for an operation that needs a faulty server only until the next one is due.
+    /// Waits for an operation that needs a faulty server only for `FOREGROUND_TIMEOUT`.
     async fn issue_in_fault_run(
         &self,
         entries: &EntryTable,
@@ -274,13 +269,13 @@ impl Process {
         let executor = self.executor.clone();
         let task = spawn_local(executor.execute_detachable(operation, expected, timing));
         let detach_operation = async {
-            let mut deadline = self.next_scheduled_time.max(read_clock() + MIN_FOREGROUND_WAIT);
+            let mut deadline = read_clock() + FOREGROUND_TIMEOUT;
             loop {
                 worker.timer.wait_until(worker.timer.round_up(deadline)).await;
                 if worker.shared.is_detaching.load(Relaxed) {
                     break;
                 }
-                deadline += MIN_FOREGROUND_WAIT;
+                deadline += FOREGROUND_TIMEOUT;
             }
             worker.recorder.borrow_mut().counts.background_count += 1;
         };

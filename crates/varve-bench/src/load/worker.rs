@@ -32,6 +32,10 @@ pub(super) struct Worker {
     /// The operations of a fault run, by the interval in which they were due.
     offered: RefCell<Vec<OfferedOperations>>,
     pub(super) progress_batch: ProgressBatch,
+    /// Nanoseconds from the start of the load to the next operation that no process has taken.
+    schedule_offset: Cell<f64>,
+    /// Nanoseconds between this thread's operations of the kind that the rate counts.
+    counted_operation_gap: f64,
     cross_server_fraction: Cell<f64>,
     fraction_window_size: Cell<f64>,
 }
@@ -42,7 +46,14 @@ pub(super) async fn run_worker<W: Workload>(
     thread_index: usize,
 ) -> anyhow::Result<()> {
     let plan = &shared.plan;
+    // A system call blocks its thread, so on a mount each process is its own client and thread.
+    let backend_count = plan.client_count.max(plan.thread_count);
+    let is_local = |index: &usize| index % backend_count % plan.thread_count == thread_index;
+    let local_count = (0..plan.paced_process_count).filter(is_local).count().max(1);
+    let cluster_gap = plan.rate.map_or(0.0, |rate| SECOND as f64 / rate);
     let worker = Rc::new(Worker {
+        schedule_offset: Cell::new(cluster_gap * thread_index as f64),
+        counted_operation_gap: cluster_gap * plan.paced_process_count as f64 / local_count as f64,
         shared: shared.clone(),
         timer: Timer::new(thread_index, plan.thread_count)?,
         recorder: RefCell::default(),
@@ -56,8 +67,6 @@ pub(super) async fn run_worker<W: Workload>(
     let timer_owner = worker.clone();
     spawn_local(async move { timer_owner.timer.dispatch_wakeups().await });
 
-    // A system call blocks its thread, so on a mount each process is its own client and thread.
-    let backend_count = plan.client_count.max(plan.thread_count);
     let mut backends = Vec::new();
     let mut processes = JoinSet::new();
     for client_index in (thread_index..backend_count).step_by(plan.thread_count) {
@@ -79,16 +88,18 @@ pub(super) async fn run_worker<W: Workload>(
 }
 
 impl Worker {
-    /// Returns the time between two operations of one process in an open loop.
+    /// Returns the next time of this thread's open-loop schedule. Processes take these times in the
+    /// order in which they become idle; if none is idle, the times fall into the past.
     ///
     /// Whether an operation is cross-server is known only from its reply, so the gap follows a
     /// moving average of that fraction. The sum of the average differs from the count of
     /// cross-server operations by at most the window's size, which makes the offered rate exact.
     #[inline]
-    pub(super) fn get_operation_gap(&self, rate: f64) -> Nanoseconds {
-        let plan = &self.shared.plan;
+    pub(super) fn take_scheduled_time(&self) -> Nanoseconds {
+        let offset = self.schedule_offset.get();
         let fraction = self.cross_server_fraction.get().max(MIN_CROSS_SERVER_FRACTION);
-        ((plan.paced_process_count as u64 * SECOND) as f64 * fraction / rate).max(1.0) as u64
+        self.schedule_offset.set(offset + self.counted_operation_gap * fraction);
+        self.timer.round_up(self.shared.load_start.load(Relaxed) + offset as u64)
     }
 
     #[inline]

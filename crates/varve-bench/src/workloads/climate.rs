@@ -36,7 +36,9 @@ impl Climate {
 impl Workload for Climate {
     async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
         self.projects.make_directories(process).await?;
+        let period = 1.0 + self.reads_per_update + self.old_reads_per_update;
         let mut runner = JobRunner {
+            read_lead_in_count: process.random.u32(..(4.0 * period) as u32),
             climate: self,
             process,
             archived_runs: VecDeque::new(),
@@ -48,7 +50,7 @@ impl Workload for Climate {
             // From here on every job purges, so the mix of operations is the steady one.
             if job_index == RETAINED_RUN_COUNT {
                 let lead_in_count = runner.process.random.u32(..MAX_LEAD_IN_COUNT);
-                runner.process.start_load_after(lead_in_count);
+                runner.process.start_load_after(lead_in_count + runner.read_lead_in_count);
             }
             match runner.run_job(job_index as u64).await {
                 Ok(()) => runner.process.count_job(),
@@ -111,6 +113,9 @@ struct JobRunner<'a> {
     process: &'a mut Process,
     archived_runs: VecDeque<Run<'a>>,
     paths: [PathBuffer; 2],
+    /// Set-up has reads only in its last operations, so that processes do not start the load by
+    /// alternating between changes and reads in step.
+    read_lead_in_count: u32,
     /// Reads that are due. The fractions carry over to the next change.
     read_credit: f64,
     old_read_credit: f64,
@@ -215,7 +220,7 @@ impl<'a> JobRunner<'a> {
 
     #[inline]
     fn add_read_credit(&mut self) {
-        if self.process.is_in_load_stage() {
+        if self.process.is_load_within(self.read_lead_in_count) {
             self.read_credit += self.climate.reads_per_update;
             self.old_read_credit += self.climate.old_reads_per_update;
         }
