@@ -49,5 +49,6 @@ nearly every change loads its key first, so no operation of the workload can cha
 - **The history checker can take all unknown outcomes.** With favored kinds, 2 seeds in 10,000 exhausted its 2 million states.
   The logs tell which unanswered changes never committed, and leaving those out cannot turn a wrong history into a right one.
   One seed in 50,000 still failed, so the committed ones now get their result and an end time from the logs too.
+  One in 400,000 failed after that, on idempotent chmods with late replies, so answered changes end at their commit as well.
 - **A client that fails fast can run the final checks.** After a power loss its connection may be half open for seconds, and
   an early failure is then correct. The final checks use a client without that option.

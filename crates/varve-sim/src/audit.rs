@@ -8,7 +8,7 @@ use varve_proto::{RequestId, ServerId, ServerSet, TransactionId};
 use varve_txn::{EngineRecord, Header, Outcome};
 
 use crate::description::decode_all;
-use crate::unknown_outcomes::Success;
+use crate::narrowing::Success;
 
 /// What the durable logs hold of one multi-server transaction.
 #[derive(Debug)]
@@ -21,31 +21,20 @@ pub struct LoggedTransaction {
     pub outcome: Option<Outcome>,
     /// The coordinator's count of starts when it logged the record.
     coordinator_start_count: u64,
+    /// When the last of `prepared` logged it, on the history's clock.
+    prepare_time: u64,
 }
 
+/// The transaction that answered each request on each coordinator.
 #[derive(Default)]
-pub(crate) struct Answers {
-    /// The transaction that answered each request on each coordinator.
-    requests: BTreeMap<(ServerId, RequestId), (TransactionId, Option<Success>)>,
-    /// Its clock dates the successes.
-    pub(crate) recorder: Option<Recorder>,
-}
+struct Answers(BTreeMap<(ServerId, RequestId), (TransactionId, Option<Success>)>);
 
 impl Answers {
-    fn observe_commit(&mut self, record: &TransactionRecord) {
+    fn observe_commit(&mut self, record: &TransactionRecord, time: u64) {
         let (id, Some(request)) = (record.header.id, &record.request) else { return };
-        let (first_id, _) =
-            *self.requests.entry((id.coordinator, request.id)).or_insert_with(|| {
-                let time = self.recorder.as_ref().map_or(0, Recorder::start_query);
-                (
-                    id,
-                    request.result.ok().map(|output| Success {
-                        digest: request.digest,
-                        output,
-                        time,
-                    }),
-                )
-            });
+        let success =
+            request.result.ok().map(|output| Success { digest: request.digest, output, time });
+        let (first_id, _) = *self.0.entry((id.coordinator, request.id)).or_insert((id, success));
         assert_eq!(first_id, id, "two transactions committed for {:?}", request.id);
     }
 }
@@ -54,7 +43,9 @@ impl Answers {
 #[derive(Default)]
 pub struct LogAudit {
     transactions: BTreeMap<TransactionId, LoggedTransaction>,
-    pub(crate) answers: Answers,
+    answers: Answers,
+    /// Its clock dates the commits.
+    pub(crate) recorder: Option<Recorder>,
     start_counts: BTreeMap<ServerId, u64>,
     /// The server that last logged a Paxos acceptance, until the fault injector takes it.
     pub(crate) last_acceptor: Option<ServerId>,
@@ -70,12 +61,13 @@ impl LogAudit {
     }
 
     pub(crate) fn observe_records(&mut self, server: ServerId, records: &[u8]) {
+        let time = self.recorder.as_ref().map_or(0, Recorder::start_query);
         for record in decode_all(records) {
             match record {
                 LogRecord::Transaction(record) if record.is_local() => {
-                    self.answers.observe_commit(&record);
+                    self.answers.observe_commit(&record, time);
                 }
-                LogRecord::Transaction(record) => self.observe_prepare(server, record),
+                LogRecord::Transaction(record) => self.observe_prepare(server, record, time),
                 LogRecord::Engine(EngineRecord::Outcome { id, outcome }) => {
                     self.observe_outcome(server, id, outcome);
                 }
@@ -87,7 +79,7 @@ impl LogAudit {
         }
     }
 
-    fn observe_prepare(&mut self, server: ServerId, record: TransactionRecord) {
+    fn observe_prepare(&mut self, server: ServerId, record: TransactionRecord, time: u64) {
         let id = record.header.id;
         let Some(transaction) = self.transactions.get_mut(&id) else {
             assert_eq!(
@@ -100,6 +92,7 @@ impl LogAudit {
                 decided: ServerSet::EMPTY,
                 outcome: None,
                 coordinator_start_count: self.start_counts[&server],
+                prepare_time: time,
             };
             self.transactions.insert(id, transaction);
             return;
@@ -109,7 +102,10 @@ impl LogAudit {
             !(transaction.decided - transaction.prepared).contains(server),
             "server {server} prepared transaction {id} after it refused it"
         );
-        transaction.prepared.insert(server);
+        if !transaction.prepared.contains(server) {
+            transaction.prepared.insert(server);
+            transaction.prepare_time = time;
+        }
     }
 
     fn observe_outcome(&mut self, server: ServerId, id: TransactionId, outcome: Outcome) {
@@ -127,12 +123,12 @@ impl LogAudit {
         if outcome == Outcome::Commit {
             let missing = transaction.record.header.participants - transaction.prepared;
             assert!(missing.is_empty(), "transaction {id} committed without servers {missing:?}");
-            self.answers.observe_commit(&transaction.record);
+            self.answers.observe_commit(&transaction.record, transaction.prepare_time);
         }
     }
 
     pub(crate) fn iterate_successes(&self) -> impl Iterator<Item = Success> {
-        self.answers.requests.values().filter_map(|(_, success)| *success)
+        self.answers.0.values().filter_map(|(_, success)| *success)
     }
 
     /// Returns the transactions that are prepared and undecided on some of `live_servers`, each

@@ -17,6 +17,7 @@ mod environment;
 mod event_queue;
 mod fault;
 mod injector;
+mod narrowing;
 mod network;
 mod online_fsck;
 mod probe;
@@ -25,7 +26,6 @@ mod run;
 mod scheduler;
 mod server;
 mod time;
-mod unknown_outcomes;
 
 pub use audit::{LogAudit, LoggedTransaction};
 pub use campaign::{CampaignReport, run_campaign};

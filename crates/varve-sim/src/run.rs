@@ -16,11 +16,11 @@ use crate::config::ClusterConfig;
 use crate::disk::Disk;
 use crate::fault::Fault;
 use crate::injector::Injector;
+use crate::narrowing::narrow_history;
 use crate::online_fsck::OnlineFsck;
 use crate::probe::{Probe, use_live_directories};
 use crate::random::RandomExt;
 use crate::scheduler::trace;
-use crate::unknown_outcomes::resolve_unknown_outcomes;
 
 /// Callers start beyond the concurrency after this long without progress, up to twice as many, so
 /// that work goes on while most of them wait for a faulty server.
@@ -69,7 +69,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
     let options =
         CheckOptions { allows_full_disk: injector.can_fill_disks(), ..CheckOptions::default() };
     let mut history = run.recorder.get_history();
-    resolve_unknown_outcomes(&mut history, run.cluster.get_audit().iterate_successes());
+    narrow_history(&mut history, run.cluster.get_audit().iterate_successes());
     let report = check_history(&history, &options).unwrap_or_else(|error| panic!("{error}"));
     run.cluster.check_stores();
     if run.random.draw_one_in(8) {
@@ -124,7 +124,7 @@ impl Run {
             .await;
             (recorder, Rc::new(workload.expect("the cluster is healthy")), probe)
         });
-        cluster.environment.audit.answers.recorder = Some(recorder.clone());
+        cluster.environment.audit.recorder = Some(recorder.clone());
         let cache_audit = Rc::default();
         Self {
             random,

@@ -1,9 +1,9 @@
-//! Replaces unknown outcomes in a history with what the logs show.
+//! Narrows a history with what the logs show.
 //!
-//! Each unknown change multiplies the orders that the checker must search. The replacements only
-//! remove orders, so a history that passes afterwards would also have passed before.
+//! Each change with an unknown outcome or a late reply multiplies the orders that the checker must
+//! search. Narrowing only removes orders, so a history that passes afterwards is linearizable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use varve_check::history::{ChangeRecord, History, Outcome, Submission};
 use varve_core::RequestRecord;
@@ -15,7 +15,8 @@ use varve_proto::{ChangeBody, ChangeOutput};
 pub(crate) struct Success {
     pub(crate) digest: u64,
     pub(crate) output: ChangeOutput,
-    /// When its commit was durable, on the history's clock.
+    /// When its record was durable on every participant, on the history's clock. That precedes the
+    /// reply, and no later operation can miss the change.
     pub(crate) time: u64,
 }
 
@@ -24,7 +25,7 @@ pub(crate) struct Success {
 struct Group {
     /// The outputs of the successes that no client has seen.
     unseen_outputs: Vec<ChangeOutput>,
-    last_time: u64,
+    times: BTreeSet<u64>,
     unanswered: Vec<ChangeRecord>,
 }
 
@@ -35,7 +36,10 @@ fn has_outcome(record: &ChangeRecord, outcome: Outcome) -> bool {
 impl Group {
     /// Returns the unanswered changes that may have been applied.
     fn resolve_changes(mut self) -> Vec<ChangeRecord> {
-        let Some(&output) = self.unseen_outputs.first() else { return Vec::new() };
+        let (Some(&output), Some(&end_time)) = (self.unseen_outputs.first(), self.times.last())
+        else {
+            return Vec::new();
+        };
         self.unanswered.retain(|record| has_outcome(record, Outcome::Unknown));
         let are_interchangeable = self.unseen_outputs.iter().all(|other| *other == output)
             && !self.unanswered.iter().any(|record| has_outcome(record, Outcome::NotApplied));
@@ -46,25 +50,21 @@ impl Group {
             for record in &mut self.unanswered {
                 let (start_time, outcome) =
                     (record.submissions[0].start_time, Outcome::Replied(Ok(output)));
-                record.submissions =
-                    vec![Submission { start_time, end_time: self.last_time, outcome }];
+                record.submissions = vec![Submission { start_time, end_time, outcome }];
             }
         }
         self.unanswered
     }
 }
 
-pub(crate) fn resolve_unknown_outcomes(
-    history: &mut History,
-    successes: impl Iterator<Item = Success>,
-) {
+pub(crate) fn narrow_history(history: &mut History, successes: impl Iterator<Item = Success>) {
     let mut groups = BTreeMap::<u64, Group>::new();
     for success in successes {
         let group = groups.entry(success.digest).or_default();
         group.unseen_outputs.push(success.output);
-        group.last_time = group.last_time.max(success.time);
+        group.times.insert(success.time);
     }
-    for record in std::mem::take(&mut history.changes) {
+    for mut record in std::mem::take(&mut history.changes) {
         let body =
             ChangeBody { credentials: record.credentials.clone(), change: record.change.clone() };
         let group = groups.entry(RequestRecord::compute_digest(&encode_value(&body))).or_default();
@@ -79,6 +79,14 @@ pub(crate) fn resolve_unknown_outcomes(
         let is_seen = |output: &ChangeOutput| has_outcome(&record, Outcome::Replied(Ok(*output)));
         if let Some(index) = group.unseen_outputs.iter().position(is_seen) {
             group.unseen_outputs.swap_remove(index);
+        }
+        // The commit may precede the submission that got the reply, but not the first one.
+        for submission in &mut record.submissions {
+            if matches!(submission.outcome, Outcome::Replied(Ok(_)))
+                && let Some(&time) = group.times.range(..submission.end_time).next_back()
+            {
+                submission.end_time = time;
+            }
         }
         history.changes.push(record);
     }
