@@ -20,3 +20,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A record that waited for a lock or a store read was prepared although its coordinator had died meanwhile. Its keys stayed locked for up to 1.5 s more, and in a cluster of two servers until the coordinator returned. | Seed 41291 | The participant refuses it. | `record_that_waits_while_its_coordinator_dies_takes_no_lock` |
 | With the coordinator dead, a proposer that was told the outcome kept it to itself, while its query had made all other participants defer. They learned it one at a time: a mkdir with 16 stripes stayed locked for over 30 s (P5). Participants also kept deferring to a proposer that had died. | Seed 53514 | A proposer passes on the outcome however it learns it. The death of a proposer starts the next. | `outcome_that_one_participant_reports_reaches_all_while_the_coordinator_is_dead`, `participants_stop_deferring_to_a_proposer_that_dies` |
 | A proposer that had chosen a value only repeated that proposal. If it then lost its quorum, keys stayed locked although a live participant lacked the record and one query would have aborted the transaction. | Seed 20562 | Each retry also repeats the query. | `participant_without_the_record_ends_a_ballot_that_has_lost_its_quorum` |
+| After a long duel of proposers, a participant that missed the winner's outcome kept its keys locked for its whole backoff, up to 12 s. | Seed 418474 | While it defers, it asks for the outcome each second, with a ballot that preempts none. | `participant_that_defers_to_a_late_ballot_still_asks_for_the_outcome` |

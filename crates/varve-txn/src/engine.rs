@@ -68,6 +68,8 @@ pub(crate) struct Recovery {
     pub(crate) proposer: Option<Proposer>,
     pub(crate) highest_round: u64,
     pub(crate) attempt_count: u32,
+    /// Until then this server starts no ballot, because another server has one.
+    pub(crate) deferral_end: MonotonicTime,
 }
 
 pub(crate) struct Transaction<P> {
@@ -375,6 +377,9 @@ impl<P> Engine<P> {
                     .count();
                 let delay = self.settings.retry_interval * order.min(4) as u32;
                 transaction.deadline = transaction.deadline.min(self.now + delay);
+                if let Some(recovery) = &mut transaction.recovery {
+                    recovery.deferral_end = self.now;
+                }
             }
         }
         let now = self.now;

@@ -81,8 +81,30 @@ impl<P> Engine<P> {
         self.get_or_create_transaction(id).deadline = deadline;
     }
 
+    /// During a deferral, asks for the outcome with a ballot that preempts none, because the
+    /// proposer may have finished while it could not reach this server. Returns whether it did.
+    fn poll_while_deferring(&mut self, id: TransactionId, effects: &mut impl Effects) -> bool {
+        let now = self.now;
+        let Some((header, recovery)) = self.get_recovery(id) else { return false };
+        let deferral_end = recovery.deferral_end;
+        if now < deferral_end {
+            let message = EngineMessage::Query { id, ballot: Ballot::default(), is_witness: false };
+            effects.send_engine_message(
+                header.participants & self.reachable,
+                message,
+                Release::Durable,
+            );
+            self.get_or_create_transaction(id).deadline =
+                deferral_end.min(now + self.settings.decision_timeout);
+        }
+        now < deferral_end
+    }
+
     /// Starts a ballot, or repeats the messages of the current one.
     pub(crate) fn continue_recovery(&mut self, id: TransactionId, effects: &mut impl Effects) {
+        if self.poll_while_deferring(id, effects) {
+            return;
+        }
         self.schedule_attempt(id, self.settings.decision_timeout);
         let (server, incarnation, reachable) = (self.server, self.incarnation, self.reachable);
         let Some((header, recovery)) = self.get_recovery(id) else { return };
@@ -218,5 +240,9 @@ impl<P> Engine<P> {
         let factor = recovery.highest_round.clamp(1, 16) as u32;
         recovery.attempt_count += 1;
         self.schedule_attempt(id, self.settings.decision_timeout * factor / 2);
+        let poll_time = self.now + self.settings.decision_timeout;
+        let transaction = self.get_or_create_transaction(id);
+        transaction.recovery.get_or_insert_default().deferral_end = transaction.deadline;
+        transaction.deadline = transaction.deadline.min(poll_time);
     }
 }

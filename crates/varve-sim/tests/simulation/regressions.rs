@@ -1,9 +1,12 @@
 //! One test for each bug that the simulator or a review has found. See `journal/bugs-found.md`.
 
+use varve_core::PeerMessage;
 use varve_namespace::{StoreKey, WriteBatch};
+use varve_proto::codec::encode_value;
 use varve_proto::{Change, DirectoryHandle, Errno, Name, ServerId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 use varve_txn::coverage::take_marks;
+use varve_txn::{Ballot, EngineMessage};
 
 use crate::support::*;
 
@@ -259,4 +262,40 @@ fn participant_without_the_record_ends_a_ballot_that_has_lost_its_quorum() {
     cluster.apply_fault(Fault::StartServer(ServerId(3)));
 
     assert_eq!(cluster.wait_until_unlocked(collect_servers(&[0, 3]), SECOND * 2), 0);
+}
+
+#[test]
+fn participant_that_defers_to_a_late_ballot_still_asks_for_the_outcome() {
+    let mut cluster = start_cluster(4);
+    let parent = cluster.create_directory("/parent", &[0]);
+    cluster.wait_until_settled();
+    cluster.set_blocked(get_machine(1), get_machine(0), true);
+    cluster.spawn_change(build_mkdir(parent, "striped", &[1, 2, 3]));
+    cluster.run_for(MILLISECOND * 10);
+    // Server 3 has seen the queries of a long duel, and then misses the outcome.
+    let id = cluster.get_audit().iterate_transactions().last().unwrap().record.header.id;
+    for round in 20..30 {
+        let ballot = Ballot { round, server: ServerId(2), incarnation: 1 };
+        let frame = encode_value(&PeerMessage::Engine(EngineMessage::Query {
+            id,
+            ballot,
+            is_witness: false,
+        }));
+        cluster.update_server(ServerId(3), |server| {
+            server.handle_peer_frame(ServerId(2), &frame).unwrap()
+        });
+    }
+    cluster.set_blocked(get_machine(0), get_machine(3), true);
+    cluster.set_blocked(get_machine(1), get_machine(0), false);
+    cluster.run_for(MILLISECOND * 10);
+    cluster.apply_fault(Fault::PauseServer(ServerId(0)));
+    // Only the other participants can tell it, and no change of reachability prompts it to ask.
+    let frame = encode_value(&PeerMessage::Thaw { directory: parent.inode });
+    for _ in 0..15 {
+        cluster.update_server(ServerId(3), |server| {
+            server.handle_peer_frame(ServerId(0), &frame).unwrap()
+        });
+        cluster.run_for(MILLISECOND * 100);
+    }
+    assert_eq!(cluster.get_status(ServerId(3)).locked_key_count, 0);
 }
