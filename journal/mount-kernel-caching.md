@@ -1,0 +1,57 @@
+# What the kernel may cache, and what it decides alone
+
+## Problem
+
+With entry and attribute timeouts of zero, each path component is a request to the mount. Against an empty FUSE file
+system, one caller's `stat` at depth 6 ran at 1,440 to 1,490 per second, and at 11,800 to 13,900 with directory entries
+cached in the kernel. The client already holds leases on those entries, so passing them on looked free.
+
+## Options for directory entries
+
+| Option | Why it was rejected |
+|---|---|
+| Timeout within the lease, `inval_entry` at revocation | The notification takes the parent's `i_rwsem`. A local rename holds that lock while it waits for the same revocation. |
+| Timeout within the lease, `inc_epoch` at revocation (Linux 6.16) | It takes no lock, but each revocation drops every entry of the mount. It also has the flaw below. |
+| A 20 ms timeout that a revocation waits out | The kernel starts a timeout when the caller next runs, not when the mount replies, and counts it in jiffies, which stop during a suspend. |
+| Recheck the ancestors' leases at the last lookup, and answer ESTALE | `open(O_PATH)`, `..` and a directory as the last component send no such lookup. A call on a descriptor cannot repeat its walk, so the ESTALE would reach the program. |
+
+The common flaw: the mount checks its lease and then writes the reply. If it is paused in between, the lease runs out,
+another node's rename is acknowledged, and the kernel then caches the old entry for a full timeout. FUSE has no absolute
+deadline. With a timeout of zero, the same late reply serves only the call that began before the rename, which is
+linearizable. A cached entry also skips the search permission check, and a local rename carries its timeout over to a
+name that no lease covers.
+
+These options were reasoned from the kernel's source. Only the upper bound on their gain was measured
+([mount-speed.md](mount-speed.md)). The timeouts stay zero. `readdirplus` is off for the same reason: with zero timeouts
+the kernel would discard the attributes.
+
+Answering the GETATTR of a `stat` from the LOOKUP before it would save one round trip of two. The mount cannot tell that
+pair from `open(O_PATH)` and a later `fstat`, which has to see changes in between, so it was not built.
+
+## What the kernel decides between requests
+
+A system call is several requests, and other nodes act between them. Three cases needed code.
+
+- **Two identical renames both succeeded.** The kernel looks up the source, then the target, and returns 0 without a
+  RENAME if they are one inode. If another node makes the same rename between the lookups, they are. Found while working
+  out what the history checker would have to allow for mounts. The mount now remembers each thread's latest lookup. If the
+  next one finds the same inode under another name, the thread is in a rename, and the first name no longer holds, it
+  answers ESTALE and the kernel walks again. It has to answer so twice, because a failed revalidation is followed by a
+  fresh lookup. That is why it checks the system call: a plain `stat` would get the error.
+- **An open could fail on a name that always existed.** If the file is replaced between LOOKUP and OPEN, ESTALE makes the
+  kernel walk again, but only once. The lookup proves that the file had a link at its start time, so the hold term counts
+  from then and the open succeeds on the replaced file, as it does locally.
+- **FIFOs ignored their modes.** Without `default_permissions` the kernel checks nothing, and it sends no OPEN for a FIFO
+  or socket. pjdfstest passed regardless; a test by hand opened another user's FIFO of mode 0600. `default_permissions`
+  would stat every component on all its stripes. The lookup now refuses, unless `/proc` shows a harmless system call.
+
+One race remains by construction: the errors that the kernel derives from two lookups (EEXIST with `RENAME_NOREPLACE`,
+EISDIR, ENOTDIR) describe the source and the target at two instants. Such a call changes nothing.
+
+## Wrong guesses
+
+- Regular files seemed to need an inode table, and so a bound on it. Their handle is their inode number, so the table
+  holds only the other types, and a walk over files takes no memory.
+- The test that restarts servers under an open file hung for two minutes. Each server process that the test started
+  inherited the descriptor, closed it at `exec`, and waited in FLUSH for the server that it was about to become. The test
+  now writes from a separate process.
