@@ -1,5 +1,6 @@
 //! Open files and their data.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use varve_client::{Error, File, OpenOptions};
 use varve_proto::{Errno, FileHandle, FileKind, LockClass, Node};
 
 use crate::caller::Caller;
-use crate::convert::convert_attributes;
+use crate::convert::{convert_attributes, convert_inode};
 use crate::mount::Mount;
 use crate::namespace::{Location, report_stale_inode};
 use crate::recent_lookup::RecentLookup;
@@ -22,6 +23,7 @@ const OPEN_FOR_EXECUTION: i32 = 0x20;
 pub(crate) struct OpenFile {
     pub(crate) file: File,
     is_writable: bool,
+    uses_page_cache: bool,
 }
 
 /// How one write request is carried out.
@@ -29,13 +31,16 @@ pub(crate) struct OpenFile {
 pub(crate) struct WriteMode {
     is_append: bool,
     is_synchronous: bool,
+    is_writeback: bool,
 }
 
 impl WriteMode {
     pub(crate) fn new(flags: OpenFlags, write_flags: WriteFlags) -> Self {
         // The kernel writes mapped pages back through any writable handle.
-        let flags = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) { 0 } else { flags.0 };
-        Self { is_append: flags & libc::O_APPEND != 0, is_synchronous: flags & libc::O_DSYNC != 0 }
+        let is_writeback = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
+        let has_flag = |flag| !is_writeback && flags.0 & flag != 0;
+        let (is_append, is_synchronous) = (has_flag(libc::O_APPEND), has_flag(libc::O_DSYNC));
+        Self { is_append, is_synchronous, is_writeback }
     }
 
     /// Returns whether the write only fills a buffer, and may be repeated.
@@ -56,13 +61,45 @@ fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
 impl Mount {
     fn register_file(&self, file: File, flags: OpenFlags) -> Opened {
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
-        // The page cache would put appended bytes at the kernel's idea of the end of the file.
-        let bypasses_cache = flags.0 & (libc::O_APPEND | libc::O_DIRECT) != 0;
-        let handle = OpenFile { file, is_writable };
-        Opened {
-            handle: self.files.insert_handle(handle),
-            flags: if bypasses_cache { FopenFlags::FOPEN_DIRECT_IO } else { FopenFlags::empty() },
+        // The page cache would put appended bytes at the kernel's idea of the end of the file, and
+        // would cost a handle that cannot read a third of its speed.
+        let uses_page_cache = flags.0 & (libc::O_APPEND | libc::O_DIRECT) == 0
+            && flags.acc_mode() != OpenAccMode::O_WRONLY;
+        if uses_page_cache {
+            *self.cached_handle_counts.lock().entry(file.get_handle().inode).or_default() += 1;
         }
+        Opened {
+            handle: self.files.insert_handle(OpenFile { file, is_writable, uses_page_cache }),
+            flags: if uses_page_cache { FopenFlags::empty() } else { FopenFlags::FOPEN_DIRECT_IO },
+        }
+    }
+
+    fn unregister_file(&self, handle: HandleNumber) -> Option<Arc<OpenFile>> {
+        let open_file = self.files.remove_handle(handle)?;
+        let inode = open_file.file.get_handle().inode;
+        if open_file.uses_page_cache
+            && let Entry::Occupied(mut count) = self.cached_handle_counts.lock().entry(inode)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        Some(open_file)
+    }
+
+    /// Drops the kernel's pages of `length` bytes at `offset`. A `length` of 0 means to the end.
+    pub(crate) async fn invalidate_pages(
+        &self,
+        number: INodeNo,
+        offset: u64,
+        length: usize,
+    ) -> Result<(), Error> {
+        let notifier = self.notifier.get().expect("it is set before the first request").clone();
+        // The kernel waits for reads in flight and writes dirty pages, which this process serves.
+        let invalidate = move || notifier.inval_inode(number, offset as i64, length as i64);
+        let result = tokio::task::spawn_blocking(invalidate).await;
+        result.ok().and_then(Result::ok).ok_or(Errno::EIO.into())
     }
 
     pub(crate) async fn open_file(
@@ -132,11 +169,17 @@ impl Mount {
         data: &[u8],
         mode: WriteMode,
     ) -> Result<u32, Error> {
-        let file = &self.files.get_handle(handle)?.file;
+        let open_file = self.files.get_handle(handle)?;
+        let (file, inode) = (&open_file.file, open_file.file.get_handle().inode);
         if mode.is_append {
             file.append(data).await?;
         } else {
             file.write_at(offset, data).await?;
+            // Not every kernel drops the pages that other handles have of a direct write's range.
+            let is_direct = !open_file.uses_page_cache && !mode.is_writeback;
+            if is_direct && self.cached_handle_counts.lock().contains_key(&inode) {
+                self.invalidate_pages(convert_inode(inode), offset, data.len()).await?;
+            }
         }
         if mode.is_synchronous {
             file.sync().await?;
@@ -160,7 +203,7 @@ impl Mount {
     /// and releases its `flock` and open file description locks. Nobody waits for the result.
     pub(crate) async fn release_file(&self, handle: HandleNumber) {
         let _running_release = self.running_releases.read().await;
-        let open_file = self.files.remove_handle(handle).and_then(Arc::into_inner);
+        let open_file = self.unregister_file(handle).and_then(Arc::into_inner);
         // Otherwise a request still uses the file, whose drop does the same in the background.
         let Some(OpenFile { file, .. }) = open_file else { return };
         let inode = file.get_handle().inode.0;

@@ -61,14 +61,7 @@ impl Mount {
             (None, LockClass::Flock) => open_file.set_flock_without_waiting(request).await?,
             (None, LockClass::Range) => open_file.file.set_lock(request).await?,
         }
-        self.invalidate_page_cache(number).await
-    }
-
-    /// Lets the holder of a lock read what earlier holders wrote.
-    async fn invalidate_page_cache(&self, number: INodeNo) -> Result<(), Error> {
-        let notifier = self.notifier.get().expect("it is set before the first request").clone();
-        // The kernel waits for reads in flight and writes dirty pages, which this process serves.
-        let invalidation = tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0));
-        invalidation.await.ok().and_then(Result::ok).ok_or(Errno::EIO.into())
+        // The holder has to read what earlier holders wrote.
+        self.invalidate_pages(number, 0, 0).await
     }
 }

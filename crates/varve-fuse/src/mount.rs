@@ -7,7 +7,7 @@ use fuser::{FileHandle as HandleNumber, INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_client::Client;
-use varve_proto::{DirectoryHandle, Errno, FileHandle, Node};
+use varve_proto::{DirectoryHandle, Errno, FileHandle, InodeId, Node};
 
 use crate::caller::Caller;
 use crate::directory::OpenDirectory;
@@ -21,6 +21,8 @@ pub(crate) struct Mount {
     pub(crate) inodes: Mutex<InodeTable>,
     pub(crate) recent_lookups: Mutex<RecentLookups>,
     pub(crate) files: HandleTable<OpenFile>,
+    /// For each file that has them, the count of handles that use the page cache.
+    pub(crate) cached_handle_counts: Mutex<FxHashMap<InodeId, usize>>,
     pub(crate) directories: HandleTable<tokio::sync::Mutex<OpenDirectory>>,
     /// Each release holds this shared, so that the end of the mount can wait for all.
     pub(crate) running_releases: tokio::sync::RwLock<()>,
@@ -35,6 +37,7 @@ impl Mount {
             client,
             recent_lookups: Mutex::default(),
             files: HandleTable::new(),
+            cached_handle_counts: Mutex::default(),
             directories: HandleTable::new(),
             running_releases: Default::default(),
             notifier: OnceLock::new(),

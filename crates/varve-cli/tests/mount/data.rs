@@ -106,6 +106,19 @@ fn a_reader_follows_a_file_that_another_mount_extends() {
 }
 
 #[test]
+fn a_cached_reader_sees_each_overwrite_through_a_write_only_handle() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let path = mounts.first.join("file");
+    let (writer, reader) = (File::create(&path).unwrap(), File::open(&path).unwrap());
+    for version in 0..50 {
+        let mut bytes = [0; 10_000];
+        writer.write_all_at(&[version; 10_000], 100).unwrap();
+        reader.read_exact_at(&mut bytes, 100).unwrap();
+        assert!(bytes == [version; 10_000]);
+    }
+}
+
+#[test]
 fn pages_that_are_written_after_the_close_reach_the_servers() {
     const LENGTH: usize = 100_000;
     let Some(mounts) = MountedCluster::start() else { return };
