@@ -296,3 +296,28 @@ fn new_directories_avoid_a_server_with_a_slow_disk_until_it_recovers() {
     assert_eq!(make_directory(&mut cluster, "later", -1), all_servers);
     cluster.finish_scenario();
 }
+
+#[test]
+fn neither_half_of_an_even_partition_decides() {
+    let mut cluster = start_cluster(4);
+    let parent = cluster.create_directory("/parent", &[0]);
+    let mkdir = cluster.spawn_change(build_mkdir(parent, "striped", &[1, 2, 3]));
+    let is_prepared =
+        |cluster: &Cluster, index| cluster.get_status(ServerId(index)).undecided_count > 0;
+    assert!(
+        cluster.run_until(SECOND, |cluster| is_prepared(cluster, 2) && is_prepared(cluster, 3))
+    );
+    let set_partition = |cluster: &mut Cluster, is_blocked| {
+        for (left, right) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+            cluster.set_blocked(get_machine(left), get_machine(right), is_blocked);
+            cluster.set_blocked(get_machine(right), get_machine(left), is_blocked);
+        }
+    };
+    set_partition(&mut cluster, true);
+    cluster.run_for(SECOND * 5);
+    assert!((0..4).all(|index| is_prepared(&cluster, index)));
+
+    set_partition(&mut cluster, false);
+    cluster.finish_task(&mkdir).unwrap();
+    cluster.finish_scenario();
+}
