@@ -118,9 +118,12 @@ impl Service {
             tokio::task::spawn_blocking(move || {
                 let result = service.store.execute_request(&request, &payload, &files);
                 drop((newest_generation, write_buffer, payload));
-                if let Some((reply, payload)) = result {
-                    let frame = BulkFrame::new(tag, &reply, vec![payload.into()], Some(buffer));
-                    let _ = replies.send(frame);
+                let Some((reply, payload)) = result else { return };
+                let frame = BulkFrame::new(tag, &reply, vec![payload.into()], Some(buffer));
+                let send_reply = move || drop(replies.send(frame));
+                match Store::is_commit_required(&request) {
+                    true => service.store.call_when_durable(send_reply),
+                    false => send_reply(),
                 }
             });
         }

@@ -43,9 +43,16 @@ pub(crate) enum Record<'a> {
     },
 }
 
+type Callback = Box<dyn FnOnce() + Send>;
+
 #[derive(Default)]
 struct State {
     pending_records: Vec<u8>,
+    /// The previous batch's memory.
+    spare_buffer: Vec<u8>,
+    /// To call once `pending_records` are durable.
+    callbacks: Vec<Callback>,
+    is_running_callbacks: bool,
     end_position: u64,
     durable_position: u64,
     checkpoint_position: u64,
@@ -117,9 +124,9 @@ impl Journal {
         self.state.lock().end_position
     }
 
-    /// Appends a record that is already applied, and returns its end position.
-    pub(crate) fn append_record(&self, record: &Record) -> u64 {
-        self.state.lock().append_record(record)
+    /// Appends a record that is already applied.
+    pub(crate) fn append_record(&self, record: &Record) {
+        self.state.lock().append_record(record);
     }
 
     /// Makes `record` durable, and only then calls `apply_record`.
@@ -139,9 +146,28 @@ impl Journal {
         Ok(())
     }
 
+    /// Calls `callback` once all records so far are durable, and never after a failure. One thread
+    /// commits for all callers; the others return at once.
+    pub(crate) fn call_when_durable(&self, callback: Callback) {
+        let mut state = self.state.lock();
+        state.callbacks.push(callback);
+        if std::mem::replace(&mut state.is_running_callbacks, true) {
+            return;
+        }
+        while !state.callbacks.is_empty() {
+            let (callbacks, position) = (std::mem::take(&mut state.callbacks), state.end_position);
+            MutexGuard::unlocked(&mut state, || {
+                if self.commit_records(position).is_ok() {
+                    callbacks.into_iter().for_each(|callback| callback());
+                }
+            });
+        }
+        state.is_running_callbacks = false;
+    }
+
     /// Returns once the journal is durable up to `position`. The first waiter writes the records
     /// of all, so an idle server needs no other thread.
-    pub(crate) fn commit_records(&self, position: u64) -> Result<(), Stopped> {
+    fn commit_records(&self, position: u64) -> Result<(), Stopped> {
         let mut state = self.state.lock();
         while state.failure.is_none() {
             if state.durable_position >= position {
@@ -157,12 +183,15 @@ impl Journal {
     }
 
     fn write_batch(&self, state: &mut MutexGuard<State>, mut writer: LogWriter<DirectoryStorage>) {
-        let mut batch = std::mem::take(&mut state.pending_records);
+        let spare_buffer = std::mem::take(&mut state.spare_buffer);
+        let mut batch = std::mem::replace(&mut state.pending_records, spare_buffer);
         writer.release_segments(LogPosition(state.checkpoint_position));
         match MutexGuard::unlocked(state, || writer.append_batch(&batch)) {
             Ok(position) => {
                 state.durable_position = position.0;
                 state.unreleased_bytes += batch.len() as u64 + u64::from(JOURNAL_BLOCK_BYTES);
+                batch.clear();
+                state.spare_buffer = batch;
             }
             Err(LogError::Full) => {
                 batch.append(&mut state.pending_records);

@@ -126,7 +126,8 @@ impl Store {
         }
     }
 
-    /// Returns the reply and its payload, or `None` if the request must stay unanswered.
+    /// Returns the reply and its payload, or `None` if the request must stay unanswered. If
+    /// [`Self::is_commit_required`], a successful reply must wait for [`Self::call_when_durable`].
     pub fn execute_request(
         &self,
         request: &DataRequest,
@@ -138,6 +139,16 @@ impl Store {
             Err(Failure::Refused(refusal)) => Some((Err(refusal), Vec::new())),
             Err(Failure::Stopped) => None,
         }
+    }
+
+    pub fn is_commit_required(request: &DataRequest) -> bool {
+        matches!(request, DataRequest::Write { sync: true, .. } | DataRequest::Delete { .. })
+    }
+
+    /// Calls `callback`, on this thread or another, once the journal records of all executed
+    /// requests are durable. After a disk failure it is never called.
+    pub fn call_when_durable(&self, callback: impl FnOnce() + Send + 'static) {
+        self.journal.call_when_durable(Box::new(callback));
     }
 
     fn dispatch_request(
@@ -282,17 +293,15 @@ impl Store {
         ranges: &[ObjectRange],
         payload: &[u8],
     ) -> Result<(), Failure> {
-        let (file, guard) = self.open_at_epoch(object, !ranges.is_empty(), RwLock::write)?;
-        let mut position = 0;
+        let (file, _guard) = self.open_at_epoch(object, !ranges.is_empty(), RwLock::write)?;
         if let Some(file) = file {
             for (offset, data) in split_payload(ranges, payload) {
                 file.write_all_at(data, offset)?;
                 let record = Record::Write { inode: object.inode, offset, data };
-                position = self.journal.append_record(&record);
+                self.journal.append_record(&record);
             }
         }
-        drop(guard);
-        Ok(self.journal.commit_records(position)?)
+        Ok(())
     }
 
     fn write_in_place(
@@ -327,18 +336,18 @@ impl Store {
                 self.journal.stop_on_failure(format!("fsync of object {inode} failed: {error}"))
             },
         )?;
-        self.journal.commit_records(self.journal.append_record(&Record::Synced { inode, position }))
+        self.journal.append_record(&Record::Synced { inode, position });
+        Ok(())
     }
 
     fn delete_objects(&self, disk: DiskId, inodes: &[InodeId]) -> Result<(), Failure> {
         self.check_disk(disk)?;
-        let mut position = 0;
         for &inode in inodes {
             let _guard = self.get_object_lock(inode).write();
             self.objects.remove_object(inode)?;
-            position = self.journal.append_record(&Record::Delete { inode });
+            self.journal.append_record(&Record::Delete { inode });
         }
-        Ok(self.journal.commit_records(position)?)
+        Ok(())
     }
 }
 

@@ -60,6 +60,11 @@ impl Fixture {
     fn send_request(&self, request: DataRequest, payload: &[u8]) -> Result<Vec<u8>, DataRefusal> {
         let (reply, bytes) =
             self.store.execute_request(&request, payload, &self.unsynced_files).unwrap();
+        if Store::is_commit_required(&request) {
+            let (sender, receiver) = std::sync::mpsc::channel();
+            self.store.call_when_durable(move || sender.send(()).unwrap());
+            receiver.recv().unwrap();
+        }
         reply.map(|_| bytes)
     }
 

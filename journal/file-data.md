@@ -1,0 +1,63 @@
+# File data: protocol and data server
+
+**Problem.** Half of the files are under 16 KiB, and the others should move at the disk's speed. What a sync confirms
+must survive power loss, and the metadata hot path must not pay for any of it.
+
+## Protocol decisions
+
+These were reasoned and then tested end to end; the simulator does not cover them.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Who picks a layout? | The client, in the create or at the first open | The metadata server: its state machine would need connections to data servers |
+| Where are disk identities? | In each layout, 5 bytes per stripe | One table per server: a replaced disk would need a generation in each inode anyway |
+| How is a restart noticed? | Writes and their sync share one connection; a broken one repeats the batch | Comparing an incarnation in each reply says the same, and misses a second hazard: a delayed write from the old connection can overwrite a newer one. So `Attach` fences old connections |
+| When may a buffer go? | After the size commit | After the data sync: the commit can still be refused for an old epoch |
+| Does an open leave state on the server? | No. The reclaim worker waits one term, and only renewals are recorded | A hold per open: most files close long before their first renewal |
+| Is the start of reclamation logged? | Yes, before any object is deleted | A mark in memory: after a restart, a lapsed client could revalidate a half-deleted file and read zeros |
+| Does an extension start an epoch? | Yes, with a cut at the old size | Skipping it exposes the bytes that a crashed writer left past the size |
+| Is an append repeated after a truncation? | No, it is cut | Repeating it at its old offset overwrites a newer reservation; reserving again can duplicate it |
+| How does a lock wait? | By polling with a read | A queue at the server is fairer, but needs recovery and cancellation |
+
+The first version read a missing object as a hole. One byte in the inode now records which stripes have been written, so
+that is an error, and fsck can name the files on a lost disk.
+
+## Small files
+
+A new object needs an `fsync` of the file and of its directory. Writes of up to 256 KiB go through a journal instead,
+which concurrent requests commit together; a `syncfs` retires it. Mixing this with unjournaled large writes has one trap:
+replaying an old small write or cut would undo a later large one. A `Synced` record marks the earlier records obsolete.
+
+At first each request's thread waited for the commit. 256 callers then made 260 threads per server, and a profile showed
+19% of the server's time in page faults of their heaps, and 12% in futexes. Now one thread commits and sends all replies.
+
+Alternating, with 256 callers writing 8 KiB files at a load of about 30, the rate went from 10,497, 6,551 and 10,363 files/s
+to 11,134, 11,435 and 11,787. A server's user time fell by a third, but its system time rose, from 3.5 to 6.5 s up to 7.0
+to 9.5 s; the cause was not examined. It still had 85 to 123 threads, against 155 to 170.
+
+In that profile 44% was ext4's `recently_deleted`, which a file system without a journal runs for each new inode after
+many removals. Packing small objects into shared files would avoid it, and the inode per object. That is not built.
+
+## Large files
+
+One client wrote 2 GiB to four data servers on one virtual disk, with the variants alternating. Other work kept the 32
+cores at a load of 55 to 70, so only large differences mean anything. The figures are MB/s; the second series came later.
+
+| Variant | First series | Second series |
+|---|---|---|
+| Page cache and `sync_file_range`, 1 MiB requests | 631, 422, 372 | |
+| Direct I/O, 1 MiB | 1224, 758, 685 | |
+| Direct I/O, 4 MiB | 974, 835, 1010 | 2193, 1855, 1994, 2308, 2089 |
+| Direct I/O, 1 MiB, batch allocated first | 978, 735, 1430 | 1879, 2163, 1612, 2076, 1719 |
+| **Direct I/O, 4 MiB, batch allocated first** | 1778, 512, 1689 | 1990, 2217, 2541, 2456, 1220 |
+
+Direct I/O about doubles the rate. A frame is received so that it ends on a block boundary, which aligns its payload
+without a copy. Allocation is within the noise here. It stays because ext4 runs a file's extending direct writes one at a time.
+
+A file has one batch in flight, so the disk idles during each sync and commit. Doubling the batch to 128 MiB should have
+halved that, but gave 1,312, 1,414 and 1,398 MB/s against 1,454, 1,294 and 1,413, and was dropped. The target is 70% of the
+disk. One writer reached 50 to 65% in runs of 3 and 4 GiB, and more only in some 2 GiB runs. Overlapping batches is untried.
+
+**A wrong baseline.** Varve seemed to beat the bare disk, on which `dd` and `fio` reached 1,100 to 1,500 MB/s. The disk
+takes 254 segments per request, and their buffers were 4 KiB pages, while mimalloc uses huge pages. With huge pages `fio`
+reached 2,544 MB/s for writes and 3,010 for reads, and the benchmark now runs it that way.
