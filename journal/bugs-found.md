@@ -21,3 +21,6 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | With the coordinator dead, a proposer that was told the outcome kept it to itself, while its query had made all other participants defer. They learned it one at a time: a mkdir with 16 stripes stayed locked for over 30 s (P5). Participants also kept deferring to a proposer that had died. | Seed 53514 | A proposer passes on the outcome however it learns it. The death of a proposer starts the next. | `outcome_that_one_participant_reports_reaches_all_while_the_coordinator_is_dead`, `participants_stop_deferring_to_a_proposer_that_dies` |
 | A proposer that had chosen a value only repeated that proposal. If it then lost its quorum, keys stayed locked although a live participant lacked the record and one query would have aborted the transaction. | Seed 20562 | Each retry also repeats the query. | `participant_without_the_record_ends_a_ballot_that_has_lost_its_quorum` |
 | After a long duel of proposers, a participant that missed the winner's outcome kept its keys locked for its whole backoff, up to 12 s. | Seed 418474 | While it defers, it asks for the outcome each second, with a ballot that preempts none. | `participant_that_defers_to_a_late_ballot_still_asks_for_the_outcome` |
+| Two mounts that made the same rename could both report success ([mount-kernel-caching.md](mount-kernel-caching.md)). | Review | The second lookup gives ESTALE, and the kernel walks again. | `only_one_of_two_identical_renames_succeeds` in `crates/varve-cli/tests/mount/coherence.rs`, which depends on timing |
+| Opening a file that another node kept replacing could give ESTALE. | Review | The hold counts from the lookup. | `a_file_that_another_mount_keeps_replacing_can_always_be_read` in `crates/varve-cli/tests/mount/coherence.rs`, which also passed once before the fix |
+| Through a mount, any user could open a FIFO, whatever its mode. | Trying it | The lookup checks the mode. | `the_mode_of_a_fifo_governs_its_open_but_not_its_metadata` in `crates/varve-cli/tests/mount/permissions.rs` |
