@@ -109,7 +109,9 @@ impl EventLoop {
             }
             let busy_time = end_time - start_time;
             self.metrics.iteration_seconds.observe(busy_time.as_secs_f64());
-            let period = pacing::get_minimum_period(self.connections.take_system_call_count());
+            let system_call_count = self.connections.take_system_call_count();
+            let period =
+                pacing::get_minimum_period(system_call_count, self.connections.get_peer_count());
             if period > busy_time {
                 // Unlike `poll`, a sleep costs the senders of packets no wake-up.
                 std::thread::sleep(period - busy_time);

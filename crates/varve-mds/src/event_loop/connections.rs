@@ -57,6 +57,7 @@ pub(super) struct Connections {
     registry: Registry,
     slots: Slab<Connection>,
     keys: FxHashMap<Destination, usize>,
+    peer_count: usize,
     peer_input_queue: VecDeque<usize>,
     client_input_queue: VecDeque<usize>,
     output_queue: Vec<usize>,
@@ -75,6 +76,7 @@ impl Connections {
             registry,
             slots: Slab::new(),
             keys: FxHashMap::default(),
+            peer_count: 0,
             peer_input_queue: VecDeque::new(),
             client_input_queue: VecDeque::new(),
             output_queue: Vec::new(),
@@ -129,6 +131,7 @@ impl Connections {
             _lifetime: lifetime,
         });
         self.keys.insert(destination, key);
+        self.peer_count += usize::from(matches!(destination, Destination::Peer(_)));
         self.queue_input(key);
         let stream = &mut self.slots[key].socket.stream;
         let interests = Interest::READABLE | Interest::WRITABLE;
@@ -146,6 +149,7 @@ impl Connections {
     fn close_connection(&mut self, server: &mut Server, key: usize, cause: &io::Error) {
         let Connection { destination, socket, .. } = self.slots.remove(key);
         self.keys.remove(&destination);
+        self.peer_count -= usize::from(matches!(destination, Destination::Peer(_)));
         match destination {
             Destination::Peer(peer) => {
                 tracing::warn!(%peer, %cause, "peer connection closed");
@@ -183,7 +187,11 @@ impl Connections {
     }
 
     pub(super) fn get_client_count(&self) -> usize {
-        self.slots.iter().filter(|(_, connection)| !connection.is_peer()).count()
+        self.slots.len() - self.peer_count
+    }
+
+    pub(super) fn get_peer_count(&self) -> usize {
+        self.peer_count
     }
 
     /// Returns the count of socket reads and writes since the last call.
