@@ -71,7 +71,7 @@ impl Connection {
         credentials: &TlsCredentials,
         hello: Hello,
     ) -> Result<Self, ConnectError> {
-        socket.set_nodelay(true)?;
+        configure_socket(&socket)?;
         let connector = TlsConnector::from(credentials.get_client_config());
         let protocols = matches!(hello.purpose, Purpose::Peer(_)).then(|| PEER_PROTOCOL.to_vec());
         let connector = connector.with_alpn(Vec::from_iter(protocols));
@@ -91,7 +91,7 @@ impl Connection {
         identity: &ServerIdentity,
     ) -> Result<(Self, Purpose), ConnectError> {
         apply_handshake_timeout(async {
-            socket.set_nodelay(true)?;
+            configure_socket(&socket)?;
             let stream = TlsAcceptor::from(credentials.get_server_config()).accept(socket).await?;
             let role = get_peer_role(stream.get_ref().1);
             let mut connection = Self { stream: stream.into(), decoder: FrameDecoder::default() };
@@ -158,6 +158,13 @@ pub async fn write_bytes(writer: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -
 
 fn create_closed_error() -> io::Error {
     io::Error::new(io::ErrorKind::UnexpectedEof, "the other end closed the connection")
+}
+
+/// Metadata frames are small and bursty. BBR, the default of some systems, paces each with a timer,
+/// which costs more than the packet; Reno is the one algorithm that Linux always allows.
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    rustix::net::sockopt::set_tcp_congestion(socket, "reno")?;
+    socket.set_nodelay(true)
 }
 
 async fn apply_handshake_timeout<T>(
