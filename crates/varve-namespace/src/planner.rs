@@ -270,6 +270,10 @@ impl Planner<'_> {
         {
             return self.fail_step(*server, step.action, *errno);
         }
+        if self.steps.is_empty() {
+            // Most transactions have two steps, and `Vec` would allocate four.
+            self.steps.reserve_exact(2);
+        }
         self.steps.push(step);
         Ok(())
     }

@@ -41,6 +41,7 @@ pub struct DirectoryHandle {
     /// The servers that hold a stripe or a replica. The inode's home is one of them.
     pub servers: ServerSet,
     /// The rank at creation. Ranks only decrease, so it is an upper bound on the current one.
+    #[serde(with = "postcard::fixint::le")]
     pub initial_rank: i64,
 }
 

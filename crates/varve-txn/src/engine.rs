@@ -1,8 +1,9 @@
 //! The transaction table of one server: its state, replay, timers and peer events.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
 
@@ -92,7 +93,7 @@ impl<P> Transaction<P> {
 
 /// What this server knows of one coordinator's transactions.
 pub(crate) struct CoordinatorTable<P> {
-    pub(crate) transactions: BTreeMap<u64, Transaction<P>>,
+    pub(crate) transactions: FxHashMap<u64, Transaction<P>>,
     pub(crate) watermark: Watermark,
 }
 
@@ -120,8 +121,10 @@ pub struct Engine<P> {
 
 impl<P> Engine<P> {
     pub fn new(server: ServerId, settings: EngineSettings) -> Self {
-        let create_table =
-            |_| CoordinatorTable { transactions: BTreeMap::new(), watermark: Watermark::default() };
+        let create_table = |_| CoordinatorTable {
+            transactions: FxHashMap::default(),
+            watermark: Watermark::default(),
+        };
         Self {
             server,
             incarnation: 0,
@@ -328,7 +331,9 @@ impl<P> Engine<P> {
                 || !(transaction.awaited & self.reachable).is_empty();
             has_work && is_selected(id, transaction)
         });
-        for id in selected.map(|(id, _)| id).collect::<Vec<_>>() {
+        let mut ids: Vec<_> = selected.map(|(id, _)| id).collect();
+        ids.sort_unstable();
+        for id in ids {
             let (deadline, reachable) = (self.now + self.settings.decision_timeout, self.reachable);
             let transaction = self.get_or_create_transaction(id);
             if let Phase::Decided(outcome) = transaction.phase {
@@ -397,8 +402,7 @@ impl<P> Engine<P> {
     /// Returns a number above every sequence number of `coordinator` that this server has seen.
     pub fn get_sequence_bound(&self, coordinator: ServerId) -> u64 {
         let Some(table) = self.tables.get(coordinator.to_index()) else { return 0 };
-        let last_sequence =
-            table.transactions.last_key_value().map_or(0, |(sequence, _)| *sequence);
+        let last_sequence = table.transactions.keys().copied().max().unwrap_or(0);
         table.watermark.get_end().max(last_sequence + 1)
     }
 

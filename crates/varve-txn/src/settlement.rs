@@ -78,15 +78,17 @@ impl<P> Engine<P> {
         let Some((lowest, highest)) = announcer.range else { return };
         let table = &self.tables[self.server.to_index()];
         let start = lowest.min(table.watermark.end);
-        let first_recent =
-            table.transactions.range(announcer.overdue_end.max(table.watermark.end)..).next();
-        let end = first_recent.map_or(self.next_sequence, |(&sequence, _)| sequence);
+        let unsettled = table.transactions.keys().copied();
+        let recent_start = announcer.overdue_end.max(table.watermark.end);
+        let first_recent = unsettled.clone().filter(|&sequence| sequence >= recent_start).min();
+        let end = first_recent.unwrap_or(self.next_sequence);
         if end <= lowest {
             return;
         }
         announcer.range = (highest >= end).then_some((end, highest));
-        let exceptions: Vec<u64> =
-            table.transactions.range(start..end).map(|(&sequence, _)| sequence).collect();
+        let mut exceptions: Vec<u64> =
+            unsettled.filter(|sequence| (start..end).contains(sequence)).collect();
+        exceptions.sort_unstable();
         if !exceptions.is_empty() {
             record_mark("watermark_with_exceptions");
         }
@@ -131,16 +133,16 @@ impl<P> Engine<P> {
     pub(crate) fn forget_settled(&mut self, coordinator: ServerId, announcement: &Announcement) {
         let table = &mut self.tables[coordinator.to_index()];
         table.watermark.merge(announcement);
-        let settled = table.transactions.extract_if(
-            announcement.start..announcement.end,
-            |&sequence, transaction| {
-                table.watermark.covers(sequence)
-                    && !matches!(transaction.phase, Phase::Prepared { .. })
-            },
-        );
+        let settled = table.transactions.extract_if(|&sequence, transaction| {
+            table.watermark.covers(sequence) && !matches!(transaction.phase, Phase::Prepared { .. })
+        });
         for (_, transaction) in settled {
             // Confirmations are not logged, so replay finds them missing.
             transaction.awaited.iter().for_each(|peer| self.window_usage[peer.to_index()] -= 1);
+        }
+        // Each tick scans the table, so it must not keep the size of an earlier burst.
+        if table.transactions.capacity() > 256 + 16 * table.transactions.len() {
+            table.transactions.shrink_to(4 * table.transactions.len());
         }
     }
 }
