@@ -1,0 +1,55 @@
+# Tests of prometheus-alerts.yml, which scripts/test-alerts.sh runs. Samples are one minute apart.
+rule_files: [prometheus-alerts.yml]
+tests:
+  - name: a healthy server raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="varve",instance="mds0"}', values: 1x20}
+      - {series: 'varve_mds_in_doubt_transactions{server="0"}', values: 0 7 0x18}
+      - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="0.01"}', values: 0+100x20}
+      - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="1"}', values: 0+100x20}
+      - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="+Inf"}', values: 0+100x20}
+      - {series: 'varve_mds_operation_seconds_bucket{server="0",le="0.01"}', values: 0+100x20}
+      - {series: 'varve_mds_operation_seconds_bucket{server="0",le="1"}', values: 0+100x20}
+      - {series: 'varve_mds_operation_seconds_bucket{server="0",le="+Inf"}', values: 0+100x20}
+      - {series: 'varve_mds_free_bytes{server="0"}', values: 11x20}
+      - {series: 'varve_mds_capacity_bytes{server="0"}', values: 100x20}
+      - {series: 'varve_data_free_bytes{server="0"}', values: 11x20}
+      - {series: 'varve_data_capacity_bytes{server="0"}', values: 100x20}
+      - {series: 'varve_mds_store_unmerged_files{server="0"}', values: 20x20}
+      - {series: 'varve_mds_refused_connections_total{server="0"}', values: 0 1x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="varve",instance="mds0"}', values: 0x20}
+      - {series: 'varve_mds_in_doubt_transactions{server="0"}', values: 7x20}
+      - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="0.01"}', values: 0+50x20}
+      - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="1"}', values: 0+100x20}
+      - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="+Inf"}', values: 0+100x20}
+      - {series: 'varve_mds_operation_seconds_bucket{server="0",le="0.01"}', values: 0+50x20}
+      - {series: 'varve_mds_operation_seconds_bucket{server="0",le="1"}', values: 0+100x20}
+      - {series: 'varve_mds_operation_seconds_bucket{server="0",le="+Inf"}', values: 0+100x20}
+      - {series: 'varve_mds_free_bytes{server="0"}', values: 9x20}
+      - {series: 'varve_mds_capacity_bytes{server="0"}', values: 100x20}
+      - {series: 'varve_data_free_bytes{server="0"}', values: 9x20}
+      - {series: 'varve_data_capacity_bytes{server="0"}', values: 100x20}
+      - {series: 'varve_mds_store_unmerged_files{server="0"}', values: 21x20}
+      - {series: 'varve_mds_refused_connections_total{server="0"}', values: 0+1x20}
+      - {series: 'varve_mds_unreachable_peer{server="0",peer="1"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="VarveServerDown"}', value: 1}
+          - {labels: '{alertname="VarvePeerUnreachable"}', value: 1}
+          - {labels: '{alertname="VarveTransactionsInDoubt"}', value: 1}
+          - {labels: '{alertname="VarveSlowDisk"}', value: 1}
+          - {labels: '{alertname="VarveSlowOperations"}', value: 1}
+          - {labels: '{alertname="VarveLowSpace"}', value: 1}
+          - {labels: '{alertname="VarveLowDataSpace"}', value: 1}
+          - {labels: '{alertname="VarveCompactionBehind"}', value: 1}
+          - {labels: '{alertname="VarveRefusedConnections"}', value: 1}
