@@ -47,12 +47,16 @@ varve bench climate --processes 128 --clients 8 --duration 2
 
 mkdir /run/varve
 echo "/etc/varve/cluster.toml /run/varve varve _netdev,timeout=60 0 0" >/etc/fstab
-mount /run/varve
-echo result >/run/varve/output
-[[ $(varve cat /output) == result ]]
-mount --all
-[[ $(grep -c ' /run/varve ' /proc/self/mounts) == 1 ]]
-umount /run/varve
+if [[ -c /dev/fuse ]] && true 2>/dev/null </dev/fuse; then
+    mount /run/varve
+    echo result >/run/varve/output
+    [[ $(varve cat /output) == result ]]
+    mount --all
+    [[ $(grep -c ' /run/varve ' /proc/self/mounts) == 1 ]]
+    umount /run/varve
+else
+    echo "SKIPPED the mount from /etc/fstab: /dev/fuse is unavailable" >&2
+fi
 if mount -o no_such_option /run/varve 2>/dev/null; then
     echo "an unknown mount option was accepted" >&2
     exit 1

@@ -6,15 +6,20 @@ cd "$(dirname "$0")/.."
 checkout=$PWD
 
 scripts/install-packages.sh dpkg-dev fuse3 iproute2 man-db systemd
-work_directory=$(mktemp --directory)
+work_directory=$(mktemp --directory --tmpdir="${TMPDIR:-/var/tmp}")
 trap 'rm -rf "$work_directory"' EXIT
 
-# The checkout's target directory already has the dependencies, RocksDB among them. Cargo would
-# also confuse Varve's own crates from the two sources, so their artifacts go before and after.
-cargo clean --release --workspace
+# Cargo would confuse Varve's crates from Git with the checkout's, so the installation gets its own
+# target directory, with a copy of the compiled dependencies. RocksDB is among them.
+target_directory=${CARGO_TARGET_DIR:-target}
+mkdir -p "$work_directory/install-target"
+if [[ -d $target_directory/release/deps ]]; then
+    (cd "$target_directory" &&
+        tar --create --format=posix --exclude='*varve*' release/{.fingerprint,build,deps/*.*}) |
+        tar --extract --directory "$work_directory/install-target"
+fi
 cargo install --locked --git "file://$checkout" --rev "$(git rev-parse HEAD)" \
-    --root "$work_directory" --target-dir "${CARGO_TARGET_DIR:-target}" varve-cli
-cargo clean --release --workspace
+    --root "$work_directory" --target-dir "$work_directory/install-target" varve-cli
 export VARVE=$work_directory/bin/varve
 cp -r docs scripts "$work_directory"
 "$work_directory/scripts/demo.sh" --processes 128 --clients 8 --duration 2
