@@ -6,6 +6,7 @@
 
 pub(crate) mod du;
 pub(crate) mod find;
+mod output;
 mod visitor;
 
 use std::io::IsTerminal;

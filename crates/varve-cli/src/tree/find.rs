@@ -9,9 +9,10 @@ use std::time::{Duration, SystemTime};
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{Attributes, Node, ServerId};
 
+use super::output::OutputQueue;
 use super::{Entry, Visitor, walk_paths};
 use crate::client::ClientArgs;
-use crate::text::{VarvePath, append_escaped, append_record, describe_type, write_stdout};
+use crate::text::{VarvePath, append_escaped, append_record, describe_type};
 use crate::users::{parse_group, parse_user};
 
 #[derive(clap::Args)]
@@ -120,6 +121,7 @@ struct Finder {
     options: FindOptions,
     /// The start of the command, since 1970.
     now: Duration,
+    output: OutputQueue,
 }
 
 struct Match {
@@ -169,7 +171,7 @@ impl Visitor for Finder {
                 None => writeln!(lines, "\t{type_letter}\t-")?,
             }
         }
-        if lines.is_empty() { Ok(()) } else { write_stdout(lines) }
+        if lines.is_empty() { Ok(()) } else { Ok(self.output.push_lines(lines)?) }
     }
 
     fn is_sending_requests(&self) -> bool {
@@ -193,6 +195,9 @@ async fn delete_entry(client: &Client, entry: Entry<'_>) -> Result<bool, Error> 
 }
 
 pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {
-    let finder = Finder { options: args.options, now: SystemTime::UNIX_EPOCH.elapsed()? };
-    walk_paths(&args.client, &args.paths, Symlinks::NoFollow, Arc::new(finder))
+    let (output, writer) = OutputQueue::start_writer();
+    let finder = Finder { options: args.options, now: SystemTime::UNIX_EPOCH.elapsed()?, output };
+    let result = walk_paths(&args.client, &args.paths, Symlinks::NoFollow, Arc::new(finder));
+    writer.join().expect("the writer does not panic")?;
+    result
 }
