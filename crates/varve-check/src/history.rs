@@ -60,21 +60,6 @@ impl History {
     pub fn new(initial_state: InitialState) -> Self {
         Self { initial_state, changes: Vec::new(), queries: Vec::new() }
     }
-
-    /// Adds the operations of `other`, whose clock differs from this history's by at most
-    /// `max_clock_error`. Their intervals grow by that amount at both ends.
-    pub fn merge_history(&mut self, mut other: History, max_clock_error: u64) {
-        let submissions = other.changes.iter_mut().flat_map(|record| &mut record.submissions);
-        let intervals = submissions
-            .map(|submission| (&mut submission.start_time, &mut submission.end_time))
-            .chain(other.queries.iter_mut().map(|it| (&mut it.start_time, &mut it.end_time)));
-        for (start_time, end_time) in intervals {
-            *start_time = start_time.saturating_sub(max_clock_error);
-            *end_time = end_time.saturating_add(max_clock_error);
-        }
-        self.changes.append(&mut other.changes);
-        self.queries.append(&mut other.queries);
-    }
 }
 
 /// Identifies a request in a [`Recorder`].

@@ -67,11 +67,6 @@ impl Model {
         self.judge_query(caller, query, result).map(drop).map_err(create_mismatch)
     }
 
-    /// Returns the errnos that apply to `change`. The set is empty if the change must succeed.
-    pub fn get_change_errnos(&self, caller: &Credentials, change: &Change) -> ErrnoSet {
-        self.plan_change(caller, change, InodeId(u64::MAX)).err().unwrap_or_default()
-    }
-
     pub(crate) fn judge_change(
         &self,
         caller: &Credentials,

@@ -115,7 +115,7 @@ impl<N: Namespace> Workload<N> {
         self.state.lock().random.u32(..100) < percent
     }
 
-    /// Runs and records one random operation, and tells whether it got a final result. The future
+    /// Runs and records one random operation, and returns whether it got a final result. The future
     /// may be dropped at any point, as when a client dies.
     pub async fn run_operation(&self, namespace: &N) -> bool {
         if self.is_chosen(RESUBMISSION_PERCENT)

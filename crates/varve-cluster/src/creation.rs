@@ -4,7 +4,7 @@
 //! staging file has therefore never served, and is the only kind whose servers are removed.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use varve_net::{ClusterConfig, Role, ServerAddress, ServerEntry, ServerKind};
@@ -58,20 +58,6 @@ impl ClusterSpecification {
 }
 
 impl LocalCluster {
-    /// Creates a cluster in `directory` unless it has one, and starts all of its servers.
-    pub fn create_and_start(
-        program: impl Into<PathBuf>,
-        directory: &Path,
-        specification: ClusterSpecification,
-    ) -> anyhow::Result<Self> {
-        std::fs::create_dir_all(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        let cluster = Self::open(program, directory)?;
-        let _ports = cluster.create_files(specification)?;
-        cluster.start_all()?;
-        Ok(cluster)
-    }
-
     /// Writes the cluster file and formats all servers, unless the cluster exists. Returns the
     /// ports that it selected, if any; keep them reserved until the servers listen.
     pub fn create_files(

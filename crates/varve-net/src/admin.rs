@@ -46,10 +46,8 @@ pub enum AdminRequest {
     GetStatus,
     /// Replaces all faults. Refused unless the server runs with `--enable-fault-injection`.
     SetFaults(Faults),
-    /// Writes a checkpoint of the current state, and replaces this connection's store snapshot.
-    OpenSnapshot,
-    /// Reads the snapshot's keys from `start` up to, but excluding, `end`. Answered by `Page`.
-    ScanSnapshot { start: Vec<u8>, end: Vec<u8> },
+    /// Answered when a checkpoint of the current state is durable.
+    WriteCheckpoint,
     /// Durably closes the server to new directories, or opens it.
     SetClosed(bool),
     /// An encoded `varve_check::fsck::MaintenanceRequest`. Answered by `Maintenance`.
@@ -64,12 +62,6 @@ pub enum AdminResponse {
     Status {
         status: Box<ServerStatus>,
         is_serving: bool,
-    },
-    Page {
-        /// Keys and values, in key order.
-        pairs: Vec<(ByteBuf, ByteBuf)>,
-        /// The `start` of the next page, unless this is the last.
-        next_start: Option<Vec<u8>>,
     },
     Maintenance(ByteBuf),
 }

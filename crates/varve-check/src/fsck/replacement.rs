@@ -12,7 +12,7 @@ use varve_proto::{ServerId, ServerSet};
 
 use super::cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
 
-/// Survivors never hear of one-server transactions. This many take a year at 125,000 per second.
+/// Survivors have no record of one-server transactions. This many take a year at 125,000 per second.
 const SEQUENCE_GAP: u64 = 1 << 42;
 /// An inode number has room for 50 bits of sequence number.
 const MAX_FIRST_SEQUENCE: u64 = (1 << 50) - 16 * SEQUENCE_GAP;

@@ -34,7 +34,7 @@ impl Operation<'_> {
         matches!(self.call, Call::Change { result: None, .. })
     }
 
-    /// Tells whether the operation changes the namespace in no state.
+    /// Returns whether the operation changes the namespace in no state.
     pub(super) fn is_read_only(&self) -> bool {
         matches!(self.call, Call::Query { .. } | Call::Change { result: Some(Err(_)), .. })
     }

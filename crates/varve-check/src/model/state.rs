@@ -52,7 +52,7 @@ impl Inode {
         caller.uid == 0 || caller.uid == self.permissions.uid
     }
 
-    /// Tells whether `caller` has every bit of `access`. Only one class of the mode applies.
+    /// Returns whether `caller` has every bit of `access`. Only one class of the mode applies.
     pub(super) fn permits(&self, caller: &Credentials, access: u16) -> bool {
         let Permissions { mode, uid, gid } = self.permissions;
         let shift = match (caller.uid == uid, is_member_or_root(caller, gid)) {
@@ -199,7 +199,7 @@ impl Model {
         })
     }
 
-    /// Tells whether `node` is an unused handle of the type and layout that `inode` requires.
+    /// Returns whether `node` is an unused handle of the type and layout that `inode` requires.
     pub(super) fn can_assign_node(&self, inode: &Inode, node: &Node) -> bool {
         let has_requested_type = match (&inode.contents, node) {
             (Contents::File { file, .. }, Node::File(handle)) => file.get_kind() == handle.kind,

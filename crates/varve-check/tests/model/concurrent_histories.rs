@@ -53,7 +53,7 @@ impl LossyNamespace {
         self.scenario.borrow().bug == Some(bug)
     }
 
-    /// Waits for a random delay with a long tail, and tells whether the message arrives.
+    /// Waits for a random delay with a long tail, and returns whether the message arrives.
     async fn send_message(&self) -> bool {
         let limit = if self.is_chosen(10) { 200 } else { 4 };
         let mut remaining_polls = self.random.borrow_mut().u32(..limit);

@@ -234,14 +234,3 @@ fn requested_layout_must_be_honoured() {
     let mkdir = Change::Mkdir { parent: get_root(), name: to_name("a"), mode: 0o755, layout };
     Builder::new().add_change((1, 2), mkdir, build_created(1)).assert_violation();
 }
-
-#[test]
-fn merging_allows_for_clock_error() {
-    let merge_with_error = |max_clock_error| {
-        let mut history = start_with_directory();
-        history.0.merge_history(Builder::new().add_lookup((10, 11), "a", None).0, max_clock_error);
-        history
-    };
-    merge_with_error(8).assert_pass();
-    merge_with_error(7).assert_violation();
-}

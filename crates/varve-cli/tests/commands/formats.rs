@@ -114,7 +114,7 @@ fn create_image(image_path: &Path) {
     run_lines(&cluster, &[&format!("touch {}", names.join(" ")), "ln -s ../a/large /b/symlink"]);
     copy_file(9_000_000, "/a/large");
     for server in 0..3 {
-        send_admin_request(&cluster, server, AdminRequest::OpenSnapshot);
+        send_admin_request(&cluster, server, AdminRequest::WriteCheckpoint);
     }
     copy_file(1000, "/a/moved");
     run_lines(&cluster, &["ln /a/large /striped/link", "chmod 640 /a/large", "rm /a/0"]);

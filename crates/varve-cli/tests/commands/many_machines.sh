@@ -19,7 +19,7 @@ for host in mds0 mds1 mds2 data0 compute; do
 done
 
 # Runs varve on the host $1, which has only its own copy of the cluster's files.
-run_on() {
+run_in_namespace() {
     VARVE_CONFIG=$PWD/$1/etc/cluster.toml ip netns exec "$1" "$program" "${@:2}"
 }
 
@@ -42,41 +42,41 @@ for host in mds0 mds1 mds2 data0; do
 done
 cp admin/{cluster.toml,client.pem} compute/etc
 for index in 0 1 2; do
-    run_on "mds$index" format --server "$index" --dir "mds$index/disk"
+    run_in_namespace "mds$index" format --server "$index" --dir "mds$index/disk"
 done
-run_on data0 format --data-server 0 --dir data0/disk
+run_in_namespace data0 format --data-server 0 --dir data0/disk
 
 # Servers with a wrong index, host, cluster or credential file.
 "$program" init --config other/cluster.toml --metadata-servers 10.77.0.1:7400
-expect_failure 1 "belongs to metadata server 0, not 1" run_on mds0 mds --server 1 --dir mds0/disk
-expect_failure 1 "0 to 2, not 3" run_on mds0 mds --server 3 --dir mds0/disk
-expect_failure 1 "10.77.0.1:7400" run_on mds1 mds --server 0 --dir mds0/disk
-expect_failure 1 "belongs to cluster" run_on mds0 mds --server 0 --dir mds0/disk --config other/cluster.toml
+expect_failure 1 "belongs to metadata server 0, not 1" run_in_namespace mds0 mds --server 1 --dir mds0/disk
+expect_failure 1 "0 to 2, not 3" run_in_namespace mds0 mds --server 3 --dir mds0/disk
+expect_failure 1 "10.77.0.1:7400" run_in_namespace mds1 mds --server 0 --dir mds0/disk
+expect_failure 1 "belongs to cluster" run_in_namespace mds0 mds --server 0 --dir mds0/disk --config other/cluster.toml
 cp admin/client.pem mds0/etc/server.pem
-expect_failure 1 "server credentials are required" run_on mds0 mds --server 0 --dir mds0/disk
+expect_failure 1 "server credentials are required" run_in_namespace mds0 mds --server 0 --dir mds0/disk
 cp admin/server.pem mds0/etc
 
 for index in 0 1 2; do
-    run_on "mds$index" mds --server "$index" --dir "mds$index/disk" &
+    run_in_namespace "mds$index" mds --server "$index" --dir "mds$index/disk" &
 done
-run_on data0 data --server 0 --dir data0/disk &
+run_in_namespace data0 data --server 0 --dir data0/disk &
 
-run_on compute mkdir --stripe-count 3 /scratch
-echo result | run_on compute cp - varve:/scratch/output
-[[ $(run_on compute cat /scratch/output) == result ]]
-run_on compute bench climate --processes 32 --clients 2 --threads 1 --duration 1
-run_on mds0 status --admin
-run_on mds0 fsck
+run_in_namespace compute mkdir --stripe-count 3 /scratch
+echo result | run_in_namespace compute cp - varve:/scratch/output
+[[ $(run_in_namespace compute cat /scratch/output) == result ]]
+run_in_namespace compute bench climate --processes 32 --clients 2 --threads 1 --duration 1
+run_in_namespace mds0 status --admin
+run_in_namespace mds0 fsck
 
 # Clients with an edited cluster file. $1 is a sed script.
 run_with_edit() {
     sed "$1" admin/cluster.toml >compute/etc/edited.toml
-    run_on compute "${@:2}" --config compute/etc/edited.toml
+    run_in_namespace compute "${@:2}" --config compute/etc/edited.toml
 }
 swap_addresses='s/0.1:7400/0.x:7400/; s/0.2:7400/0.1:7400/; s/0.x:7400/0.2:7400/'
 expect_failure 1 "the address belongs to metadata server" run_with_edit "$swap_addresses" ls /
 expect_failure 1 "expected 0123456789abcdef" run_with_edit 's/^cluster_id.*/cluster_id = "0123456789abcdef"/' ls /
 expect_failure 1 "not valid in this cluster" run_with_edit "s|client.pem|$PWD/other/client.pem|" ls /
 expect_failure 75 "10.77.0.3:7401" run_with_edit 's/0.3:7400/0.3:7401/' ls /scratch/output /scratch --timeout 2
-expect_failure 1 "server.pem" run_on compute ls / --admin
+expect_failure 1 "server.pem" run_in_namespace compute ls / --admin
 echo "All checks passed."

@@ -56,11 +56,11 @@ pub(crate) async fn check_writes_across_crashes(
     };
     let writers: Vec<_> = (0..WRITER_COUNT).map(start_writer).collect();
     let servers = cluster.list_servers().unwrap();
-    for victims in servers.chunks(1).chain([&servers[..]]) {
+    for killed_servers in servers.chunks(1).chain([&servers[..]]) {
         let target_count = file_count.load(Relaxed) + 20;
         wait_until("writers make progress", async || file_count.load(Relaxed) >= target_count)
             .await;
-        crash_servers(victims);
+        crash_servers(killed_servers);
         cluster.start_all().unwrap();
     }
     is_done.store(true, Relaxed);
@@ -89,13 +89,12 @@ async fn dead_data_server_fails_only_the_calls_that_need_it() {
     let short_timeout_client = client.with_timeout(SHORT_TIMEOUT);
     let file = client.open("/file", OpenOptions::READ).await.unwrap();
     let failing_file = short_timeout_client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
-    let victim = get_stripe_servers(&client, &file).await[1];
-    cluster.kill_server(victim).unwrap();
+    let killed_server = get_stripe_servers(&client, &file).await[1];
+    cluster.kill_server(killed_server).unwrap();
 
     assert_eq!(file.read_at(5, 10).await.unwrap(), expected[5..15]);
-    let names_victim =
-        |error| matches!(error, Error::DataUnavailable { server, .. } if server == victim.index);
-    assert!(names_victim(failing_file.read_at(MIB as u64, 10).await.unwrap_err()));
+    let names_killed_server = |error| matches!(error, Error::DataUnavailable { server, .. } if server == killed_server.index);
+    assert!(names_killed_server(failing_file.read_at(MIB as u64, 10).await.unwrap_err()));
     failing_file.write_at(2 * MIB as u64 - 1, b"kept").await.unwrap();
     assert!(failing_file.sync().await.unwrap_err().is_retryable());
     write_file(&client, "/new", &expected).await.unwrap();

@@ -70,11 +70,13 @@ async fn files_on_a_replaced_disk_are_listed_by_path() {
     write_file(&client, "/striped", &generate_bytes(1, 2 * MIB)).await.unwrap();
     write_file(&client, "/small", b"small").await.unwrap();
     let small = client.open("/small", OpenOptions::READ).await.unwrap();
-    let victim = get_stripe_servers(&client, &small).await[1];
-    cluster.kill_server(victim).unwrap();
-    cluster.run_command(["fsck", "--timeout", "5"]).expect_failure(75, &[&victim.to_string()]);
-    fs::remove_dir_all(cluster.get_server_directory(victim)).unwrap();
-    cluster.format_server(victim).unwrap();
+    let killed_server = get_stripe_servers(&client, &small).await[1];
+    cluster.kill_server(killed_server).unwrap();
+    cluster
+        .run_command(["fsck", "--timeout", "5"])
+        .expect_failure(75, &[&killed_server.to_string()]);
+    fs::remove_dir_all(cluster.get_server_directory(killed_server)).unwrap();
+    cluster.format_server(killed_server).unwrap();
     cluster.start_all().unwrap();
     assert_eq!(list_faults(&cluster, &[]), ["lost_data /striped"]);
     assert_eq!(read_contents(&small).await.unwrap(), b"small");

@@ -171,7 +171,7 @@ async fn open_checks_permissions_and_a_write_clears_setuid() {
     let cluster = start_cluster(1);
     let client = connect_client(&cluster).await;
     let create_user = |uid| client.with_credentials(Credentials::new(uid, uid, Vec::new()));
-    let (owner, stranger) = (create_user(1000), create_user(1001));
+    let (owner, other_user) = (create_user(1000), create_user(1001));
     let file = owner.create_and_open("/program", 0o4544).await.unwrap();
     file.write_at(0, b"abc").await.unwrap();
     let mut attributes = owner.stat("/program").await.unwrap();
@@ -181,8 +181,8 @@ async fn open_checks_permissions_and_a_write_clears_setuid() {
     assert_eq!(owner.stat("/program").await.unwrap().permissions.mode, 0o544);
     assert_eq!(owner.open("/program", OpenOptions::WRITE).await.unwrap_err(), Errno::EACCES);
     let truncating = OpenOptions { truncate: true, ..OpenOptions::READ };
-    assert_eq!(stranger.open("/program", truncating).await.unwrap_err(), Errno::EACCES);
-    let reader = stranger.open("/program", OpenOptions::READ).await.unwrap();
+    assert_eq!(other_user.open("/program", truncating).await.unwrap_err(), Errno::EACCES);
+    let reader = other_user.open("/program", OpenOptions::READ).await.unwrap();
     assert_eq!(reader.write_at(0, b"x").await.unwrap_err(), Errno::EBADF);
     assert_eq!(read_contents(&reader).await.unwrap(), b"abc");
 }

@@ -5,7 +5,7 @@ use varve_cluster::testing::CommandOutput;
 use crate::fixture::{MountedCluster, require_root};
 
 const MEMBER: &str = "setpriv --reuid 1001 --regid 1001 --groups 7,500";
-const STRANGER: &str = "setpriv --reuid 1002 --regid 1002 --clear-groups";
+const NON_MEMBER: &str = "setpriv --reuid 1002 --regid 1002 --clear-groups";
 
 fn start_shared_mounts() -> Option<MountedCluster> {
     require_root().then(MountedCluster::start)?
@@ -26,28 +26,29 @@ fn supplementary_groups_grant_access_and_cached_paths_deny_it() {
     mounts.run_script(&script);
     assert_eq!(mounts.run_script("stat -c %u:%g project/open/a project/b"), "1001:500\n1001:500\n");
     for script in ["cat project/open/a", "ls project", "cd project", "touch project/open/c"] {
-        expect_denial(&mounts, STRANGER, script, "Permission denied");
+        expect_denial(&mounts, NON_MEMBER, script, "Permission denied");
     }
 
     mounts.run_script(r#"chmod o+x "$SECOND/project""#);
-    assert_eq!(mounts.run_script(&format!("{STRANGER} cat project/open/a")), "result\n");
+    assert_eq!(mounts.run_script(&format!("{NON_MEMBER} cat project/open/a")), "result\n");
     mounts.run_script(r#"chmod o-x "$SECOND/project""#);
-    expect_denial(&mounts, STRANGER, "cat project/open/a", "Permission denied");
+    expect_denial(&mounts, NON_MEMBER, "cat project/open/a", "Permission denied");
 }
 
 #[test]
 fn file_modes_govern_open_truncate_execute_and_ownership() {
     let Some(mounts) = start_shared_mounts() else { return };
     mounts.run_script("install -o 1001 -g 500 -m 750 /bin/true program; install /bin/true public");
-    mounts.run_script(&format!("{MEMBER} ./program; chmod 711 public; {STRANGER} sh -c ./public"));
+    mounts
+        .run_script(&format!("{MEMBER} ./program; chmod 711 public; {NON_MEMBER} sh -c ./public"));
     for script in
         ["./program", "cat public", "echo >> public", ": > public", "truncate -s 0 public"]
     {
-        expect_denial(&mounts, STRANGER, script, "Permission denied");
+        expect_denial(&mounts, NON_MEMBER, script, "Permission denied");
     }
-    expect_denial(&mounts, STRANGER, "chmod 777 program", "Operation not permitted");
+    expect_denial(&mounts, NON_MEMBER, "chmod 777 program", "Operation not permitted");
     expect_denial(&mounts, MEMBER, "chgrp 501 program", "Operation not permitted");
-    mounts.run_script(&format!("{MEMBER} chgrp 7 program; {STRANGER} test ! -r public"));
+    mounts.run_script(&format!("{MEMBER} chgrp 7 program; {NON_MEMBER} test ! -r public"));
 }
 
 #[test]
@@ -55,18 +56,18 @@ fn the_mode_of_a_fifo_governs_its_open_but_not_its_metadata() {
     let Some(mounts) = start_shared_mounts() else { return };
     mounts.run_script("install -d -m 777 shared; mkfifo -m 644 shared/fifo");
     for script in [": <> shared/fifo", "dd of=shared/fifo oflag=nonblock count=0"] {
-        expect_denial(&mounts, STRANGER, script, "Permission denied");
+        expect_denial(&mounts, NON_MEMBER, script, "Permission denied");
     }
     let script = "dd if=fifo iflag=nonblock count=0; ls -l; mv fifo moved; rm -f moved";
-    mounts.run_script(&format!("cd shared; {STRANGER} sh -ec '{script}'"));
+    mounts.run_script(&format!("cd shared; {NON_MEMBER} sh -ec '{script}'"));
 }
 
 #[test]
 fn a_write_by_another_user_clears_the_setuid_bit() {
     let Some(mounts) = start_shared_mounts() else { return };
     let script = format!(
-        "install -m 6777 /dev/null file; {STRANGER} sh -c 'echo > file'; stat -c %a file
-        chmod 6777 file; {STRANGER} sh -c 'echo >> file'; stat -c %a file"
+        "install -m 6777 /dev/null file; {NON_MEMBER} sh -c 'echo > file'; stat -c %a file
+        chmod 6777 file; {NON_MEMBER} sh -c 'echo >> file'; stat -c %a file"
     );
     assert_eq!(mounts.run_script(&script), "777\n777\n");
 }

@@ -66,7 +66,7 @@ async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
     assert_eq!(client.run_change(create_file_change(parent, "new")).await, Err(Errno::ENOSPC));
     let mut admin = cluster.connect_admin(0).await;
     let checkpoint =
-        tokio::spawn(async move { admin.send_request(&AdminRequest::OpenSnapshot).await });
+        tokio::spawn(async move { admin.send_request(&AdminRequest::WriteCheckpoint).await });
     client.run_change(Change::Unlink { parent, name: create_name("old") }).await.unwrap();
     cluster.wait_for_status(0, |status| status.uptime_milliseconds > 500).await;
     assert!(!checkpoint.is_finished());

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use varve_net::{AdminRequest, AdminResponse};
+use varve_net::AdminRequest;
 use varve_proto::{Change, Errno};
 
 use crate::harness::{Cluster, create_file_change, create_name};
@@ -15,7 +15,7 @@ async fn changes_before_and_after_a_checkpoint_survive_a_restart() {
     for index in 0..100 {
         client.run_change(create_file_change(parent, &format!("file-{index}"))).await.unwrap();
     }
-    cluster.connect_admin(0).await.send_request(&AdminRequest::OpenSnapshot).await.unwrap();
+    cluster.connect_admin(0).await.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
     client.run_change(Change::Unlink { parent, name: create_name("file-0") }).await.unwrap();
     client.run_change(create_file_change(parent, "file-100")).await.unwrap();
 
@@ -55,27 +55,4 @@ async fn server_on_an_old_copy_of_its_disk_stops() {
     cluster.start_server(1);
     let error = format!("{:#}", cluster.take_server(1).wait_until_stopped().unwrap_err());
     assert!(error.contains("disk"), "{error}");
-}
-
-#[tokio::test]
-async fn snapshot_holds_earlier_changes_and_no_later_ones() {
-    let cluster = Cluster::start(1).await;
-    let (mut client, mut admin) = (cluster.connect_client(0).await, cluster.connect_admin(0).await);
-    let scan = AdminRequest::ScanSnapshot { start: Vec::new(), end: vec![0xff] };
-    assert!(admin.send_request(&scan).await.is_err());
-    let root = cluster.config.get_root();
-    client.run_change(create_file_change(root, "earlier-name")).await.unwrap();
-    admin.send_request(&AdminRequest::OpenSnapshot).await.unwrap();
-    client.run_change(create_file_change(root, "later-name")).await.unwrap();
-    cluster.connect_admin(0).await.send_request(&AdminRequest::OpenSnapshot).await.unwrap();
-
-    let AdminResponse::Page { pairs, next_start: None } = admin.send_request(&scan).await.unwrap()
-    else {
-        panic!("expected one page");
-    };
-    let text = format!(
-        "{:?}",
-        Vec::from_iter(pairs.iter().map(|(_, value)| value.escape_ascii().to_string()))
-    );
-    assert!(text.contains("earlier-name") && !text.contains("later-name"), "{text}");
 }
