@@ -25,6 +25,15 @@ changes were measured together, not one by one.
 
 Writing to `/dev/null` at a load of 41, `find` took 1.36 s.
 
+**The pipe was the bottleneck.** On 18 reserved cores, `du`, which reads every inode, was faster than a plain `find`. The
+workers took turns to write each directory's few lines into a 64 KiB pipe, and blocked their connections meanwhile. Now
+one thread merges the lines into writes of up to 256 KiB, and the pipe has 1 MiB. The two were measured together.
+
+| Three alternating runs, wall s | Workers write | One writer |
+|---|---|---|
+| `find` | 1.68, 1.53, 1.51 | 1.14, 0.89, 0.91 |
+| `find --older-than 1s` | 2.36, 2.15, 2.23 | 2.19, 1.61, 1.58 |
+
 **Not built.** Filters on attributes send one request per inode. A listing that carries the attributes of local inodes
 would save those requests, but not the servers' reads of the inodes.
 
