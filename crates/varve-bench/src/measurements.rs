@@ -72,6 +72,8 @@ pub(crate) struct Interval {
 pub(crate) struct OfferedOperations {
     pub(crate) count: u64,
     pub(crate) isolated_count: u64,
+    /// Mkdirs whose path is isolated, but for which the file system selected a faulty server.
+    pub(crate) misplaced_count: u64,
     pub(crate) isolated_latencies: Latencies<1>,
 }
 
@@ -146,6 +148,7 @@ impl Interval {
         self.isolated_count += other.isolated_count;
         self.offered.count += other.offered.count;
         self.offered.isolated_count += other.offered.isolated_count;
+        self.offered.misplaced_count += other.offered.misplaced_count;
         self.offered.isolated_latencies.merge_from(&other.offered.isolated_latencies);
     }
 }

@@ -55,6 +55,7 @@ pub(super) fn summarize_isolation(
     let before = IsolationSummary::new(measurements, 0.0, BASELINE_SECONDS);
     let during = IsolationSummary::new(measurements, start, end);
     let after_detection = IsolationSummary::new(measurements, start + 1.0, end);
+    let misplaced_count = measurements.sum_intervals(start + 1.0, end).0.offered.misplaced_count;
     vec![
         Figure::new("isolated_share_percent", during.share_percent),
         Figure::new("isolated_offered_per_second_before", before.offered_ops_per_second),
@@ -65,7 +66,11 @@ pub(super) fn summarize_isolation(
         Figure::new("isolated_p99_ms_before", before.p99_ms).with_maximum(20.0),
         Figure::new("isolated_p99_ms", after_detection.p99_ms).with_maximum(2.0 * before.p99_ms),
         Figure::new("job_starts_per_second_before", before.job_starts_per_second),
-        Figure::new("job_starts_per_second", after_detection.job_starts_per_second),
+        Figure::new("job_starts_per_second", after_detection.job_starts_per_second)
+            .with_minimum(0.9 * before.job_starts_per_second),
+        // These are not isolated, so no other figure would show them.
+        Figure::from_count("directories_placed_on_faulty_server", misplaced_count)
+            .with_maximum(0.0),
     ]
 }
 

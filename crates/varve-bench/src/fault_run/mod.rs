@@ -19,7 +19,7 @@ use crate::backend::{DEFAULT_TIMEOUT, Target};
 use crate::load::{LoadPlan, LoadRun};
 use crate::measurements::Measurements;
 use crate::names::generate_seed;
-use crate::report::print_report;
+use crate::report::{compute_ratio, print_report};
 use crate::testbed::{Testbed, TestbedArgs};
 use crate::threads::choose_thread_count;
 use crate::workloads::{Climate, Insertion, InsertionKind};
@@ -129,7 +129,7 @@ pub fn run_fault_scenario(args: FaultRunArgs) -> anyhow::Result<()> {
 impl Experiment<'_> {
     fn run_scenario(&self) -> anyhow::Result<Findings> {
         self.create_target().select_servers(&[self.args.server])?;
-        let findings = match self.args.scenario {
+        let (measurements, mut figures) = match self.args.scenario {
             Scenario::Crashes { count, workload } => crashes::run_crashes(self, count, workload),
             Scenario::Pause => slow_server::run_pause(self),
             Scenario::SlowDisk => slow_server::run_slow_disk(self),
@@ -142,7 +142,12 @@ impl Experiment<'_> {
             Scenario::DeadServer => dead_server::run_dead_server(self),
         }?;
         self.testbed.verify_cluster()?;
-        Ok(findings)
+        // Targets are relative to the baseline, so an overloaded one would make them easy.
+        let (baseline, seconds) = measurements.sum_intervals(0.0, BASELINE_SECONDS);
+        let rate = compute_ratio(baseline.cross_server_count, seconds);
+        let figure = Figure::new("cross_server_operations_per_second_before", rate);
+        figures.insert(0, figure.with_minimum(0.95 * self.args.rate));
+        Ok((measurements, figures))
     }
 
     fn create_target(&self) -> Target {

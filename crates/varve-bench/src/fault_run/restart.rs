@@ -8,7 +8,7 @@ use super::figures::Figure;
 use super::{BASELINE_SECONDS, Experiment, Findings, ScenarioLoad, WorkloadName};
 use crate::clock::to_seconds;
 use crate::measurements::{INTERVAL, Measurements};
-use crate::report::compute_ratio;
+use crate::report::{IsolationSummary, compute_ratio};
 use crate::testbed::POLL_INTERVAL;
 
 const DEFAULT_COUNTS: (usize, usize) = (40_000, 1000);
@@ -16,7 +16,7 @@ const WITHHOLDING_TIMEOUT_SECONDS: f64 = 30.0;
 /// Load after the restart.
 const OBSERVATION_SECONDS: f64 = 6.0;
 /// The rate is averaged over this long, so that one slow interval does not count as a failure.
-const RATE_WINDOW_SECONDS: f64 = 1.0;
+const RATE_WINDOW_SECONDS: f64 = 0.5;
 
 /// Processes wait for the restarting server, so that all of them resend at once. Only operations
 /// that need one of `dead_servers` continue in the background.
@@ -49,9 +49,9 @@ pub(super) fn run_restart(
     let measurements = load.finish_load()?;
 
     let baseline_rate = get_rate(&measurements, baseline);
-    let (recovery_time, lowest_rate) = find_recovery(&measurements, start, 0.9 * baseline_rate);
-    let lowest_percent = 100.0 * compute_ratio(lowest_rate as u64, baseline_rate);
-    let figures = vec![
+    let recovery = find_recovery(&measurements, start, 0.9 * baseline_rate);
+    let lowest_percent = 100.0 * compute_ratio(recovery.lowest_rate as u64, baseline_rate);
+    let mut figures = vec![
         Figure::new("operations_per_second_before", baseline_rate),
         Figure::new(
             "operations_per_second_just_before_start",
@@ -59,10 +59,16 @@ pub(super) fn run_restart(
         ),
         Figure::from_count("in_doubt_at_start", replayed_count).with_minimum(in_doubt_count as f64),
         Figure::new("seconds_until_first_answer", answer_seconds).with_maximum(1.0),
-        Figure::new("seconds_until_90_percent_of_rate", recovery_time - start).with_maximum(2.0),
-        Figure::new("lowest_percent_of_rate_afterwards", lowest_percent).with_minimum(90.0),
+        Figure::new("seconds_until_90_percent_first_reached", recovery.first_time - start),
+        Figure::new("lowest_percent_of_rate_afterwards", lowest_percent),
+        Figure::new("seconds_until_90_percent_of_rate", recovery.lasting_time - start)
+            .with_maximum(2.0),
         Figure::from_count("in_doubt_at_end_of_load", remaining_count),
     ];
+    if !dead_servers.is_empty() {
+        let percent = IsolationSummary::new(&measurements, baseline.0, baseline.1).completed_percent;
+        figures.push(Figure::new("isolated_completed_percent_before", percent).with_minimum(95.0));
+    }
     Ok((measurements, figures))
 }
 
@@ -97,19 +103,37 @@ fn get_rate(measurements: &Measurements, (start, end): (f64, f64)) -> f64 {
     compute_ratio(count, seconds)
 }
 
-/// Returns the end of the first interval after `start` that reaches `rate`, as does the window of
-/// `RATE_WINDOW_SECONDS` that it begins, and the lowest rate of any window from there on. The
-/// second shows a stall that follows the burst of resent requests.
-fn find_recovery(measurements: &Measurements, start: f64, rate: f64) -> (f64, f64) {
+/// Each time is the end of an interval that reaches the required rate, as does the window that it
+/// begins. It is infinite if there is none.
+#[derive(Debug, PartialEq)]
+struct Recovery {
+    first_time: f64,
+    /// The lowest rate of any window from `first_time` on.
+    lowest_rate: f64,
+    /// No later window is below the rate, so a burst of resent requests cannot hide a stall.
+    lasting_time: f64,
+}
+
+fn find_recovery(measurements: &Measurements, start: f64, rate: f64) -> Recovery {
     let step = to_seconds(INTERVAL);
     let last_time = measurements.duration_seconds - RATE_WINDOW_SECONDS - step;
     let indexes = (start / step).ceil() as usize..(last_time / step) as usize;
+    let times = indexes.map(|index| index as f64 * step);
     let get_window_rate = |time: f64| get_rate(measurements, (time, time + RATE_WINDOW_SECONDS));
-    let times = indexes.map(|index| index as f64 * step).skip_while(|time| {
+    let is_below = |time: &f64| {
         get_rate(measurements, (*time, time + step)).min(get_window_rate(*time)) < rate
-    });
-    let recovery_time = times.clone().next().map_or(f64::INFINITY, |time| time + step);
-    (recovery_time, times.map(get_window_rate).reduce(f64::min).unwrap_or(0.0))
+    };
+    let find_time_after = |bound: f64| {
+        let time = times.clone().find(|time| *time > bound && !is_below(time));
+        time.map_or(f64::INFINITY, |time| time + step)
+    };
+    let last_dip = times.clone().rfind(|time| get_window_rate(*time) < rate);
+    let window_rates = times.clone().skip_while(is_below).map(get_window_rate);
+    Recovery {
+        first_time: find_time_after(f64::NEG_INFINITY),
+        lowest_rate: window_rates.reduce(f64::min).unwrap_or(0.0),
+        lasting_time: find_time_after(last_dip.unwrap_or(f64::NEG_INFINITY)),
+    }
 }
 
 #[cfg(test)]
@@ -132,13 +156,26 @@ mod tests {
         }
     }
 
+    /// Returns the first time, the lowest rate and the lasting time, in tenths.
+    fn summarize_recovery(phases: &[(usize, u64)]) -> [f64; 3] {
+        let recovery = find_recovery(&create_measurements(phases), 0.5, 90.0);
+        [recovery.first_time, recovery.lowest_rate, recovery.lasting_time]
+            .map(|value| (value * 10.0).round() / 10.0)
+    }
+
     #[test]
-    fn recovery_needs_a_full_window_and_reports_a_later_stall() {
-        let steady = create_measurements(&[(10, 0), (1, 20), (11, 0), (40, 10)]);
-        let (time, lowest_rate) = find_recovery(&steady, 0.5, 90.0);
-        assert!((time - 2.3).abs() < 1e-9 && (lowest_rate - 100.0).abs() < 1e-9, "{time}");
-        assert_eq!(find_recovery(&steady, 0.5, 110.0), (f64::INFINITY, 0.0));
-        let stalled = create_measurements(&[(10, 0), (2, 100), (12, 0), (30, 10)]);
-        assert_eq!(find_recovery(&stalled, 0.5, 90.0).1, 0.0);
+    fn short_burst_is_no_recovery() {
+        assert_eq!(summarize_recovery(&[(10, 0), (1, 20), (11, 0), (40, 10)]), [2.3, 100.0, 2.3]);
+    }
+
+    #[test]
+    fn recovery_lasts_only_from_the_end_of_the_last_dip() {
+        assert_eq!(summarize_recovery(&[(10, 0), (2, 100), (12, 0), (30, 10)]), [1.1, 0.0, 2.5]);
+        assert_eq!(summarize_recovery(&[(10, 0), (20, 10), (5, 8), (30, 10)]), [1.1, 80.0, 3.6]);
+    }
+
+    #[test]
+    fn rate_that_ends_low_has_not_recovered() {
+        assert_eq!(summarize_recovery(&[(10, 0), (30, 10), (10, 8)])[2], f64::INFINITY);
     }
 }

@@ -259,7 +259,10 @@ impl Process {
             let answer = result.map_err(|error| self.fail_run(error))?;
             let reply = self.executor.check_answer(request, expected, answer)?;
             let is_isolated = !matches!(reply.node, Some(Node::Directory(new)) if !avoids_faulty_servers(new.servers));
-            worker.count_offered(timing.1, (0, is_isolated.into()));
+            worker.update_offered(timing.1, |offered| {
+                offered.isolated_count += u64::from(is_isolated);
+                offered.misplaced_count += u64::from(!is_isolated);
+            });
             worker.update_cross_server_fraction(reply.participant_count >= 2);
             self.executor.record_reply(timing, &reply, is_isolated);
             return Ok(reply);
