@@ -24,3 +24,6 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | Two mounts that made the same rename could both report success ([mount-kernel-caching.md](mount-kernel-caching.md)). | Review | The second lookup gives ESTALE, and the kernel walks again. | `only_one_of_two_identical_renames_succeeds` in `crates/varve-cli/tests/mount/coherence.rs`, which depends on timing |
 | Opening a file that another node kept replacing could give ESTALE. | Review | The hold counts from the lookup. | `a_file_that_another_mount_keeps_replacing_can_always_be_read` in `crates/varve-cli/tests/mount/coherence.rs`, which also passed once before the fix |
 | Through a mount, any user could open a FIFO, whatever its mode. | Trying it | The lookup checks the mode. | `the_mode_of_a_fifo_governs_its_open_but_not_its_metadata` in `crates/varve-cli/tests/mount/permissions.rs` |
+| A call that a responsive coordinator could not decide, because two of its other acceptors were dead, outlasted `unreachable_timeout`. A mount waited until a server returned. | Review | The call fails 5 s after that timeout, once a later probe has been answered. | `call_that_a_responsive_server_never_answers_fails_after_the_unreachable_timeout` in `crates/varve-client/tests/engine/failures.rs` |
+| One request on slot 65,535 made its session allocate all lower slots, in memory and in every checkpoint. | Review | Slots are in a map. | `highest_slot_takes_no_more_space_than_the_first` in `crates/varve-core/src/session.rs` |
+| A directory read that an undecidable transaction blocked named a healthy server. | Review | A stripe's response names an unreachable participant of its oldest transaction. | `read_of_a_directory_with_an_undecidable_transaction_names_the_dead_server` |

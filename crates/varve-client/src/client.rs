@@ -19,7 +19,8 @@ pub struct ClientOptions {
     /// How long a call retries; `None` is forever. [`Client::with_timeout`] overrides it.
     pub timeout: Option<Duration>,
     /// If set, a call fails at once when the server that blocks it has been unreachable for this
-    /// long, and fails when servers have refused it for this long.
+    /// long. It also fails when servers have refused it for this long, or when a responsive server
+    /// has left it unanswered for 5 s longer than this.
     pub unreachable_timeout: Option<Duration>,
     /// How long a connection attempt, or a probe of a silent server, may go unanswered before the
     /// connection is replaced.

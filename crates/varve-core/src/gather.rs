@@ -73,10 +73,10 @@ fn find_median(durations: impl Iterator<Item = Duration>) -> Duration {
 }
 
 impl Gather {
-    /// Returns the oldest pending transaction's age and server, if there is one.
+    /// Returns the oldest pending transaction's age and the server to blame, if there is one.
     fn find_oldest_pending(&self) -> Option<(Duration, ServerId)> {
-        let ages = self.responses.iter().filter_map(|(server, _, response)| match response {
-            StripeResponse::Version { pending_age, .. } => Some(((*pending_age)?, *server)),
+        let ages = self.responses.iter().filter_map(|(_, _, response)| match response {
+            StripeResponse::Version { pending, .. } => *pending,
             _ => None,
         });
         ages.max()
@@ -235,11 +235,12 @@ impl Server {
             StripeResponse::Contents(_) => is_collect,
             _ => false,
         };
-        let failed = gather
-            .responses
-            .iter()
-            .find(|(_, _, response)| !is_expected(response))
-            .map(|response| response.0);
+        let failed = gather.responses.iter().find(|(_, _, response)| !is_expected(response)).map(
+            |(sender, _, response)| match response {
+                StripeResponse::Busy { server } => *server,
+                _ => *sender,
+            },
+        );
         if gather.phase == Phase::Freeze {
             gather.freeze_duration = self.now.monotonic - gather.round_start;
         }

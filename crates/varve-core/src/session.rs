@@ -18,7 +18,8 @@ struct Slot {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Session {
-    slots: Vec<Slot>,
+    /// A map, so that memory follows the slots in use and not the highest index.
+    slots: FxHashMap<u32, Slot>,
     /// A restart resets it, so sessions age only while the server is serving.
     #[serde(skip)]
     last_use: MonotonicTime,
@@ -52,8 +53,7 @@ impl Sessions {
             return Some(Err(Refusal::Expired));
         };
         session.last_use = now;
-        let slot =
-            session.slots.get(id.slot as usize).filter(|slot| slot.sequence >= id.sequence)?;
+        let slot = session.slots.get(&id.slot).filter(|slot| slot.sequence >= id.sequence)?;
         Some(match slot.stored.filter(|_| slot.sequence == id.sequence) {
             Some((stored_digest, reply)) if stored_digest == digest => Ok(reply),
             Some(_) => Err(Refusal::ArgumentMismatch),
@@ -65,11 +65,7 @@ impl Sessions {
     #[inline]
     pub(crate) fn store_reply(&mut self, id: RequestId, stored: Option<(u64, ChangeReply)>) {
         let Some(session) = self.sessions.get_mut(&id.session) else { return };
-        let index = id.slot as usize;
-        if index >= session.slots.len() {
-            session.slots.resize_with(index + 1, Slot::default);
-        }
-        let slot = &mut session.slots[index];
+        let slot = session.slots.entry(id.slot).or_default();
         if id.sequence > slot.sequence || (id.sequence == slot.sequence && stored.is_none()) {
             *slot = Slot { sequence: id.sequence, stored };
         }
@@ -77,7 +73,7 @@ impl Sessions {
 
     pub(crate) fn insert_session(&mut self, id: SessionId, now: MonotonicTime) {
         self.last_id = id.0;
-        self.sessions.insert(id, Session { slots: Vec::new(), last_use: now });
+        self.sessions.insert(id, Session { slots: FxHashMap::default(), last_use: now });
     }
 
     pub(crate) fn remove_session(&mut self, id: SessionId) {
@@ -151,5 +147,24 @@ impl Server {
             record_mark("session_expired");
             self.close_session(id);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use varve_proto::codec::encode_value;
+
+    use super::*;
+
+    #[test]
+    fn highest_slot_takes_no_more_space_than_the_first() {
+        let (session, now) = (SessionId(1), MonotonicTime::default());
+        let id = RequestId { session, slot: MAX_SLOT_COUNT - 1, sequence: 1 };
+        let mut sessions = Sessions::default();
+        sessions.insert_session(session, now);
+        sessions.store_reply(id, None);
+        assert!(encode_value(&sessions).len() < 32);
+        assert_eq!(sessions.find_answer(id, 0, now), Some(Err(Refusal::Expired)));
+        assert_eq!(sessions.find_answer(RequestId { slot: 0, ..id }, 0, now), None);
     }
 }

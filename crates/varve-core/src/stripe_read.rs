@@ -47,13 +47,15 @@ pub struct StripeContents {
 pub enum StripeResponse {
     Version {
         version: u64,
-        /// Age of the oldest pending transaction.
-        pending_age: Option<Duration>,
+        /// The age of the oldest pending transaction, and the server to blame for it.
+        pending: Option<(Duration, ServerId)>,
         typical_lock_time: Duration,
     },
     Contents(Box<StripeContents>),
-    /// The stripe has changed or is locked.
-    Busy,
+    /// The stripe has changed or is locked, for which `server` is to blame.
+    Busy {
+        server: ServerId,
+    },
     Failed(Errno),
 }
 
@@ -101,7 +103,8 @@ impl Server {
         if let Some(conflict) = self.locks.find_conflict(&locks, self.now.monotonic) {
             let deadline = task.deadline;
             if self.now.monotonic >= deadline {
-                return self.send_stripe_response(&task, StripeResponse::Busy);
+                let server = self.find_stripe_blocker(directory.inode);
+                return self.send_stripe_response(&task, StripeResponse::Busy { server });
             }
             return self.wait_for_lock(Task::Stripe(Box::new(task)), &conflict, deadline);
         }
@@ -125,10 +128,12 @@ impl Server {
                     task.reader == self.id,
                 )))
             }
-            StripeOperation::Collect { .. } => StripeResponse::Busy,
+            StripeOperation::Collect { .. } => {
+                StripeResponse::Busy { server: self.find_stripe_blocker(directory.inode) }
+            }
             _ => StripeResponse::Version {
                 version,
-                pending_age,
+                pending: pending_age.map(|age| (age, self.find_stripe_blocker(directory.inode))),
                 typical_lock_time: self.typical_lock_time,
             },
         };
@@ -156,10 +161,16 @@ impl Server {
         Some(self.now.monotonic - holder.since)
     }
 
+    /// Returns an unreachable participant of the stripe's oldest transaction, or else this server.
+    fn find_stripe_blocker(&mut self, directory: InodeId) -> ServerId {
+        let holder = self.locks.get_first_holder(get_inode_lock(directory));
+        holder.and_then(|holder| self.find_unreachable_participant(holder.id)).unwrap_or(self.id)
+    }
+
     fn send_stripe_response(&mut self, task: &StripeTask, response: StripeResponse) {
         let release = match response {
             // A version is only ever compared, and one that a crash undid never returns.
-            StripeResponse::Version { .. } | StripeResponse::Busy => Release::Now,
+            StripeResponse::Version { .. } | StripeResponse::Busy { .. } => Release::Now,
             _ => self.get_read_release(&get_stripe_locks(
                 task.request.directory.inode,
                 LockMode::Shared,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_namespace::StoreKey;
-use varve_proto::{InodeId, MonotonicTime, ServerId};
+use varve_proto::{InodeId, MonotonicTime, ServerId, TransactionId};
 use varve_txn::{Conflict, LockKey, LockMode, WaiterId};
 
 use crate::coordinator::ChangeTask;
@@ -175,11 +175,13 @@ impl Server {
         if !is_late && !is_stuck {
             return None;
         }
-        let participants =
-            self.engine.get_prepared(holder.id).map(|prepared| prepared.record.header.participants);
-        let unreachable = participants
-            .and_then(|participants| (participants - self.membership.reachable).get_first());
-        unreachable.or(is_late.then_some(self.id))
+        self.find_unreachable_participant(holder.id).or(is_late.then_some(self.id))
+    }
+
+    /// Returns `None` also if transaction `id` is not prepared here.
+    pub(crate) fn find_unreachable_participant(&mut self, id: TransactionId) -> Option<ServerId> {
+        let participants = self.engine.get_prepared(id)?.record.header.participants;
+        (participants - self.membership.reachable).get_first()
     }
 
     /// Suspends `task` until `key` has been read from the store.

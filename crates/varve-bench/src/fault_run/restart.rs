@@ -66,7 +66,8 @@ pub(super) fn run_restart(
         Figure::from_count("in_doubt_at_end_of_load", remaining_count),
     ];
     if !dead_servers.is_empty() {
-        let percent = IsolationSummary::new(&measurements, baseline.0, baseline.1).completed_percent;
+        let percent =
+            IsolationSummary::new(&measurements, baseline.0, baseline.1).completed_percent;
         figures.push(Figure::new("isolated_completed_percent_before", percent).with_minimum(95.0));
     }
     Ok((measurements, figures))

@@ -145,7 +145,11 @@ impl Worker {
         });
     }
 
-    pub(super) fn update_offered(&self, time: Nanoseconds, update: impl FnOnce(&mut OfferedOperations)) {
+    pub(super) fn update_offered(
+        &self,
+        time: Nanoseconds,
+        update: impl FnOnce(&mut OfferedOperations),
+    ) {
         if let Some(index) = self.get_interval_index(time) {
             update(get_or_extend(&mut self.offered.borrow_mut(), index));
         }

@@ -68,6 +68,8 @@ pub(super) struct Call {
     pub(super) queued_on: ServerSet,
     /// The servers whose current connection carries an unanswered copy.
     pub(super) sent_on: ServerSet,
+    /// While `sent_on` is not empty: when a responsive server is no longer expected to answer.
+    pub(super) reply_deadline: MonotonicTime,
     /// A connection ended with an unanswered copy.
     pub(super) has_lost_copy: bool,
     /// When to send a copy to each server that has none.
@@ -149,6 +151,11 @@ impl Call {
         matches!(self.progress, Progress::Waiting(_))
     }
 
+    /// Returns when the call is next checked for a timeout.
+    pub(super) fn get_next_deadline(&self) -> MonotonicTime {
+        if self.sent_on.is_empty() { self.deadline } else { self.deadline.min(self.reply_deadline) }
+    }
+
     /// Returns whether some copy of a change may have been applied, or may still be.
     pub(super) fn is_outcome_unknown(&self) -> bool {
         let has_unanswered_copy = self.has_lost_copy || !self.sent_on.is_empty();
@@ -189,6 +196,7 @@ impl<E: Deref<Target = Engine>> PendingCall<E> {
             servers,
             queued_on: ServerSet::EMPTY,
             sent_on: ServerSet::EMPTY,
+            reply_deadline: MonotonicTime::NEVER,
             has_lost_copy: false,
             retry_time: MonotonicTime::NEVER,
             grant_time: None,
@@ -249,10 +257,7 @@ impl State {
             self.fail_call(index);
             return index;
         }
-        if deadline < self.next_call_deadline {
-            self.next_call_deadline = deadline;
-            self.schedule_tick(deadline);
-        }
+        self.schedule_call_deadline(deadline);
         let mut server = servers.get_first().expect("the set is not empty");
         if servers.len() > 1 {
             let responsive = servers.iter().filter(|&server| !self.is_suspect(server));

@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use varve_proto::limits::LEASE_TERM;
 use varve_proto::{MonotonicTime, ServerId, ServerSet};
 
-use super::call::Refusals;
+use super::call::{Call, Refusals};
 use super::connection::{Link, SUSPICION_DELAY};
 use super::{Phase, State};
 
@@ -15,6 +16,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_BLOCKED_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The refusal count from which the client watches the blocking server itself.
 const PROBE_REFUSAL_COUNT: u32 = 4;
+/// Above the time for which a healthy server lets a request wait for locks, leases and recovery.
+const MAX_SERVICE_TIME: Duration = Duration::from_secs(5);
 /// Minimum interval between scans of all calls, and so the precision of timeouts.
 const DEADLINE_SCAN_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -54,6 +57,33 @@ impl State {
             (self.config.options.unreachable_timeout?, &self.servers[id.to_index()]);
         let is_pending = server.is_suspect && !self.failed_servers.contains(id);
         server.silence_start.filter(|_| is_pending).map(|start| start + timeout)
+    }
+
+    #[inline]
+    pub(super) fn schedule_call_deadline(&mut self, deadline: MonotonicTime) {
+        if deadline < self.next_call_deadline {
+            self.next_call_deadline = deadline;
+            self.schedule_tick(deadline);
+        }
+    }
+
+    /// Limits the wait for the reply to the call `index`, which was sent at `now`. A coordinator
+    /// that cannot decide a transaction answers probes, but not the transaction's request.
+    #[inline]
+    pub(super) fn set_reply_deadline(&mut self, index: usize, now: MonotonicTime) {
+        let Some(timeout) = self.config.options.unreachable_timeout else { return };
+        let deadline = now + MAX_SERVICE_TIME + timeout;
+        self.calls[index].reply_deadline = deadline;
+        self.schedule_call_deadline(deadline);
+    }
+
+    /// Returns whether a server has passed over the call `index` for a probe that was sent after
+    /// its `reply_deadline`. Time alone would not do: this process may have been paused.
+    fn confirm_missing_reply(&mut self, index: usize, now: MonotonicTime) -> bool {
+        let call = &self.calls[index];
+        let (servers, lease_expiry) = (call.sent_on, call.reply_deadline + LEASE_TERM);
+        servers.iter().for_each(|id| self.send_probe(id, now));
+        servers.iter().any(|id| self.servers[id.to_index()].lease_expiry >= lease_expiry)
     }
 
     pub(super) fn set_retry_time(&mut self, index: usize, time: MonotonicTime) {
@@ -173,13 +203,18 @@ impl State {
 
     fn fail_overdue_calls(&mut self, now: MonotonicTime) {
         let failed_servers = self.failed_servers;
-        for index in self.find_waiting_calls(|call| {
-            now >= call.deadline || failed_servers.contains_all(call.servers)
-        }) {
-            self.fail_call(index);
+        let is_final =
+            |call: &Call| now >= call.deadline || failed_servers.contains_all(call.servers);
+        for index in
+            self.find_waiting_calls(|call| is_final(call) || now >= call.get_next_deadline())
+        {
+            if is_final(&self.calls[index]) || self.confirm_missing_reply(index, now) {
+                self.fail_call(index);
+            }
         }
         let waiting = self.calls.iter().filter(|(_, call)| call.is_waiting());
-        let earliest = waiting.map(|(_, call)| call.deadline).min().unwrap_or(MonotonicTime::NEVER);
+        let earliest =
+            waiting.map(|(_, call)| call.get_next_deadline()).min().unwrap_or(MonotonicTime::NEVER);
         self.next_call_deadline = earliest.max(now + DEADLINE_SCAN_INTERVAL);
     }
 

@@ -123,6 +123,7 @@ impl State {
         call.sent_on.insert(id);
         server.unanswered_count += 1;
         self.counters.sent_request_count += 1;
+        self.set_reply_deadline(index, now);
         if let Some((directory, name_hash)) = released_entry {
             self.revoke_entries(directory, Some(name_hash));
         }

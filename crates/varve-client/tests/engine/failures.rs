@@ -140,6 +140,28 @@ fn calls_fail_at_once_after_the_unreachable_timeout_until_the_server_returns() {
 }
 
 #[test]
+fn call_that_a_responsive_server_never_answers_fails_after_the_unreachable_timeout() {
+    let mut harness = create_mount_harness();
+    let mut task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    harness.advance_milliseconds(14_900);
+    assert!(!task.is_finished());
+    harness.advance_milliseconds(200);
+    assert!(matches!(task.take_output(), Err(Error::OutcomeUnknown { server: ServerId(2), .. })));
+}
+
+#[test]
+fn pause_of_the_client_is_not_taken_for_a_missing_reply() {
+    let mut harness = create_mount_harness();
+    let task = harness.start_change(create_unlink(2));
+    let (tag, _) = harness.expect_change(2);
+    harness.skip_time(Duration::from_secs(60));
+    harness.engine.handle_tick();
+    harness.send_done(2, tag);
+    assert!(task.take_output().is_ok());
+}
+
+#[test]
 fn blocked_call_retries_slowly_until_its_blocker_returns() {
     let mut harness = Harness::new();
     harness.down.insert(ServerId(3));

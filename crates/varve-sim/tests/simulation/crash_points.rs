@@ -56,6 +56,10 @@ fn run_with_crash(
     first_result.is_some()
 }
 
+fn select_servers(bits: u8) -> ServerSet {
+    (0..SERVER_COUNT as u8).filter(|index| bits >> index & 1 == 1).map(ServerId).collect()
+}
+
 fn check_all_crash_points(setup: Setup, expected_participant_count: u8) {
     let mut cluster = start_cluster(SERVER_COUNT);
     let change = setup(&mut cluster);
@@ -66,8 +70,7 @@ fn check_all_crash_points(setup: Setup, expected_participant_count: u8) {
     assert_ne!(trees[0], trees[1]);
 
     for bits in 1..1 << SERVER_COUNT {
-        let crashed =
-            (0..SERVER_COUNT as u8).filter(|index| bits >> index & 1 == 1).map(ServerId).collect();
+        let crashed = select_servers(bits);
         let late_crashes =
             (0..).filter(|&event_count| run_with_crash(setup, event_count, crashed, &trees));
         late_crashes.take(TAIL_EVENT_COUNT).for_each(drop);
@@ -153,4 +156,26 @@ fn create_in_the_replicated_root_is_atomic() {
         build_create(varve_proto::DirectoryHandle::create_root(SERVER_COUNT), create_name("file"))
     };
     check_all_crash_points(setup, 2);
+}
+
+/// Each step depends on the last, whose outcome may not be durable yet, and has another coordinator.
+#[test]
+fn chain_of_acknowledged_operations_survives_power_loss_on_every_subset() {
+    for (bits, step_count) in (1..1 << SERVER_COUNT).flat_map(|bits| [2, 3, 4].map(|n| (bits, n))) {
+        let mut cluster = start_cluster(SERVER_COUNT);
+        let directories =
+            [0, 1, 2, 3].map(|index| cluster.create_directory(&format!("/{index}"), &[index]));
+        cluster.run_change(build_mkdir(directories[0], "moved", &[1, 2])).unwrap();
+        for pair in directories[..step_count].windows(2) {
+            cluster.run_change(build_rename((pair[0], "moved"), (pair[1], "moved"))).unwrap();
+        }
+        cluster.run_change(build_create(directories[step_count - 1], create_name("last"))).unwrap();
+        for id in select_servers(bits).iter() {
+            cluster.apply_fault(Fault::CutPower(id));
+        }
+        cluster.finish_scenario();
+        let paths: Vec<_> = cluster.read_tree().into_keys().filter(|path| path.len() > 2).collect();
+        let expected = ["last", "moved"].map(|name| format!("/{}/{name}", step_count - 1));
+        assert_eq!(paths, expected, "power loss on {:?}", select_servers(bits));
+    }
 }

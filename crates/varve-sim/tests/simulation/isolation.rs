@@ -175,7 +175,7 @@ fn connection_that_breaks_in_a_batch_applies_each_operation_once() {
     for (first, second) in pairs {
         for event_count in 0.. {
             let mut config = ClusterConfig::new(3, event_count as u64);
-            config.settings.frame_bytes = 1000;
+            config.settings.frame_bytes = 500;
             let mut cluster = Cluster::start_cluster(config);
             let parent = cluster.create_directory("/links", &[0]);
             cluster.create_directory("/files", &[1]);

@@ -93,3 +93,23 @@ fn grant_that_a_revocation_overtakes_is_not_cached() {
     cluster.finish_task(&lookup).unwrap();
     assert!(!is_cached(&mut cluster, parent));
 }
+
+#[test]
+fn rename_over_a_directory_revokes_both_cached_entries_in_every_placement() {
+    let mut cluster = start_cluster(4);
+    for placement in 0..=u8::MAX {
+        let paths = ["source", "source/old", "target", "target/new"]
+            .map(|path| format!("/{placement}-{path}"));
+        let [source, moved, target, _] = [0, 1, 2, 3]
+            .map(|index| cluster.create_directory(&paths[index], &[placement >> (2 * index) & 3]));
+        let resolve_paths = |cluster: &mut varve_sim::Cluster| {
+            [&paths[1], &paths[3]].map(String::clone).map(|path| {
+                cluster.run_task(1, async move |client| client.resolve_directory(path).await)
+            })
+        };
+        assert!(resolve_paths(&mut cluster).iter().all(Result::is_ok));
+        cluster.run_change(build_rename((source, "old"), (target, "new"))).unwrap();
+        assert_eq!(resolve_paths(&mut cluster), [Err(Errno::ENOENT.into()), Ok(moved)]);
+    }
+    cluster.finish_scenario();
+}

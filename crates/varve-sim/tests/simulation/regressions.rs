@@ -299,3 +299,24 @@ fn participant_that_defers_to_a_late_ballot_still_asks_for_the_outcome() {
     }
     assert_eq!(cluster.get_status(ServerId(3)).locked_key_count, 0);
 }
+
+#[test]
+fn read_of_a_directory_with_an_undecidable_transaction_names_the_dead_server() {
+    for stripe_servers in [&[1][..], &[0, 1]] {
+        let mut cluster = start_cluster(4);
+        let parent = cluster.create_directory("/parent", stripe_servers);
+        let name = find_name(parent, 1, "stuck").to_string();
+        cluster.wait_until_settled();
+        let dead_servers = collect_servers(&[2, 3]);
+        dead_servers.iter().for_each(|id| cluster.apply_fault(Fault::PauseServer(id)));
+        cluster.spawn_change(build_mkdir(parent, &name, &[2, 3]));
+        cluster.run_for(MILLISECOND * 20);
+        dead_servers.iter().for_each(|id| cluster.apply_fault(Fault::KillServer(id)));
+
+        let result = cluster.run_task(1, async move |client| {
+            client.with_timeout(Some(SECOND * 5)).read_directory_of(parent).await.map(drop)
+        });
+        assert_eq!(result.unwrap_err().get_server(), Some(ServerId(2)));
+        cluster.finish_scenario();
+    }
+}
