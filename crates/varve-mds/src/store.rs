@@ -45,10 +45,34 @@ impl Store {
         let options = options::create_options(cache_bytes)?;
         let reserve_path = directory.join(RESERVE_FILE_NAME);
         remove_file_if_present(&reserve_path)?;
-        let store = Self::from_options(directory, options)?;
+        let store = Self::from_options(directory, options.clone())
+            .or_else(|error| Self::open_with_staged_table(directory, options, error))?;
         // On a full disk, a smaller reserve or none is no reason to stay down.
         let _ = allocate_reserve(&reserve_path);
         Ok(store)
+    }
+
+    /// If the manifest's `fsync` fails, RocksDB deletes the table file that it was ingesting,
+    /// although the manifest may name it. The staging file is then that file's last link. RocksDB
+    /// compares each table's unique ID with the manifest, so it refuses any other file.
+    fn open_with_staged_table(
+        directory: &Path,
+        options: Options,
+        error: anyhow::Error,
+    ) -> Result<Self> {
+        let message = format!("{error:#}");
+        let missing_table =
+            message.split_once(".sst: No such file").and_then(|(text, _)| text.rsplit_once('/'));
+        let Some((_, table_number)) = missing_table else { return Err(error) };
+        let table_path = directory.join(format!("{table_number}.sst"));
+        if std::fs::hard_link(directory.join(STAGING_FILE_NAME), &table_path).is_err() {
+            return Err(error);
+        }
+        std::fs::File::open(directory)?.sync_all()?;
+        Self::from_options(directory, options).or_else(|_| {
+            std::fs::remove_file(table_path)?;
+            Err(error)
+        })
     }
 
     fn from_options(directory: &Path, options: Options) -> Result<Self> {
@@ -63,6 +87,14 @@ impl Store {
         &self,
         writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> io::Result<()> {
+        self.stage_writes(writes)?;
+        self.ingest_staged_writes()
+    }
+
+    fn stage_writes<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> io::Result<()> {
         // After a crash, the staging file may be a second link to a live table file.
         remove_file_if_present(&self.staging_path)?;
         let mut writer = SstFileWriter::create(&self.options);
@@ -74,7 +106,11 @@ impl Store {
             }
             .map_err(convert_error)?;
         }
-        writer.finish().map_err(convert_error)?;
+        writer.finish().map_err(convert_error)
+    }
+
+    /// After a failure, repeat only this step: the next start may need the same staging file.
+    fn ingest_staged_writes(&self) -> io::Result<()> {
         let mut ingest_options = IngestExternalFileOptions::default();
         ingest_options.set_move_files(true);
         // While a snapshot exists, the file gets a sequence number above 0. Compaction takes a
@@ -236,13 +272,36 @@ mod tests {
         assert_eq!(values, [Some(&b"5"[..]), None, Some(b"4")]);
     }
 
+    /// Returns the path of the table file that has `key` as its first key.
+    fn find_table(store: &Store, key: &str) -> PathBuf {
+        let mut tables = store.database.live_files().unwrap().into_iter();
+        let table = tables.find(|table| table.start_key.as_deref() == Some(key.as_bytes()));
+        store.database.path().join(&table.unwrap().name[1..])
+    }
+
+    #[test]
+    fn table_deleted_after_a_failed_manifest_fsync_is_restored_from_the_staging_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::create(directory.path()).unwrap();
+        write_pairs(&store, &[("a", Some("1"))]);
+        write_pairs(&store, &[("b", Some("2"))]);
+        let (table_path, staging_path) = (find_table(&store, "b"), store.staging_path.clone());
+        store.stage_writes([(&b"b"[..], Some(&b"3"[..]))].into_iter()).unwrap();
+        drop(store);
+        let saved_path = directory.path().join("saved");
+        std::fs::rename(&table_path, &saved_path).unwrap();
+        assert!(Store::open(directory.path(), 1 << 20).is_err(), "another file was staged");
+        assert!(!table_path.exists());
+        std::fs::rename(saved_path, staging_path).unwrap();
+        assert_eq!(scan_text(&Store::open(directory.path(), 1 << 20).unwrap(), "a", "z"), "a1b2");
+    }
+
     #[test]
     fn staging_file_left_by_a_crash_does_not_overwrite_a_table_file() {
         let directory = tempfile::tempdir().unwrap();
         let store = Store::create(directory.path()).unwrap();
         write_pairs(&store, &[("a", Some("1"))]);
-        let table = store.database.live_files().unwrap().remove(0).name;
-        std::fs::hard_link(directory.path().join(&table[1..]), &store.staging_path).unwrap();
+        std::fs::hard_link(find_table(&store, "a"), &store.staging_path).unwrap();
         write_pairs(&store, &[("b", Some("2"))]);
         drop(store);
         assert_eq!(scan_text(&Store::open(directory.path(), 1 << 20).unwrap(), "a", "z"), "a1b2");

@@ -152,8 +152,15 @@ impl Worker {
                 && wait_unless_stopping()
             {}
             let writes = checkpoint.encode_writes();
-            let mut is_full = false;
-            while let Err(error) = self.store.write_atomically(writes.iter()) {
+            let (mut is_full, mut is_staged) = (false, false);
+            let mut attempt_checkpoint = || {
+                if !is_staged {
+                    self.store.stage_writes(writes.iter())?;
+                    is_staged = true;
+                }
+                self.store.ingest_staged_writes()
+            };
+            while let Err(error) = attempt_checkpoint() {
                 if error.kind() != io::ErrorKind::StorageFull {
                     return Err(error).context("cannot write a checkpoint");
                 }
