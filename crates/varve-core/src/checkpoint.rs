@@ -9,6 +9,7 @@ use varve_proto::codec::{append_encoded, decode_next, decode_value};
 use varve_proto::{DISK_VERSION, InodeId, LogPosition, MonotonicTime, ServerId, Timestamp};
 use varve_txn::EngineRecord;
 
+use crate::RootCopy;
 use crate::incarnation::Incarnations;
 use crate::session::Sessions;
 use crate::store::Completion;
@@ -72,9 +73,13 @@ pub fn create_initial_writes(
     batch
 }
 
-/// Returns the contents of a store that takes the place of a lost one. It has no root replica,
-/// which would claim that the root is empty; fsck restores that.
-pub fn create_replacement_writes(server: ServerId, replacement: Replacement) -> WriteBatch {
+/// Returns the contents of a store that takes the place of a lost one. Without `root` it has no root
+/// replica, which would claim that the root is empty; fsck restores that.
+pub fn create_replacement_writes(
+    server: ServerId,
+    replacement: Replacement,
+    root: Option<&RootCopy>,
+) -> WriteBatch {
     let mut state = ServerState::create_empty();
     state.sessions = Sessions::start_after(replacement.first_sequence);
     state.incarnations.begin_incarnation(replacement.incarnation, replacement.get_mark().position);
@@ -83,6 +88,13 @@ pub fn create_replacement_writes(server: ServerId, replacement: Replacement) -> 
         append_encoded(&record, &mut state.records);
     }
     let mut batch = WriteBatch::default();
+    if let Some(RootCopy { stripe, entries }) = root {
+        for (name, node) in entries {
+            batch.push_write(&StoreKey::Entry(InodeId::ROOT, name.clone()), Some(node));
+        }
+        batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(stripe));
+        state.counts.directory_count = u64::from(server == InodeId::ROOT.get_home());
+    }
     batch.push_write(&StoreKey::ServerState, Some(&state));
     batch
 }

@@ -40,7 +40,7 @@ pub use cut::{CheckpointSummary, CutState};
 pub use error::{FatalError, ProtocolError, StartError};
 pub use incarnation::DiskMark;
 pub use latency::LatencyHistogram;
-pub use maintenance::{LostPeerStatus, RepairStatus, Replacement};
+pub use maintenance::{LostPeerStatus, RepairStatus, Replacement, RootCopy};
 pub use message::PeerMessage;
 pub use outbox::{ConnectionId, Destination};
 pub use record::{LogRecord, RequestRecord, TransactionRecord};

@@ -1,8 +1,8 @@
 //! Changes that an administrator makes: repairs, and the replacement of a peer's lost disk.
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Action, Step, ValidationContext};
-use varve_proto::{Credentials, LogPosition, ServerId};
+use varve_namespace::{Action, Step, Stripe, ValidationContext};
+use varve_proto::{Credentials, LogPosition, Name, Node, ServerId};
 use varve_txn::{Announcement, EngineRecord};
 
 use crate::{DiskMark, LogRecord, Server, TransactionRecord};
@@ -36,6 +36,14 @@ impl Replacement {
             Announcement { start: 0, end: self.first_sequence, exceptions: Vec::new() };
         LogRecord::Engine(EngineRecord::Settled { coordinator: server, announcement })
     }
+}
+
+/// The surviving replica of the root. With it, a replaced server answers root lookups correctly.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootCopy {
+    pub stripe: Stripe,
+    /// The entries that are not inline, in `Name` order.
+    pub entries: Vec<(Name, Node)>,
 }
 
 /// What a surviving server knows of a lost one.

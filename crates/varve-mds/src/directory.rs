@@ -1,14 +1,14 @@
 //! A server's directory: explicit formatting, its identity file, and exclusive use.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use varve_core::{Replacement, WriteBatch};
+use varve_core::{Replacement, RootCopy, WriteBatch};
 use varve_log::{DirectoryStorage, LogHeader, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
 use varve_proto::{DISK_VERSION, ServerId};
@@ -69,9 +69,12 @@ pub fn format_replacement(
     server: ServerId,
     directory: &Path,
     log_directory: Option<&Path>,
-    retire_old_disk: impl FnOnce() -> Result<Replacement>,
+    retire_old_disk: impl FnOnce() -> Result<(Replacement, Option<RootCopy>)>,
 ) -> Result<()> {
-    let create_writes = || Ok(varve_core::create_replacement_writes(server, retire_old_disk()?));
+    let create_writes = || {
+        let (replacement, root) = retire_old_disk()?;
+        Ok(varve_core::create_replacement_writes(server, replacement, root.as_ref()))
+    };
     format_directories(config, server, directory, log_directory, create_writes)
         .with_context(|| format!("cannot replace the disk of metadata server {server}"))
 }
@@ -135,6 +138,10 @@ fn create_empty_directory(path: &Path) -> Result<()> {
         let name = entry?.file_name();
         ensure!(name == "lost+found", "{path:?} is not empty: it contains {name:?}");
     }
+    // An existing directory, such as the root of a volume, usually has mode 0755.
+    fs::set_permissions(path, Permissions::from_mode(0o700))
+        .with_context(|| format!("cannot set the mode of {path:?} to 0700"))?;
+    sync_directory(path)?;
     sync_directory(&path.join(".."))
 }
 

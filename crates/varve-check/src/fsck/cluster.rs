@@ -167,7 +167,7 @@ impl Cluster {
     }
 
     /// Gives each connection a snapshot, so that together they form a consistent cut.
-    async fn take_snapshots(&mut self) -> Result<()> {
+    pub(super) async fn take_snapshots(&mut self) -> Result<()> {
         for attempt_index in 0..CUT_ATTEMPT_COUNT {
             let id = ClusterId::generate_random().0;
             let is_complete =

@@ -1,7 +1,8 @@
 //! Messages between the driver of a check and the scanner on each server.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{InodeId, TransactionId};
+use varve_core::RootCopy;
+use varve_proto::{InodeId, Name, TransactionId};
 
 use super::data::WrittenObjects;
 use super::fact::{Fact, StoredEntry, StoredStripe};
@@ -27,6 +28,8 @@ pub enum ScanRequest {
     FindEntries(Vec<(InodeId, InodeId)>),
     /// Reads a page of inodes, from this one. Answered by `WrittenObjects`.
     ReadWrittenObjects(InodeId),
+    /// Reads the root with a page of its entries, which is empty at the end. Answered by `Root`.
+    ReadRoot { after: Option<Name> },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +40,7 @@ pub enum ScanResponse {
     Stripes(Vec<StoredStripe>),
     Entries(Vec<StoredEntry>),
     WrittenObjects(WrittenObjects),
+    Root(Option<RootCopy>),
 }
 
 /// Counts of what a scan has read. The root and its entries count once.

@@ -3,14 +3,22 @@
 //! An empty disk must never answer for a transaction of the lost one: it would report "never
 //! prepared" and abort what may have committed. The survivors therefore decide all of those first.
 
+use std::io;
+use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use varve_core::{LostPeerStatus, Replacement};
+use varve_core::{LostPeerStatus, Replacement, RootCopy};
+use varve_namespace::{StoreKey, StoreReader};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::codec::decode_value;
+use varve_proto::{InodeId, Name, ServerId, ServerSet};
 
 use super::cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
+use super::pass::read_stripe;
+use super::protocol::{
+    MAX_BATCH_LENGTH, ScanConnection, ScanRequest, ScanResponse, create_response_error,
+};
 
 /// Survivors have no record of one-server transactions. This many take a year at 125,000 per second.
 const SEQUENCE_GAP: u64 = 1 << 42;
@@ -34,16 +42,63 @@ impl Cluster {
         }
         Ok(total)
     }
+
+    /// Reads the surviving replica of the root, which cannot change while the other is down.
+    async fn copy_root(mut self) -> Result<Option<RootCopy>> {
+        self.connections.retain(|connection| self.root.servers.contains(connection.server));
+        self.take_snapshots().await?;
+        let Some(connection) = self.connections.first_mut() else { return Ok(None) };
+        let mut entries = Vec::<(Name, _)>::new();
+        loop {
+            let after = entries.last().map(|(name, _)| name.clone());
+            match connection.send_request(ScanRequest::ReadRoot { after }).await? {
+                ScanResponse::Root(Some(page)) if !page.entries.is_empty() => {
+                    entries.extend(page.entries)
+                }
+                ScanResponse::Root(page) => {
+                    return Ok(page.map(|page| RootCopy { entries, ..page }));
+                }
+                _ => return Err(create_response_error()),
+            }
+        }
+    }
 }
 
-/// Declares the disk of `server` lost, and returns the identity to format its replacement with.
+/// Runs on a metadata server. The namespace check reports keys and values that cannot be decoded.
+pub(super) fn read_root_page(
+    store: &dyn StoreReader,
+    after: Option<Name>,
+) -> io::Result<Option<RootCopy>> {
+    let Some(stripe) = read_stripe(store, InodeId::ROOT)? else { return Ok(None) };
+    let (first_key, end) = StoreKey::get_entry_range(InodeId::ROOT);
+    let start =
+        after.clone().map_or(first_key, |name| StoreKey::Entry(InodeId::ROOT, name).encode());
+    let mut entries = Vec::new();
+    store.scan_range(&start, &end, &mut |key, value| {
+        if let (Some(StoreKey::Entry(_, name)), Ok(node)) =
+            (StoreKey::decode(key), decode_value(value))
+            && after.as_ref() != Some(&name)
+        {
+            entries.push((name, node));
+        }
+        if entries.len() < MAX_BATCH_LENGTH {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
+    })?;
+    Ok(Some(RootCopy { stripe, entries }))
+}
+
+/// Declares the disk of `server` lost, and returns the identity to format its replacement with,
+/// and the root if `server` holds one replica of it and the other survives.
 /// All servers other than `server` and `also_lost` must be running. It is safe to repeat.
 pub async fn retire_disk(
     config: &ClusterConfig,
     server: ServerId,
     also_lost: ServerSet,
     timeout: Duration,
-) -> Result<Replacement> {
+) -> Result<(Replacement, Option<RootCopy>)> {
     let (lost, all) =
         (also_lost | server.into(), ServerSet::from_count(config.metadata_servers.len()));
     ensure!(
@@ -88,5 +143,6 @@ pub async fn retire_disk(
     cluster
         .broadcast_request(MaintenanceRequest::ForgetPeerTransactions { peer: server, replacement })
         .await?;
-    Ok(replacement)
+    let has_root = config.get_root().servers.contains(server);
+    Ok((replacement, if has_root { cluster.copy_root().await? } else { None }))
 }

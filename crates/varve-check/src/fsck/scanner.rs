@@ -64,6 +64,9 @@ impl Scanner {
             ScanRequest::ReadWrittenObjects(start) => {
                 ScanResponse::WrittenObjects(super::data::read_written_objects(store, start)?)
             }
+            ScanRequest::ReadRoot { after } => {
+                ScanResponse::Root(super::replacement::read_root_page(store, after)?)
+            }
             ScanRequest::ReadStripes(directories) => {
                 let mut stripes = Vec::new();
                 for directory in directories {

@@ -204,3 +204,24 @@ async fn disk_is_lost_replaced_and_repaired_under_load() {
     });
     assert_eq!(list_faults(&run_fsck(&cluster, &[])), [""; 0]);
 }
+
+#[tokio::test]
+async fn replaced_root_server_finds_every_root_entry_before_the_repair() {
+    // Inline entries, entries with keys of their own, and more than one page of those.
+    for (index, entry_count) in [(0, 5), (1, 100), (0, 17_000)] {
+        let cluster = start_cluster(3);
+        let client = create_client(&cluster);
+        let paths = Vec::from_iter((0..entry_count).map(|entry| format!("/{entry}")));
+        let mkdirs = paths.iter().map(|path| client.mkdir(path, 0o755, select_servers(&[2])));
+        let created = futures::future::try_join_all(mkdirs).await.unwrap();
+        remove_disk(&cluster, index);
+        replace_disk(&cluster, index, &[]);
+        assert_eq!(list_faults(&run_fsck(&cluster, &[])), [""; 0]);
+
+        cluster.kill_server(ServerId(1 - index)).unwrap();
+        let client = create_client(&cluster);
+        let found = futures::future::try_join_all(paths.iter().map(|path| client.stat(path)));
+        let nodes = found.await.unwrap().into_iter().map(|attributes| attributes.node);
+        assert!(nodes.eq(created.iter().map(|created| Node::Directory(created.handle))));
+    }
+}

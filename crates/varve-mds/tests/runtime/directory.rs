@@ -87,3 +87,18 @@ fn separate_log_volume_must_be_present_and_belong_to_the_server() {
     fs::rename(get_log_directory(&cluster.get_directory(1)), &volume).unwrap();
     assert_error(ServerHandle::start(cluster.get_options(0)), "update log of another server");
 }
+
+#[test]
+fn format_closes_existing_directories_to_other_users() {
+    use std::os::unix::fs::PermissionsExt;
+    let cluster = Cluster::create(2);
+    let directories = [0, 1].map(|index| cluster.get_directory(index));
+    for directory in &directories {
+        fs::create_dir(directory).unwrap();
+        fs::set_permissions(directory, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    format_server(&cluster.config, ServerId(0), &directories[0], Some(&directories[1])).unwrap();
+    for directory in &directories {
+        assert_eq!(fs::metadata(directory).unwrap().permissions().mode() & 0o777, 0o700);
+    }
+}

@@ -68,7 +68,7 @@ fn replace_disk(cluster: &mut Cluster, lost: ServerId) -> bool {
     flush_logs(cluster, survivors);
 
     let mut store = MemoryStore::default();
-    store.apply_writes(&create_replacement_writes(lost, replacement));
+    store.apply_writes(&create_replacement_writes(lost, replacement, None));
     let empty_disk = Disk::format_disk(lost, cluster.get_config(), Default::default());
     cluster.replace_disk(lost, Disk { store, ..empty_disk });
     cluster.apply_fault(Fault::StartServer(lost));
