@@ -9,14 +9,16 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use varve_log::{DirectoryStorage, LogHeader, format_log};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{DiskId, LogPosition};
+use varve_proto::{DiskId, DiskVersion, LogPosition};
 
+use crate::incarnations::encode_record;
 use crate::objects::Objects;
 
 /// Version of the directory's layout and of the journal's records.
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const INCARNATIONS_FILE_NAME: &str = "incarnations";
 const JOURNAL_DIRECTORY_NAME: &str = "journal";
 const OBJECTS_DIRECTORY_NAME: &str = "objects";
 const JOURNAL_SEGMENT_BYTES: u32 = 4 << 20;
@@ -71,6 +73,9 @@ fn create_files(cluster_id: ClusterId, server: u16, directory: &Path) -> anyhow:
     let storage = DirectoryStorage::new(directory.join(JOURNAL_DIRECTORY_NAME));
     format_log(&storage, &header, INITIAL_SEGMENT_COUNT)?;
     create_file(directory, CHECKPOINT_FILE_NAME, &encode_checkpoint(LogPosition(0)))?;
+    // This record allocates a block, so that the server can start on a full disk.
+    let first_record = encode_record(DiskVersion { position: 0, incarnation: 0 });
+    create_file(directory, INCARNATIONS_FILE_NAME, &first_record)?;
     // The identity comes last, so an interrupted format leaves no usable disk.
     let disk = fastrand::u32(1..);
     let identity = Identity { data_format_version: FORMAT_VERSION, cluster_id, server, disk };
@@ -138,6 +143,10 @@ impl Disk {
 
     pub(crate) fn get_objects_directory(&self) -> PathBuf {
         self.directory.join(OBJECTS_DIRECTORY_NAME)
+    }
+
+    pub(crate) fn get_incarnations_path(&self) -> PathBuf {
+        self.directory.join(INCARNATIONS_FILE_NAME)
     }
 
     pub(crate) fn get_journal_storage(&self) -> DirectoryStorage {

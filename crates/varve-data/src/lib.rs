@@ -5,6 +5,7 @@
 
 mod connection;
 mod disk;
+mod incarnations;
 mod journal;
 mod metrics;
 mod objects;

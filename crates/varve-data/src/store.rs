@@ -12,11 +12,13 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use varve_net::ClusterId;
 use varve_proto::{
-    DataOutput, DataRefusal, DataReply, DataRequest, DataServerStatus, DiskId, InodeId,
-    MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, ObjectRange, ObjectReference, get_size_after_cuts,
+    DataOutput, DataRefusal, DataReply, DataRequest, DataServerStatus, DiskId, DiskVersion,
+    InodeId, MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, ObjectRange, ObjectReference,
+    get_size_after_cuts,
 };
 
 use crate::disk::Disk;
+use crate::incarnations::Incarnations;
 use crate::journal::{Journal, Record, Stopped};
 use crate::objects::{
     LISTING_PAGE_COUNT, Objects, allocate_range, apply_cut, hash_inode, read_epoch, read_range,
@@ -70,7 +72,7 @@ pub struct Store {
     journal: Journal,
     /// Held exclusively to change an object and append its record, so replay has the same order.
     object_locks: Vec<RwLock<()>>,
-    incarnation: u64,
+    incarnations: Incarnations,
     start_time: Instant,
     read_bytes: AtomicU64,
     written_bytes: AtomicU64,
@@ -87,12 +89,18 @@ impl Store {
         let recover_store = || {
             let disk = Disk::open_directory(cluster_id, server, directory)?;
             let objects = Objects::open_directory(disk.get_objects_directory())?;
+            let journal = Journal::recover_objects(&disk, &objects)?;
+            let incarnations = Incarnations::begin_incarnation(
+                &disk.get_incarnations_path(),
+                journal.get_end_position(),
+            )
+            .context("cannot record the incarnation")?;
             anyhow::Ok(Self {
-                journal: Journal::recover_objects(&disk, &objects)?,
+                journal,
                 disk,
                 objects,
                 object_locks: (0..OBJECT_LOCK_COUNT).map(|_| RwLock::new(())).collect(),
-                incarnation: fastrand::u64(..),
+                incarnations,
                 start_time: Instant::now(),
                 read_bytes: AtomicU64::new(0),
                 written_bytes: AtomicU64::new(0),
@@ -116,7 +124,7 @@ impl Store {
         let (free_bytes, total_bytes) = self.disk.get_space().unwrap_or_default();
         DataServerStatus {
             disk: self.disk.id,
-            incarnation: self.incarnation,
+            incarnation: self.incarnations.current.into(),
             uptime_milliseconds: self.start_time.elapsed().as_millis() as u64,
             free_bytes,
             total_bytes,
@@ -169,18 +177,26 @@ impl Store {
             DataRequest::List { shard, after } => {
                 return report_objects(self.objects.list_objects(*shard, *after)?);
             }
-            DataRequest::Inspect { inodes, .. } if inodes.len() > LISTING_PAGE_COUNT => {
+            DataRequest::Inspect { objects, .. } if objects.len() > LISTING_PAGE_COUNT => {
                 let message = format!("cannot inspect more than {LISTING_PAGE_COUNT} objects");
                 return Err(DataRefusal::Failed(message).into());
             }
-            DataRequest::Inspect { disk, inodes } => {
+            DataRequest::Inspect { disk, objects } => {
                 self.check_disk(*disk)?;
+                let current = objects.iter().filter(|(_, version)| self.contains_version(*version));
                 let objects =
-                    inodes.iter().filter_map(|it| self.objects.inspect_object(*it).transpose());
+                    current.filter_map(|it| self.objects.inspect_object(it.0).transpose());
                 return report_objects(objects.collect::<io::Result<_>>()?);
             }
             DataRequest::Write { object, ranges, sync } => {
                 self.write_object(object, ranges, payload, *sync, unsynced_files)?;
+                if *sync {
+                    let version = DiskVersion {
+                        position: self.journal.get_end_position(),
+                        incarnation: self.incarnations.current,
+                    };
+                    return Ok((DataOutput::Synced(version), Vec::new()));
+                }
             }
             DataRequest::Allocate { object, range } => self.allocate_object(object, *range)?,
             DataRequest::Delete { disk, inodes } => self.delete_objects(*disk, inodes)?,
@@ -197,6 +213,10 @@ impl Store {
         if expected == actual { Ok(()) } else { Err(DataRefusal::WrongDisk { expected, actual }) }
     }
 
+    fn contains_version(&self, version: Option<DiskVersion>) -> bool {
+        version.is_none_or(|version| self.incarnations.contains_version(version))
+    }
+
     /// Locks the object with `lock_object`, and returns its file, if it exists, at exactly
     /// `object.epoch`. Applies the cuts that this requires.
     fn open_at_epoch<'a, Guard>(
@@ -206,13 +226,17 @@ impl Store {
         lock_object: impl Fn(&'a RwLock<()>) -> Guard,
     ) -> Result<(Option<File>, Guard), Failure> {
         self.check_disk(object.disk)?;
+        if !self.contains_version(object.version) {
+            return Err(DataRefusal::OutdatedObject.into());
+        }
+        let must_exist = object.version.is_some();
         loop {
             let guard = lock_object(self.get_object_lock(object.inode));
-            let file = match creates_object && !object.must_exist {
+            let file = match creates_object && !must_exist {
                 true => Some(self.objects.open_or_create_object(object.inode)?),
                 false => self.objects.open_object(object.inode)?,
             };
-            if object.must_exist && file.is_none() {
+            if must_exist && file.is_none() {
                 return Err(DataRefusal::MissingObject.into());
             }
             let current = file.as_ref().map_or(Ok(0), read_epoch)?;
@@ -232,7 +256,10 @@ impl Store {
         let _guard = self.get_object_lock(inode).write();
         let file = self.objects.open_or_create_object(inode)?;
         let current = read_epoch(&file)?;
-        if current < epoch {
+        // Requests omit confirmed cuts, so this object would keep bytes that were truncated.
+        if current < object.confirmed_epoch && file.metadata()?.len() > 0 {
+            return Err(DataRefusal::OutdatedObject.into());
+        } else if current < epoch {
             let size = get_size_after_cuts(&object.cuts, current).unwrap_or(u64::MAX);
             let record = Record::Cut { inode, epoch, size };
             self.journal.commit_then_apply(&record, || apply_cut(&file, epoch, size))?;

@@ -53,7 +53,8 @@ impl Fixture {
             inode: INODE,
             epoch,
             cuts,
-            must_exist: false,
+            confirmed_epoch: 0,
+            version: None,
         }
     }
 

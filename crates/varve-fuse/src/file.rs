@@ -171,15 +171,17 @@ impl Mount {
     ) -> Result<u32, Error> {
         let open_file = self.files.get_handle(handle)?;
         let (file, inode) = (&open_file.file, open_file.file.get_handle().inode);
-        if mode.is_append {
-            file.append(data).await?;
+        let (start, length) = if mode.is_append {
+            // The kernel extends its size from `offset`, which ignores other nodes' appends.
+            (file.append(data).await?.min(offset), 0)
         } else {
             file.write_at(offset, data).await?;
-            // Not every kernel drops the pages that other handles have of a direct write's range.
-            let is_direct = !open_file.uses_page_cache && !mode.is_writeback;
-            if is_direct && self.cached_handle_counts.lock().contains_key(&inode) {
-                self.invalidate_pages(convert_inode(inode), offset, data.len()).await?;
-            }
+            (offset, data.len())
+        };
+        // Not every kernel drops the pages that other handles have of a direct write's range.
+        let is_direct = !open_file.uses_page_cache && !mode.is_writeback;
+        if is_direct && self.cached_handle_counts.lock().contains_key(&inode) {
+            self.invalidate_pages(convert_inode(inode), start, length).await?;
         }
         if mode.is_synchronous {
             file.sync().await?;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use varve_proto::{HolderId, InodeId, MonotonicTime};
+use varve_proto::{HolderId, InodeId, MonotonicTime, PendingAppend};
 
 #[derive(Debug, Default)]
 pub struct Holds {
@@ -15,6 +15,7 @@ pub struct Holds {
     next_purge: MonotonicTime,
     file_expiries: FxHashMap<InodeId, MonotonicTime>,
     holder_expiries: FxHashMap<HolderId, MonotonicTime>,
+    append_expiries: FxHashMap<(InodeId, HolderId), MonotonicTime>,
 }
 
 impl Holds {
@@ -36,9 +37,21 @@ impl Holds {
             self.next_purge = expiry;
             self.file_expiries.retain(|_, expiry| now < *expiry);
             self.holder_expiries.retain(|_, expiry| now < *expiry);
+            self.append_expiries.retain(|_, expiry| now < *expiry);
         }
         self.holder_expiries.insert(holder, expiry);
         self.file_expiries.extend(inodes.iter().map(|&inode| (inode, expiry)));
+    }
+
+    /// Makes readers of `inode` wait one term for the appends of `holder`. Only a reservation
+    /// renews this, because a live client also abandons appends, as on a full disk.
+    pub(crate) fn renew_appends(&mut self, inode: InodeId, holder: HolderId) {
+        self.renew_holds(holder, &[]);
+        self.append_expiries.insert((inode, holder), self.now + self.term);
+    }
+
+    pub(crate) fn remove_expired_appends(&self, inode: InodeId, appends: &mut Vec<PendingAppend>) {
+        appends.retain(|append| self.is_valid(self.append_expiries.get(&(inode, append.holder))));
     }
 
     pub(crate) fn is_file_held(&self, inode: InodeId) -> bool {

@@ -164,11 +164,14 @@ pub enum ChangeOutput {
     /// From `CommitSize`: the file's size, and its modification and change time.
     Committed {
         size: u64,
+        /// See [`crate::DataState::get_readable_size`].
+        readable_size: u64,
         time: Timestamp,
     },
     /// From `ReserveAppend`.
     Reserved {
         offset: u64,
+        readable_size: u64,
     },
 }
 

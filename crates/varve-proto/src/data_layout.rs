@@ -19,6 +19,38 @@ impl std::fmt::Display for DiskId {
     }
 }
 
+/// A point in the history of a data disk. A copy of the disk from before it does not contain it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskVersion {
+    /// In the disk's journal.
+    pub position: u64,
+    /// Random, and new at each start of the server. A restored copy reuses positions, but not this.
+    #[serde(with = "postcard::fixint::le")]
+    pub incarnation: u32,
+}
+
+/// For each written stripe of a file, its index and the disk version of its latest write.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StripeVersions(Vec<(u8, DiskVersion)>);
+
+impl StripeVersions {
+    pub fn get_version(&self, stripe_index: usize) -> Option<DiskVersion> {
+        self.0.iter().find(|(index, _)| usize::from(*index) == stripe_index).map(|entry| entry.1)
+    }
+
+    /// Keeps the later of `version` and the stripe's present version.
+    pub fn raise_version(&mut self, stripe_index: usize, version: DiskVersion) {
+        match self.0.iter_mut().find(|(index, _)| usize::from(*index) == stripe_index) {
+            Some((_, known)) => *known = version.max(*known),
+            None => self.0.push((stripe_index as u8, version)),
+        }
+    }
+
+    pub fn merge_versions(&mut self, other: &Self) {
+        other.0.iter().for_each(|&(index, version)| self.raise_version(index.into(), version));
+    }
+}
+
 /// A data server, and the disk that it had when the layout was chosen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataStripe {

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, HolderId, InodeId};
+use crate::{DiskId, DiskVersion, HolderId, InodeId};
 
 /// Bytes in the payload of one read or write.
 pub const MAX_DATA_PAYLOAD_BYTES: usize = 4 << 20;
@@ -35,8 +35,10 @@ pub struct ObjectReference {
     pub epoch: u64,
     /// The cuts that the server may not have applied yet, in object offsets.
     pub cuts: Vec<Cut>,
-    /// A committed write has created the object, so its absence is damage and not a hole.
-    pub must_exist: bool,
+    /// The server has applied the cuts up to this epoch, unless its disk is an old copy.
+    pub confirmed_epoch: u64,
+    /// That of the latest committed write. With one, a missing object is damage and not a hole.
+    pub version: Option<DiskVersion>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,14 +57,14 @@ pub enum DataRequest {
     /// Returns `Done` with a payload, which is short if the object ends inside `range`.
     Read { object: ObjectReference, range: ObjectRange },
     /// The payload is the bytes of all `ranges`. With `sync`, the reply means that this write
-    /// and this connection's answered writes to the object are durable. Returns `Done`.
+    /// and this connection's answered writes to the object are durable, and is `Synced`.
     Write { object: ObjectReference, ranges: Vec<ObjectRange>, sync: bool },
     /// Removes objects durably. Returns `Done`.
     Delete { disk: DiskId, inodes: Vec<InodeId> },
     /// Returns `Objects`: the next objects of `shard` in inode order, or none at the end.
     List { shard: u16, after: Option<InodeId> },
-    /// Returns `Objects`: those of `inodes` that exist.
-    Inspect { disk: DiskId, inodes: Vec<InodeId> },
+    /// Returns `Objects`: those of `objects` that exist, and whose version the disk contains.
+    Inspect { disk: DiskId, objects: Vec<(InodeId, Option<DiskVersion>)> },
     /// Announces writes to `range`, so that the disk can run them concurrently. Returns `Done`.
     Allocate { object: ObjectReference, range: ObjectRange },
 }
@@ -70,6 +72,7 @@ pub enum DataRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DataOutput {
     Done,
+    Synced(DiskVersion),
     Status(DataServerStatus),
     Objects { disk: DiskId, objects: Vec<ObjectSummary> },
 }
@@ -82,6 +85,8 @@ pub enum DataRefusal {
     StaleEpoch { current: u64 },
     #[error("the file's object is missing from the disk")]
     MissingObject,
+    #[error("the disk is an old copy that lacks a committed change to the file")]
+    OutdatedObject,
     #[error("the disk is full")]
     NoSpace,
     #[error("{0}")]

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cut, DataLayout, FileLock, HolderId, LockRequest, Timestamp, get_size_after_cuts};
+use crate::{
+    Cut, DataLayout, FileLock, HolderId, LockRequest, StripeVersions, Timestamp,
+    get_size_after_cuts,
+};
 
 /// Cuts that an inode keeps.
 pub const MAX_CUT_COUNT: usize = 16;
@@ -13,8 +16,8 @@ pub const MAX_RENEWAL_INODE_COUNT: usize = 4096;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataState {
     pub layout: DataLayout,
-    /// A bit for each stripe whose object a committed write has created.
-    pub written_stripes: u8,
+    /// The stripes whose object a committed write has created.
+    pub written_stripes: StripeVersions,
     /// Incremented by each truncation.
     pub epoch: u64,
     /// Every data server of the layout has durably applied the cuts up to this epoch.
@@ -25,14 +28,27 @@ pub struct DataState {
     pub cuts: Vec<Cut>,
     /// The end of the last range that an append reserved.
     pub reserved_size: u64,
+    /// At most one for each client.
+    pub pending_appends: Vec<PendingAppend>,
     pub locks: Vec<FileLock>,
     /// The file has no links and no holds, and its objects may be gone.
     pub is_reclaiming: bool,
 }
 
+/// A range that contains all of one client's reserved and uncommitted appends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PendingAppend {
+    pub holder: HolderId,
+    pub start: u64,
+    pub end: u64,
+}
+
 impl DataState {
-    pub fn is_stripe_written(&self, stripe_index: usize) -> bool {
-        self.written_stripes >> stripe_index & 1 != 0
+    /// Returns the offset below which no client but `reader` has an append in flight. Such an
+    /// append would read as zeros. Within an epoch, an earlier result stays valid.
+    pub fn get_readable_size(&self, reader: HolderId, file_size: u64) -> u64 {
+        let foreign_appends = self.pending_appends.iter().filter(|append| append.holder != reader);
+        foreign_appends.map(|append| append.start).fold(file_size.max(self.reserved_size), u64::min)
     }
 
     /// Returns the cuts that a data server may not have applied yet.
@@ -65,13 +81,20 @@ pub enum DataChange {
     /// Creates the data state if there is none, and sets its layout if that is empty.
     Initialize { layout: DataLayout },
     /// Raises the size to at least `size`, adds `written_stripes`, and sets the modification time.
-    CommitSize { epoch: u64, size: u64, written_stripes: u8 },
+    /// The appends of `holder` below `append_end` are no longer pending.
+    CommitSize {
+        epoch: u64,
+        size: u64,
+        written_stripes: StripeVersions,
+        holder: HolderId,
+        append_end: u64,
+    },
     /// Starts a new epoch. Gives `EBUSY` if `MAX_CUT_COUNT` cuts are unconfirmed.
     Truncate { size: u64 },
     /// States that all data servers of the layout have applied the cuts up to `epoch`.
     ConfirmCuts { epoch: u64 },
     /// Reserves `length` bytes at the end of the file, and at or after `minimum_offset`.
-    ReserveAppend { epoch: u64, minimum_offset: u64, length: u64 },
+    ReserveAppend { epoch: u64, minimum_offset: u64, length: u64, holder: HolderId },
     /// Gives `EAGAIN` on a conflict with a lock whose holder still holds the file.
     SetLock { holder: HolderId, request: LockRequest },
     /// Closes a file without links to all holders, so that its objects may be deleted. Gives

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use varve_client::Client;
 use varve_namespace::{Inode, StoreKey, StoreReader};
 use varve_proto::codec::decode_value;
-use varve_proto::{DataState, DataStripe, Errno, InodeId, OBJECT_SHARD_COUNT, ObjectSummary};
+use varve_proto::{
+    DataState, DataStripe, DiskVersion, Errno, InodeId, OBJECT_SHARD_COUNT, ObjectSummary,
+};
 
 use super::ancestry::Ancestry;
 use super::cluster::{Cluster, ServerConnection};
@@ -35,7 +37,7 @@ const LOCATION_BUCKET_COUNT: u32 = 1 << 24;
 /// The objects that committed writes have created for a range of linked inodes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WrittenObjects {
-    objects: Vec<(DataStripe, InodeId)>,
+    objects: Vec<(DataStripe, InodeId, DiskVersion)>,
     next_inode: Option<InodeId>,
 }
 
@@ -59,8 +61,9 @@ pub(super) fn read_written_objects(
             && let Some(data) = inode.get_data()
         {
             let stripes = data.layout.stripes.iter().enumerate();
-            let written = stripes.filter(|(index, _)| data.is_stripe_written(*index));
-            page.objects.extend(written.map(|(_, stripe)| (*stripe, id)));
+            page.objects.extend(stripes.filter_map(|(index, stripe)| {
+                Some((*stripe, id, data.written_stripes.get_version(index)?))
+            }));
         }
         ControlFlow::Continue(())
     })?;
@@ -155,7 +158,7 @@ impl Checker<'_> {
         Ok(states)
     }
 
-    /// Finds the written objects of one metadata server's inodes that no longer exist.
+    /// Finds the written objects of one metadata server's inodes that are missing or outdated.
     async fn check_inodes(&self, connection: &mut ServerConnection) -> Result<Results> {
         let (mut results, mut next_inode) = (Results::default(), Some(InodeId(0)));
         while let Some(start) = next_inode {
@@ -165,12 +168,13 @@ impl Checker<'_> {
                 return Err(create_response_error());
             };
             next_inode = page.next_inode;
-            page.objects.sort_by_key(|(stripe, _)| (stripe.server, stripe.disk.0));
+            page.objects.sort_by_key(|(stripe, ..)| (stripe.server, stripe.disk.0));
             let groups = page.objects.chunk_by(|left, right| left.0 == right.0);
             for objects in groups.flat_map(|objects| objects.chunks(MAX_BATCH_LENGTH)) {
                 let (stripe, mut inodes) =
                     (objects[0].0, Vec::from_iter(objects.iter().map(|it| it.1)));
-                let present = self.client.inspect_objects(stripe, inodes.clone()).await?;
+                let versions = objects.iter().map(|it| (it.1, Some(it.2))).collect();
+                let present = self.client.inspect_objects(stripe, versions).await?;
                 let present = BTreeSet::from_iter(present.iter().map(|object| object.inode));
                 inodes.retain(|inode| !present.contains(inode));
                 for (&inode, state) in inodes.iter().zip(self.read_data_states(&inodes).await?) {
@@ -225,8 +229,10 @@ impl Checker<'_> {
             return Ok(());
         }
         let mut orphans = Vec::new();
-        for object in
-            self.client.inspect_objects(stripe, suspects.keys().copied().collect()).await?
+        for object in self
+            .client
+            .inspect_objects(stripe, suspects.keys().map(|it| (*it, None)).collect())
+            .await?
         {
             match suspects.get(&object.inode) {
                 Some(None) if self.deletes_orphans => orphans.push(object.inode),

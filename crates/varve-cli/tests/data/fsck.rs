@@ -110,3 +110,51 @@ async fn fsck_is_clean_while_files_are_written_truncated_and_reclaimed() {
     IS_DONE.store(true, Relaxed);
     writer.await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
+    let (cluster, server) = (start_cluster(1), get_data_server(0));
+    let client = connect_client(&cluster).await;
+    for path in ["/intact", "/small", "/large", "/restarted", "/cut"] {
+        write_file(&client, path, &generate_bytes(1, 2 * MIB)).await.unwrap();
+    }
+    let (directory, copy) =
+        (cluster.get_server_directory(server), cluster.get_scratch_path("copy"));
+    let status = std::process::Command::new("cp").arg("-a").args([&directory, &copy]).status();
+    assert!(status.unwrap().success());
+    let overwrite_file = async |path, length| {
+        let file = client.open(path, OpenOptions::WRITE).await?;
+        file.write_at(0, &generate_bytes(2, length)).await?;
+        file.close().await
+    };
+    overwrite_file("/small", 10).await.unwrap();
+    overwrite_file("/large", MIB).await.unwrap();
+    cluster.kill_server(server).unwrap();
+    cluster.start_all().unwrap();
+    overwrite_file("/restarted", 10).await.unwrap();
+    let file = client.open("/cut", OpenOptions::WRITE).await.unwrap();
+    file.truncate(1).await.unwrap();
+    file.truncate(MIB as u64).await.unwrap();
+    let get_data = async || client.get_file_state(file.get_handle().inode, 0).await.unwrap().data;
+    wait_until("the cuts are confirmed", async || get_data().await.unwrap().confirmed_epoch == 2)
+        .await;
+
+    cluster.kill_server(server).unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(copy, directory).unwrap();
+    cluster.start_all().unwrap();
+    // The journal passes the positions of the lost writes again.
+    overwrite_file("/intact", 100_000).await.unwrap();
+    cluster.kill_server(server).unwrap();
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    for path in ["/small", "/large", "/restarted", "/cut"] {
+        for error in [read_file(&client, path).await.map(drop), overwrite_file(path, 1).await] {
+            assert!(error.unwrap_err().to_string().contains("an old copy"), "{path}");
+        }
+    }
+    assert_eq!(read_file(&client, "/intact").await.unwrap().len(), 2 * MIB);
+    let expected_faults =
+        ["lost_data /large", "lost_data /restarted", "lost_data /small", "wrong_object_epoch -"];
+    assert_eq!(list_faults(&cluster, &[]), expected_faults);
+}

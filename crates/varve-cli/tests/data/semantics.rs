@@ -195,3 +195,52 @@ async fn cluster_without_data_servers_keeps_empty_files_only() {
     assert_eq!(write_file(&client, "/full", b"abc").await.unwrap_err(), Errno::ENOSPC);
     assert_eq!(read_file(&client, "/full").await.unwrap(), b"");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reader_never_sees_zeros_for_an_append_in_flight() {
+    const RECORD_BYTES: usize = 1000;
+    const APPEND_COUNT: usize = 100;
+    const WRITER_COUNT: usize = 4;
+    // The default hold term: a slow flush on a loaded machine must not count as abandoned.
+    let cluster = varve_cluster::testing::TestCluster::start(env!("CARGO_BIN_EXE_varve"), 2, 2);
+    let reader = connect_client(&cluster).await.create_and_open("/log", 0o644).await.unwrap();
+    let append_records = async |_| {
+        let client = connect_client(&cluster).await;
+        let file = client.open("/log", OpenOptions::READ_WRITE).await.unwrap();
+        for index in 0..APPEND_COUNT {
+            let offset = file.append(&[1; RECORD_BYTES]).await.unwrap();
+            if index % 10 == 9 {
+                assert!(!file.read_at(0, offset as usize).await.unwrap().contains(&0));
+            }
+        }
+        file.close().await.unwrap();
+    };
+    let follow_file = async {
+        let mut offset = 0;
+        while offset < RECORD_BYTES * APPEND_COUNT * WRITER_COUNT {
+            let bytes = reader.read_at(offset as u64, MIB).await.unwrap();
+            assert!(!bytes.contains(&0), "zeros after offset {offset}");
+            offset += bytes.len();
+        }
+    };
+    tokio::join!(futures::future::join_all((0..WRITER_COUNT).map(append_records)), follow_file);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn abandoned_append_becomes_a_hole_after_the_hold_term() {
+    let cluster = start_cluster(1);
+    let client = connect_client(&cluster).await;
+    let file = client.create_and_open("/log", 0o644).await.unwrap();
+    let holder = varve_proto::HolderId(1);
+    let change =
+        varve_proto::DataChange::ReserveAppend { epoch: 0, minimum_offset: 0, length: 3, holder };
+    let start_time = std::time::Instant::now();
+    client
+        .change(varve_proto::Change::Data { inode: file.get_handle().inode, change })
+        .await
+        .unwrap();
+    assert_eq!(file.append(b"abc").await.unwrap(), 3);
+    file.close().await.unwrap();
+    assert_eq!(read_file(&client, "/log").await.unwrap(), b"\0\0\0abc");
+    assert!(start_time.elapsed().as_secs() >= SHORT_HOLD_TERM_SECONDS.into());
+}

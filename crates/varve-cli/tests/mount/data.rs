@@ -156,3 +156,18 @@ fn programs_run_from_the_mount_and_df_reports_space() {
     assert_eq!(usage.f_files - usage.f_ffree, 2, "the root and one file");
     assert_eq!(usage.f_namemax, 255);
 }
+
+#[test]
+fn a_cached_reader_sees_each_append_of_either_mount() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("log");
+    let open_log = |path| File::options().append(true).create(true).open(path).unwrap();
+    let (mut writer, mut other_writer) = (open_log(&path), open_log(&other_path));
+    let reader = File::open(&path).unwrap();
+    for step in 0..20 {
+        let other_line = if step % 2 == 0 { "" } else { "other\n" };
+        other_writer.write_all(other_line.as_bytes()).unwrap();
+        writer.write_all(b"own\n").unwrap();
+        assert_eq!(std::io::read_to_string(&reader).unwrap(), format!("{other_line}own\n"));
+    }
+}

@@ -25,6 +25,8 @@ pub(super) struct WriteBuffer {
     extents: BTreeMap<u64, Extent>,
     /// Includes overwritten bytes, whose memory a remaining slice may keep.
     memory_bytes: usize,
+    /// The end of the last append, even if it was overwritten.
+    append_end: u64,
 }
 
 /// The ranges and payload of one request to a data server.
@@ -44,6 +46,10 @@ impl WriteBuffer {
         self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.data.len() as u64)
     }
 
+    pub(super) fn get_append_end(&self) -> u64 {
+        self.append_end
+    }
+
     pub(super) fn has_appends(&self) -> bool {
         self.extents.values().any(|extent| extent.is_append)
     }
@@ -56,6 +62,9 @@ impl WriteBuffer {
             self.split_extent(end);
             self.extents.extract_if(offset..end, |_, _| true).for_each(drop);
         }
+        if is_append {
+            self.append_end = end;
+        }
         let memory_bytes = data.len() + EXTENT_OVERHEAD_BYTES;
         self.extents.insert(offset, Extent { data, is_append });
         self.memory_bytes += memory_bytes;
@@ -64,6 +73,7 @@ impl WriteBuffer {
 
     /// Discards appended bytes from offset `size` on.
     pub(super) fn cut_appends(&mut self, size: u64) {
+        self.append_end = self.append_end.min(size);
         self.split_extent(size);
         self.extents.retain(|&start, extent| start < size || !extent.is_append);
     }

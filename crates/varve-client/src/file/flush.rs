@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::future::join_all;
 use varve_proto::{
-    ChangeOutput, DataChange, DataRefusal, DataRequest, DataState, Errno, ObjectRange,
-    ObjectReference, STRIPE_UNIT_BYTES, Timestamp,
+    ChangeOutput, DataChange, DataOutput, DataRefusal, DataRequest, DataState, DiskVersion, Errno,
+    ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, StripeVersions, Timestamp,
 };
 
 use super::buffer::{ObjectWrite, WriteBuffer};
@@ -45,7 +45,7 @@ pub(super) fn is_transient(error: &Error) -> bool {
 #[derive(Default)]
 struct SyncedStripes {
     epoch: u64,
-    bits: u8,
+    versions: StripeVersions,
 }
 
 impl OpenFile {
@@ -149,7 +149,7 @@ impl OpenFile {
         state.last_write += 1;
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         state.last_write_time = Timestamp(wall_time.as_nanos() as i64);
-        // Until an append is committed, a later one from another node leaves a hole in its place.
+        // Until an append is committed, readers of later appends from other nodes wait for it.
         if append_epoch.is_some() || state.active.get_memory_bytes() >= MIN_BATCH_BYTES {
             self.request_flush(&mut state);
         }
@@ -218,11 +218,17 @@ impl OpenFile {
         if !self.write_stripes(&batch, &data, synced_stripes).await? {
             return self.refresh_epoch(writer, epoch).await;
         }
-        let written_stripes = synced_stripes.bits;
-        let change =
-            DataChange::CommitSize { epoch, size: batch.get_end_offset(), written_stripes };
-        let (size, time) = match self.change_data(writer, change).await {
-            Ok(ChangeOutput::Committed { size, time }) => (size, time),
+        let change = DataChange::CommitSize {
+            epoch,
+            size: batch.get_end_offset(),
+            written_stripes: synced_stripes.versions.clone(),
+            holder: self.service.pool.holder,
+            append_end: batch.get_append_end(),
+        };
+        let (size, readable_size, time) = match self.change_data(writer, change).await {
+            Ok(ChangeOutput::Committed { size, readable_size, time }) => {
+                (size, readable_size, time)
+            }
             Ok(output) => return Err(Error::from_unexpected_reply(output)),
             Err(error) if error == Errno::ESTALE => return self.refresh_epoch(writer, epoch).await,
             Err(error) => return Err(error),
@@ -231,9 +237,8 @@ impl OpenFile {
         if state.data.epoch == epoch {
             state.committed_size = state.committed_size.max(size);
         }
-        if written_stripes & !state.data.written_stripes != 0 {
-            Arc::make_mut(&mut state.data).written_stripes |= written_stripes;
-        }
+        state.raise_readable_size(epoch, readable_size);
+        Arc::make_mut(&mut state.data).written_stripes.merge_versions(&synced_stripes.versions);
         if time > state.change_time {
             (state.modify_time, state.change_time) = (time, time);
         }
@@ -252,11 +257,12 @@ impl OpenFile {
         synced_stripes: &mut SyncedStripes,
     ) -> Result<bool, Error> {
         if synced_stripes.epoch != data.epoch {
-            *synced_stripes = SyncedStripes { epoch: data.epoch, bits: 0 };
+            *synced_stripes = SyncedStripes { epoch: data.epoch, ..Default::default() };
         }
         let stripes = batch.plan_writes(&data.layout).into_iter().enumerate();
-        let stripes = stripes
-            .filter(|(index, writes)| !writes.is_empty() && synced_stripes.bits >> index & 1 == 0);
+        let stripes = stripes.filter(|(index, writes)| {
+            !writes.is_empty() && synced_stripes.versions.get_version(*index).is_none()
+        });
         let write_stripe = |(index, writes): (usize, Vec<ObjectWrite>)| async move {
             let (server, object) = locate_object(self.inode, data, index);
             let exchange = |connection| write_object(connection, &object, &writes);
@@ -267,7 +273,7 @@ impl OpenFile {
         let mut outcome = Ok(true);
         for (index, server, result) in results {
             match result {
-                Ok(Ok(())) => synced_stripes.bits |= 1 << index,
+                Ok(Ok(version)) => synced_stripes.versions.raise_version(index, version),
                 Ok(Err(DataRefusal::StaleEpoch { .. })) => outcome = outcome.map(|_| false),
                 Ok(Err(refusal)) => outcome = Err(convert_refusal(server, refusal)),
                 Err(error) => outcome = outcome.and(Err(error)),
@@ -290,14 +296,14 @@ async fn write_object(
     connection: Arc<DataConnection>,
     object: &ObjectReference,
     writes: &[ObjectWrite],
-) -> Result<(), RequestFailure> {
+) -> Result<DiskVersion, RequestFailure> {
     let send_write = |write: ObjectWrite, sync| {
         let request = DataRequest::Write { object: object.clone(), ranges: write.ranges, sync };
         let connection = &connection;
-        async move { connection.send_request(&request, write.payload).await.map(drop) }
+        async move { connection.send_request(&request, write.payload).await.map(|reply| reply.0) }
     };
     if let [write] = writes {
-        return send_write(write.clone(), true).await;
+        return convert_sync_output(send_write(write.clone(), true).await?);
     }
     if let Some(range) = find_contiguous_range(writes) {
         let request = DataRequest::Allocate { object: object.clone(), range };
@@ -310,7 +316,16 @@ async fn write_object(
     if results.contains(&Err(RequestFailure::Disconnected)) {
         return Err(RequestFailure::Disconnected);
     }
-    results.into_iter().collect()
+    convert_sync_output(results.into_iter().try_fold(DataOutput::Done, |_, result| result)?)
+}
+
+fn convert_sync_output(output: DataOutput) -> Result<DiskVersion, RequestFailure> {
+    match output {
+        DataOutput::Synced(version) => Ok(version),
+        output => Err(RequestFailure::Refused(DataRefusal::Failed(format!(
+            "expected Synced, received {output:?}"
+        )))),
+    }
 }
 
 /// Returns the range that `writes` cover, if they leave no gap in it.

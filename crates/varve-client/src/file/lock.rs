@@ -11,8 +11,8 @@ use super::flush::{RETRY_DELAY, is_transient};
 use super::open_file::OpenFile;
 use crate::{Client, Error};
 
-const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
-const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
+pub(super) const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
+pub(super) const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
 
 fn create_release(class: LockClass, owner: u64) -> LockRequest {
     LockRequest { class, owner, pid: 0, start: 0, end: u64::MAX, mode: None }

@@ -132,9 +132,12 @@ impl File {
     }
 
     /// Writes `data` at the end of the file, and returns its offset. Appends from all clients get
-    /// disjoint ranges.
+    /// disjoint ranges, and their readers wait until the ranges are written.
     pub async fn append(&self, data: &[u8]) -> Result<u64, Error> {
         self.check_writable()?;
+        if data.is_empty() {
+            return Ok(self.get_size());
+        }
         self.shared.wait_for_buffer_space(&self.client).await?;
         // In a task, because a caller that went away after the reservation would leave a hole.
         let append =
@@ -203,14 +206,17 @@ impl File {
 
 async fn append_data(file: Arc<OpenFile>, client: Client, data: Bytes) -> Result<u64, Error> {
     file.ensure_hold(&client).await?;
+    let _order = file.append_order.lock().await;
+    let (holder, length) = (file.service.pool.holder, data.len() as u64);
     loop {
         let (epoch, minimum_offset) = {
             let state = file.state.lock();
             (state.data.epoch, state.get_size())
         };
-        let change = DataChange::ReserveAppend { epoch, minimum_offset, length: data.len() as u64 };
+        let change = DataChange::ReserveAppend { epoch, minimum_offset, length, holder };
         match file.change_data(&client, change).await {
-            Ok(ChangeOutput::Reserved { offset }) => {
+            Ok(ChangeOutput::Reserved { offset, readable_size }) => {
+                file.state.lock().raise_readable_size(epoch, readable_size);
                 return file.buffer_write(&client, offset, data, Some(epoch)).map(|()| offset);
             }
             Ok(output) => return Err(Error::from_unexpected_reply(output)),

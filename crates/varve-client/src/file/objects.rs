@@ -1,6 +1,8 @@
 //! Direct access to data servers' objects, for checking and repair.
 
-use varve_proto::{DataOutput, DataRefusal, DataRequest, DataStripe, InodeId, ObjectSummary};
+use varve_proto::{
+    DataOutput, DataRefusal, DataRequest, DataStripe, DiskVersion, InodeId, ObjectSummary,
+};
 
 use super::pool::convert_refusal;
 use crate::{Client, Error};
@@ -21,13 +23,13 @@ impl Client {
         }
     }
 
-    /// Returns the objects of `inodes` that exist. A replaced disk has none.
+    /// Returns those of `objects` that exist with at least their version. A replaced disk has none.
     pub async fn inspect_objects(
         &self,
         stripe: DataStripe,
-        inodes: Vec<InodeId>,
+        objects: Vec<(InodeId, Option<DiskVersion>)>,
     ) -> Result<Vec<ObjectSummary>, Error> {
-        let request = DataRequest::Inspect { disk: stripe.disk, inodes };
+        let request = DataRequest::Inspect { disk: stripe.disk, objects };
         match self.send_object_request(stripe.server, request).await? {
             Some(DataOutput::Objects { objects, .. }) => Ok(objects),
             None => Ok(Vec::new()),

@@ -36,7 +36,9 @@ impl ErrorSequence {
 pub(super) struct State {
     /// The committed size in `data.epoch`, as last seen.
     pub(super) committed_size: u64,
-    /// Has no locks.
+    /// The highest [`DataState::get_readable_size`] seen in `data.epoch`.
+    pub(super) readable_size: u64,
+    /// Has no locks and no pending appends.
     pub(super) data: Arc<DataState>,
     pub(super) modify_time: Timestamp,
     pub(super) change_time: Timestamp,
@@ -82,6 +84,8 @@ pub(super) struct OpenFile {
     pub(super) progress: Notify,
     /// Orders this client's lock requests.
     pub(super) lock_order: tokio::sync::Mutex<()>,
+    /// Appends are buffered in the order of their offsets, so a commit covers all below its last.
+    pub(super) append_order: tokio::sync::Mutex<()>,
 }
 
 impl Drop for OpenFile {
@@ -94,6 +98,7 @@ impl State {
     pub(super) fn new(client: Client, hold_expiry: MonotonicTime) -> Self {
         Self {
             committed_size: 0,
+            readable_size: 0,
             data: Arc::default(),
             modify_time: Timestamp::default(),
             change_time: Timestamp::default(),
@@ -132,6 +137,18 @@ impl State {
     pub(super) fn get_size(&self) -> u64 {
         self.committed_size.max(self.get_buffered_end())
     }
+
+    /// Returns whether another client's append below `end` may still be in flight.
+    pub(super) fn has_foreign_append(&self, end: u64) -> bool {
+        let append_ends = self.get_buffers().map(WriteBuffer::get_append_end);
+        self.readable_size < end.min(append_ends.fold(self.committed_size, u64::max))
+    }
+
+    pub(super) fn raise_readable_size(&mut self, epoch: u64, readable_size: u64) {
+        if self.data.epoch == epoch {
+            self.readable_size = self.readable_size.max(readable_size);
+        }
+    }
 }
 
 impl OpenFile {
@@ -139,13 +156,14 @@ impl OpenFile {
     /// grows, and so does the size within an epoch.
     pub(super) fn merge_state(&self, file_state: FileState) {
         let Some(mut data) = file_state.data else { return };
-        data.locks = Vec::new();
+        let readable_size = data.get_readable_size(self.service.pool.holder, file_state.size);
+        (data.locks, data.pending_appends) = Default::default();
         let mut state = self.state.lock();
         let known = state.data.clone();
         if data.epoch < known.epoch {
             return;
         } else if data.epoch > known.epoch {
-            state.committed_size = 0;
+            (state.committed_size, state.readable_size) = (0, 0);
             state.read_ahead.clear();
             match data.get_surviving_size(known.epoch) {
                 Some(size) => {
@@ -158,7 +176,8 @@ impl OpenFile {
                 None => {}
             }
         }
-        data.written_stripes |= known.written_stripes;
+        data.written_stripes.merge_versions(&known.written_stripes);
+        state.readable_size = state.readable_size.max(readable_size);
         state.committed_size = state.committed_size.max(file_state.size);
         if file_state.change_time >= state.change_time {
             (state.modify_time, state.change_time) =
@@ -260,9 +279,10 @@ pub(super) fn locate_object(
     let convert_cut =
         |cut: &Cut| Cut { size: data.layout.get_object_size(stripe_index, cut.size), ..*cut };
     let cuts = data.get_unconfirmed_cuts().map(convert_cut).collect();
-    let must_exist = data.is_stripe_written(stripe_index);
+    let DataState { epoch, confirmed_epoch, .. } = *data;
+    let version = data.written_stripes.get_version(stripe_index);
     (
         stripe.server,
-        ObjectReference { disk: stripe.disk, inode, epoch: data.epoch, cuts, must_exist },
+        ObjectReference { disk: stripe.disk, inode, epoch, cuts, confirmed_epoch, version },
     )
 }

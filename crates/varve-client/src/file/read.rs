@@ -13,9 +13,10 @@ use varve_proto::{
 };
 
 use super::buffer::split_into_units;
+use super::lock::{MAX_POLL_DELAY, MIN_POLL_DELAY};
 use super::open_file::{OpenFile, locate_object};
 use super::pool::{Deadline, convert_refusal, sleep_until_deadline};
-use crate::{Client, Error};
+use crate::{Cause, Client, Error};
 
 /// Read-ahead starts after this many sequential bytes, and reaches as far as the sequence is long.
 const MIN_SEQUENCE_BYTES: u64 = 256 << 10;
@@ -84,7 +85,9 @@ impl OpenFile {
     ) -> Result<Bytes, Error> {
         let deadline = client.get_data_deadline();
         self.ensure_hold(client).await?;
+        // A unit extends past `end`, where it could wait for an append that this read does not need.
         if window_bytes > 0
+            && !self.state.lock().has_foreign_append(end.next_multiple_of(STRIPE_UNIT_BYTES))
             && let Some(reads) = self.start_read_ahead(client, start, end, window_bytes)
         {
             let bytes = tokio::select! {
@@ -147,10 +150,19 @@ impl OpenFile {
         end: u64,
         deadline: Deadline,
     ) -> Result<Bytes, Error> {
+        // Fixed now: under continuous appends, the newest bytes always have one in flight.
+        let end = end.min(self.state.lock().get_size());
+        if end <= start {
+            return Ok(Bytes::new());
+        }
         loop {
+            self.wait_for_foreign_appends(client, end, deadline).await?;
             // The buffers are captured first: what leaves them later is on the servers by then.
             let (data, end, buffered_parts) = {
                 let state = self.state.lock();
+                if state.has_foreign_append(end) {
+                    continue;
+                }
                 let end = end.min(state.get_size()).max(start);
                 let parts = state.get_buffers().flat_map(|buffer| buffer.find_extents(start, end));
                 (state.data.clone(), end, parts.collect::<Vec<_>>())
@@ -171,6 +183,29 @@ impl OpenFile {
             parts.extend(buffered_parts);
             return Ok(assemble_parts(start, end, parts));
         }
+    }
+
+    /// Waits until other clients' appends below `end` are committed or have expired.
+    async fn wait_for_foreign_appends(
+        &self,
+        client: &Client,
+        end: u64,
+        deadline: Deadline,
+    ) -> Result<(), Error> {
+        let mut delay = Duration::ZERO;
+        while self.state.lock().has_foreign_append(end) {
+            tokio::select! {
+                biased;
+                () = sleep_until_deadline(deadline) => {
+                    let server = self.inode.get_home();
+                    return Err(Error::NotApplied { server, cause: Cause::Timeout });
+                }
+                () = tokio::time::sleep(delay) => {}
+            }
+            self.refresh_state(client).await?;
+            delay = (2 * delay).clamp(MIN_POLL_DELAY, MAX_POLL_DELAY);
+        }
+        Ok(())
     }
 
     /// Returns `offset` with the stored bytes there, or `None` if `data.epoch` is old.

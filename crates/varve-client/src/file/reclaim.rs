@@ -85,6 +85,7 @@ impl Client {
                 | Err(
                     DataRefusal::StaleEpoch { .. }
                     | DataRefusal::MissingObject
+                    | DataRefusal::OutdatedObject
                     | DataRefusal::WrongDisk { .. },
                 ) => Ok(()),
                 Err(refusal) => Err(convert_refusal(server, refusal)),

@@ -76,6 +76,7 @@ impl DataService {
             client,
             progress: Notify::new(),
             lock_order: tokio::sync::Mutex::default(),
+            append_order: tokio::sync::Mutex::default(),
         });
         files.insert(inode, Arc::downgrade(&file));
         file

@@ -3,7 +3,7 @@
 use varve_proto::{
     ChangeOutput, Credentials, Cut, DataChange, DataLayout, DataState, Errno, FileHandle, FileKind,
     FileState, HolderId, InodeId, LockRequest, MAX_CUT_COUNT, MAX_FILE_BYTES, MODE_SETGID,
-    MODE_SETUID, Timestamp,
+    MODE_SETUID, PendingAppend, Timestamp,
 };
 
 use super::PlanResult;
@@ -30,6 +30,7 @@ impl Namespace {
         };
         if let Some(data) = &mut state.data {
             data.locks.retain(|lock| self.holds.is_holder_alive(lock.holder));
+            self.holds.remove_expired_appends(id, &mut data.pending_appends);
         }
         Ok(state)
     }
@@ -72,6 +73,7 @@ impl Planner<'_> {
     ) -> Result<ChangeOutput, Errno> {
         let (caller, time) = (self.context.validation.caller, self.context.time);
         let holds = &mut self.namespace.holds;
+        holds.remove_expired_appends(id, &mut data.pending_appends);
         match *change {
             DataChange::Initialize { ref layout } => set_layout(data, layout)?,
             DataChange::CommitSize { epoch, .. } | DataChange::ReserveAppend { epoch, .. }
@@ -79,15 +81,27 @@ impl Planner<'_> {
             {
                 return Err(Errno::ESTALE);
             }
-            DataChange::CommitSize { size, written_stripes, .. } => {
-                data.written_stripes |= written_stripes;
+            DataChange::CommitSize { size, ref written_stripes, holder, append_end, .. } => {
+                data.written_stripes.merge_versions(written_stripes);
+                for append in data.pending_appends.iter_mut().filter(|it| it.holder == holder) {
+                    append.start = append.start.max(append_end);
+                }
+                data.pending_appends.retain(|append| append.start < append.end);
                 set_size(inode, inode.size.max(size), caller, time)?;
-                return Ok(ChangeOutput::Committed { size: inode.size, time });
+                let readable_size = data.get_readable_size(holder, inode.size);
+                return Ok(ChangeOutput::Committed { size: inode.size, readable_size, time });
             }
-            DataChange::ReserveAppend { minimum_offset, length, .. } => {
+            DataChange::ReserveAppend { minimum_offset, length, holder, .. } => {
                 let offset = inode.size.max(data.reserved_size).max(minimum_offset);
                 data.reserved_size = check_size(offset.saturating_add(length))?;
-                return Ok(ChangeOutput::Reserved { offset });
+                let end = data.reserved_size;
+                match data.pending_appends.iter_mut().find(|append| append.holder == holder) {
+                    Some(append) => append.end = end,
+                    None => data.pending_appends.push(PendingAppend { holder, start: offset, end }),
+                }
+                holds.renew_appends(id, holder);
+                let readable_size = data.get_readable_size(holder, inode.size);
+                return Ok(ChangeOutput::Reserved { offset, readable_size });
             }
             DataChange::Truncate { size } => {
                 // An extension cuts too: a crashed writer may have left bytes past the size.
@@ -150,6 +164,8 @@ fn push_cut(data: &mut DataState, size: u64) -> Result<(), Errno> {
     data.epoch += 1;
     data.cuts.push(Cut { epoch: data.epoch, size });
     data.reserved_size = data.reserved_size.min(size);
+    data.pending_appends.iter_mut().for_each(|append| append.end = append.end.min(size));
+    data.pending_appends.retain(|append| append.start < append.end);
     if data.layout.is_empty() {
         data.confirmed_epoch = data.epoch;
     }
