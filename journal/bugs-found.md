@@ -27,3 +27,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A call that a responsive coordinator could not decide, because two of its other acceptors were dead, outlasted `unreachable_timeout`. A mount waited until a server returned. | Review | The call fails 5 s after that timeout, once a later probe has been answered. | `call_that_a_responsive_server_never_answers_fails_after_the_unreachable_timeout` in `crates/varve-client/tests/engine/failures.rs` |
 | One request on slot 65,535 made its session allocate all lower slots, in memory and in every checkpoint. | Review | Slots are in a map. | `highest_slot_takes_no_more_space_than_the_first` in `crates/varve-core/src/session.rs` |
 | A directory read that an undecidable transaction blocked named a healthy server. | Review | A stripe's response names an unreachable participant of its oldest transaction. | `read_of_a_directory_with_an_undecidable_transaction_names_the_dead_server` |
+| `varve grow` accepted an outdated cluster file, and so reused a server's index, if the one server that it asked had restarted with that file and not yet learned the added address. | Reading the code behind a flaky test | It also compares the durable server count of all servers. | `grow_refuses_an_outdated_file_when_no_server_has_the_added_address` in `crates/varve-cli/tests/growth.rs` |

@@ -1,9 +1,10 @@
 //! `varve grow`, `varve close-server` and `varve open-server`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use varve_client::Client;
 use varve_net::{
     AdminConnection, AdminRequest, ClusterConfig, Role, ServerAddress, ServerKind, ServerTable,
 };
@@ -44,18 +45,26 @@ fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
 
-pub(crate) fn run_grow(args: GrowArgs) -> anyhow::Result<()> {
-    let mut config = ClusterConfig::load_file(&args.config)?;
-    // An outdated file would give a new server the index of an existing one.
+/// An outdated cluster file would give a new server the index of an existing one.
+async fn check_file_is_current(path: &Path, config: &ClusterConfig) -> anyhow::Result<()> {
     let table = ServerTable::new(config.clone(), config.load_credentials(Role::Client)?);
-    let running = create_runtime()?.block_on(table.refresh_config(Duration::ZERO));
+    let running = table.refresh_config(Duration::ZERO).await;
+    // Addresses come from one server's memory. All servers report a count, and it is durable.
+    let status_count = Client::from_cluster_file(path)?.get_cluster_status().await.len();
+    let metadata_server_count = status_count.max(running.metadata_servers.len());
     ensure!(
-        *running == config,
-        "{} is outdated: the running cluster has {} metadata servers and {} data servers",
-        args.config.display(),
-        running.metadata_servers.len(),
+        *running == *config && metadata_server_count == config.metadata_servers.len(),
+        "{} is outdated: the running cluster has {metadata_server_count} metadata servers and {} \
+         data servers",
+        path.display(),
         running.data_servers.len()
     );
+    Ok(())
+}
+
+pub(crate) fn run_grow(args: GrowArgs) -> anyhow::Result<()> {
+    let mut config = ClusterConfig::load_file(&args.config)?;
+    create_runtime()?.block_on(check_file_is_current(&args.config, &config))?;
     let mut report = String::new();
     for (kind, entries, addresses) in [
         (ServerKind::Metadata, &mut config.metadata_servers, &args.metadata_servers),

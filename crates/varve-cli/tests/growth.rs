@@ -130,6 +130,20 @@ fn servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server() {
 }
 
 #[test]
+fn grow_refuses_an_outdated_file_when_no_server_has_the_added_address() {
+    let cluster = TestCluster::start(VARVE, 2, 0);
+    let old_config = cluster.load_config().unwrap();
+    cluster.grow_cluster(3, 0).unwrap();
+    cluster.run_successfully(["mkdir", "--servers", "0,1,2", "/striped"]);
+    cluster.stop_all().unwrap();
+    old_config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_servers(&cluster.list_servers().unwrap()).unwrap();
+    let address = format!("127.0.0.1:{}", cluster.get_spare_port(0));
+    (cluster.run_command(["grow", "--metadata-servers", &address]))
+        .expect_failure(1, &["is outdated", "3 metadata servers"]);
+}
+
+#[test]
 fn running_client_stores_new_files_on_an_added_data_server() {
     let (cluster, runtime) = (TestCluster::start(VARVE, 1, 1), Runtime::new().unwrap());
     let [writer, reader] = [(); 2].map(|()| create_client(&runtime, &cluster.get_config_path()));

@@ -128,6 +128,8 @@ impl LocalCluster {
             Some((_, message)) => message,
             None => &output[output.rmatch_indices('\n').nth(4).map_or(0, |(index, _)| index)..],
         };
+        // The caller names the server.
+        let cause = cause.strip_prefix(&format!("{server}: ")).unwrap_or(cause);
         Ok(if cause.trim().is_empty() { "it exited" } else { cause.trim() }.to_owned())
     }
 }
