@@ -160,6 +160,8 @@ impl Server {
             placement: &mut Placer {
                 server: self.id,
                 membership: &self.membership,
+                now: self.now.monotonic,
+                peer_timeout: self.settings.peer_timeout,
                 random: &mut self.random,
             },
         };

@@ -98,6 +98,10 @@ impl Membership {
         self.peers.get_mut(peer.to_index()).and_then(|peer| peer.mark.take());
     }
 
+    pub(crate) fn get_last_heard(&self, peer: ServerId) -> MonotonicTime {
+        self.peers[peer.to_index()].last_heard
+    }
+
     pub(crate) fn get_usage(&self, server: ServerId) -> Usage {
         self.peers[server.to_index()].usage
     }

@@ -1,8 +1,10 @@
 //! The choice of servers for a new directory.
 
+use std::time::Duration;
+
 use varve_namespace::{Interruption, Placement};
 use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
-use varve_proto::{DirectoryHandle, Errno, LayoutKind, ServerId, ServerSet};
+use varve_proto::{DirectoryHandle, Errno, LayoutKind, MonotonicTime, ServerId, ServerSet};
 
 use crate::membership::Membership;
 
@@ -12,6 +14,8 @@ const IDLE_REQUEST_RATE: u64 = 10_000;
 pub(crate) struct Placer<'a> {
     pub(crate) server: ServerId,
     pub(crate) membership: &'a Membership,
+    pub(crate) now: MonotonicTime,
+    pub(crate) peer_timeout: Duration,
     pub(crate) random: &'a mut fastrand::Rng,
 }
 
@@ -22,11 +26,16 @@ impl Placer<'_> {
         usage.free_bytes / usage.request_rate.saturating_add(IDLE_REQUEST_RATE)
     }
 
-    /// A directory with a stripe on a slow disk makes its whole job wait. If many servers are slow,
-    /// the cause is load or a shared disk, and avoiding them would only overload the others.
+    /// A directory with a stripe on a slow server makes its whole job wait. If many servers are slow,
+    /// the cause is load or a shared disk, and avoiding them would only overload the others. A
+    /// silent peer counts as slow well before it counts as down, so that fewer jobs wait for it.
     fn exclude_slow_servers(&self, candidates: ServerSet, stripe_count: i16) -> ServerSet {
-        let slow_servers: ServerSet =
-            candidates.iter().filter(|&server| self.membership.get_usage(server).is_slow).collect();
+        let is_slow = |&server: &ServerId| {
+            self.membership.get_usage(server).is_slow
+                || server != self.server
+                    && self.now - self.membership.get_last_heard(server) >= self.peer_timeout / 2
+        };
+        let slow_servers: ServerSet = candidates.iter().filter(is_slow).collect();
         let remaining = candidates - slow_servers;
         let is_exception = slow_servers.len() <= candidates.len() / 4;
         if is_exception && remaining.len() as i16 >= stripe_count { remaining } else { candidates }

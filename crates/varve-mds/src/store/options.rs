@@ -19,7 +19,9 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     table.set_cache_index_and_filter_blocks(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
-    let mut options = Options::default();
+    // Otherwise the blocks of files that compaction has deleted stay until the cache is full, and
+    // memory grows with time although the namespace does not.
+    let mut options = Options::default().get_options_from_string("uncache_aggressiveness=300")?;
     options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_level_compaction_dynamic_level_bytes(true);
