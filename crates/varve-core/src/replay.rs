@@ -44,6 +44,14 @@ impl Replay {
         }
     }
 
+    /// Caches prefetched values of the store. A key that replay has changed keeps its value.
+    pub fn insert_values(&mut self, values: Vec<LoadedValue>) {
+        let namespace = &mut self.server.namespace;
+        for value in values {
+            namespace.insert_loaded(value, namespace.get_generation_number());
+        }
+    }
+
     /// Returns the position of the next record to replay.
     pub fn get_position(&self) -> LogPosition {
         self.server.outbox.get_end_position()

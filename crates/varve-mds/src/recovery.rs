@@ -3,18 +3,16 @@
 //! Replay is sequential, and reads each key that it modifies from the store. With a cold cache,
 //! those reads would dominate the restart, so other threads fetch the keys ahead of it.
 
-use std::cell::RefCell;
 use std::collections::hash_map::Entry;
-use std::io;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::sync_channel;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use varve_core::{Config, Replay, ScanVisitor, Server, ServerState, Settings, StoreReader};
+use varve_core::{Config, Replay, Server, ServerState, Settings};
 use varve_log::{DirectoryStorage, LogError, LogWriter};
-use varve_namespace::StoreKey;
+use varve_namespace::{LoadedValue, StoreKey};
 use varve_proto::ServerId;
 
 use crate::directory::ServerDirectory;
@@ -26,8 +24,6 @@ use crate::system::{generate_random_number, read_clocks};
 const PREFETCH_THREAD_COUNT: usize = 16;
 /// Log batches are joined into chunks of at least this size.
 const CHUNK_BYTES: usize = 128 << 10;
-
-type Values = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 /// Returns the state machine, and the log at its end.
 pub(crate) fn recover_state(
@@ -75,18 +71,18 @@ fn replay_chunks(config: Config, store: &Store, chunks: &[Vec<u8>]) -> Result<Se
         for _ in 0..PREFETCH_THREAD_COUNT.min(chunks.len()) {
             scope.spawn(|| {
                 while let Some((index, (chunk, sender))) = { jobs.lock().next() } {
-                    prefetcher.fetch_chunk(index, chunk, &sender);
+                    let _ = sender.send(prefetcher.fetch_values(index, chunk));
                 }
             });
         }
-        let store = PrefetchedStore { store, values: RefCell::default() };
-        store.receive_values(&receivers[0]);
-        let mut replay = Replay::load_checkpoint(config, &store)?;
-        for (chunk, receiver) in chunks.iter().zip(&receivers).skip(1) {
-            store.receive_values(receiver);
-            replay.apply_records(chunk, &store)?;
+        let mut replay = Replay::load_checkpoint(config, store)?;
+        for (index, (chunk, receiver)) in chunks.iter().zip(&receivers).enumerate() {
+            replay.insert_values(receiver.recv().unwrap_or_default());
+            if index > 0 {
+                replay.apply_records(chunk, store)?;
+            }
         }
-        Ok(replay.start_server(read_clocks(), generate_random_number()?, &store)?)
+        Ok(replay.start_server(read_clocks(), generate_random_number()?, store)?)
     })
 }
 
@@ -98,8 +94,8 @@ struct Prefetcher<'a> {
 }
 
 impl Prefetcher<'_> {
-    /// Sends the values of the keys that the chunk reads and no earlier one is known to use.
-    fn fetch_chunk(&self, index: usize, chunk: &[u8], sender: &SyncSender<Values>) {
+    /// Returns the values of the keys that the chunk reads and no earlier one is known to use.
+    fn fetch_values(&self, index: usize, chunk: &[u8]) -> Vec<LoadedValue> {
         let mut uses = FxHashMap::default();
         Replay::visit_keys(self.server, chunk, |key, is_read| {
             uses.entry(key).or_insert(is_read);
@@ -110,39 +106,18 @@ impl Prefetcher<'_> {
             match first_uses.entry(key) {
                 Entry::Occupied(entry) if *entry.get() < index => {}
                 entry => {
-                    keys.extend(is_read.then(|| entry.key().encode()));
+                    keys.extend(is_read.then(|| entry.key().clone()));
                     entry.insert_entry(index);
                 }
             }
         }
         drop(first_uses);
-        let values = self.store.get_values(keys.iter().map(Vec::as_slice));
+        let encoded_keys: Vec<_> = keys.iter().map(StoreKey::encode).collect();
+        let values = self.store.get_values(encoded_keys.iter().map(Vec::as_slice));
         // Replay repeats a failed read, and reports the error if it needs the key.
-        let pairs = keys.into_iter().zip(values);
-        let pairs =
-            pairs.filter_map(|(key, value)| Some((key, value.ok()?.map(|value| value.to_vec()))));
-        let _ = sender.send(pairs.collect());
-    }
-}
-
-/// The store, which does not change during replay, behind the values fetched from it.
-struct PrefetchedStore<'a> {
-    store: &'a Store,
-    values: RefCell<FxHashMap<Vec<u8>, Option<Vec<u8>>>>,
-}
-
-impl PrefetchedStore<'_> {
-    fn receive_values(&self, receiver: &Receiver<Values>) {
-        self.values.borrow_mut().extend(receiver.recv().unwrap_or_default());
-    }
-}
-
-impl StoreReader for PrefetchedStore<'_> {
-    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.values.borrow_mut().remove(key).map_or_else(|| self.store.get_value(key), Ok)
-    }
-
-    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
-        self.store.scan_range(start, end, visit)
+        let pairs = keys.iter().zip(values);
+        pairs
+            .filter_map(|(key, value)| LoadedValue::decode(key, value.ok()?.as_deref()).ok())
+            .collect()
     }
 }
