@@ -130,6 +130,8 @@ pub(crate) struct Checkpointer {
     pub(crate) start_time: MonotonicTime,
     /// The server's count at that time. Without new reads or records, no checkpoint frees memory.
     store_read_count: u64,
+    /// Updates applied since then.
+    pub(crate) update_count: u64,
     /// A checkpoint that waits for the log to be durable through its position.
     waiting: Option<Checkpoint>,
     is_in_progress: bool,
@@ -142,6 +144,7 @@ impl Checkpointer {
             position,
             start_time: MonotonicTime::default(),
             store_read_count: 0,
+            update_count: 0,
             waiting: None,
             is_in_progress: false,
             is_requested: false,
@@ -161,6 +164,8 @@ impl Server {
     pub(crate) fn is_checkpoint_due(&self, factor: u64) -> bool {
         self.outbox.get_end_position().0 - self.checkpointer.position.0
             >= self.settings.checkpoint_log_bytes.saturating_mul(factor)
+            || self.checkpointer.update_count
+                >= self.settings.checkpoint_update_count.saturating_mul(factor)
             || self.namespace.get_active_bytes()
                 >= self.settings.checkpoint_cache_bytes.saturating_mul(factor as usize)
     }
@@ -226,6 +231,7 @@ impl Server {
             position,
             start_time: self.now.monotonic,
             store_read_count: self.counters.store_read_count,
+            update_count: 0,
             waiting: Some(Checkpoint { generation, state }),
             is_in_progress: true,
             is_requested: false,

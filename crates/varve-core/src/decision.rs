@@ -63,6 +63,7 @@ impl Server {
     pub(crate) fn apply_transaction(&mut self, record: &TransactionRecord) {
         for action in record.iterate_updates(self.id) {
             self.namespace.apply_action(action, record.header.id, record.time);
+            self.checkpointer.update_count += 1;
         }
         if record.header.id.coordinator == self.id
             && let Some((request, reply)) = record.get_reply()

@@ -35,6 +35,8 @@ pub struct Settings {
     pub lazy_flush_delay: Duration,
     /// Log bytes between checkpoints. Restart replays at most about twice this.
     pub checkpoint_log_bytes: u64,
+    /// Applied updates between checkpoints. Each costs replay up to 1 µs, however small its record.
+    pub checkpoint_update_count: u64,
     /// Estimated bytes of the active cache generation at which a checkpoint starts.
     pub checkpoint_cache_bytes: usize,
     /// Longest time between checkpoints while the log grows. Below peak load, it trades spare
@@ -74,6 +76,7 @@ impl Default for Settings {
             freeze_timeout: Duration::from_millis(20),
             lazy_flush_delay: Duration::from_millis(5),
             checkpoint_log_bytes: 48 << 20,
+            checkpoint_update_count: 500_000,
             checkpoint_cache_bytes: 160 << 20,
             checkpoint_interval: Duration::from_secs(4),
             frame_bytes: 256 << 10,

@@ -19,6 +19,8 @@ use crate::workloads::list_project_directories;
 const UNBLOCKING_SECONDS: f64 = 2.0;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_CONCURRENCY: usize = 16;
+/// Memory and log size vary with the phase of the checkpoints. Only more than this is growth.
+const NOISE_FACTOR: f64 = 1.1;
 
 /// Means over the healthy servers.
 struct ResourceUse {
@@ -39,10 +41,11 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
     testbed.kill_servers(dead_servers)?;
     let resolution_seconds = measure_resolution_time(testbed, healthy_servers, &mut load, start)?;
     let blocked_count = count_blocked_directories(testbed, &directories)?;
-    load.wait_until((start + end) / 2.0)?;
-    let midway = measure_resources(testbed, healthy_servers)?;
-    load.wait_until(end)?;
-    let at_end = measure_resources(testbed, healthy_servers)?;
+    let mut measure_at_fraction = |fraction: f64| {
+        load.wait_until(start + fraction * (end - start))?;
+        measure_resources(testbed, healthy_servers)
+    };
+    let (early_use, final_use) = (measure_at_fraction(0.2)?, measure_at_fraction(1.0)?);
 
     load.end_timed_window();
     // Under load some key is always locked, so this count needs the load to have stopped.
@@ -61,12 +64,14 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
         Figure::from_count("healthy_directories_probed", directories.len() as u64),
         Figure::from_count("healthy_directories_blocked", blocked_count).with_maximum(0.0),
         Figure::from_count("locked_keys_after_the_load", locked_count).with_maximum(0.0),
-        Figure::new("memory_mib_per_server_midway", midway.memory_mib),
-        Figure::new("memory_mib_per_server_at_end", at_end.memory_mib),
-        Figure::new("log_mib_per_server_midway", midway.log_mib),
-        Figure::new("log_mib_per_server_at_end", at_end.log_mib),
-        Figure::new("unsettled_per_server_midway", midway.unsettled_count),
-        Figure::new("unsettled_per_server_at_end", at_end.unsettled_count),
+        Figure::new("memory_mib_per_server_after_a_fifth", early_use.memory_mib),
+        Figure::new("memory_mib_per_server_at_end", final_use.memory_mib)
+            .with_maximum(NOISE_FACTOR * early_use.memory_mib),
+        Figure::new("log_mib_per_server_after_a_fifth", early_use.log_mib),
+        Figure::new("log_mib_per_server_at_end", final_use.log_mib)
+            .with_maximum(NOISE_FACTOR * early_use.log_mib),
+        Figure::new("unsettled_per_server_after_a_fifth", early_use.unsettled_count),
+        Figure::new("unsettled_per_server_at_end", final_use.unsettled_count),
     ]);
     Ok((measurements, figures))
 }

@@ -321,3 +321,19 @@ fn neither_half_of_an_even_partition_decides() {
     cluster.finish_task(&mkdir).unwrap();
     cluster.finish_scenario();
 }
+
+#[test]
+fn new_directories_avoid_a_silent_server_before_it_counts_as_down() {
+    let mut cluster = start_cluster(4);
+    cluster.create_directory("/parent", &[0]);
+    cluster.create_file("/parent/file");
+    cluster.apply_fault(Fault::PauseServer(ServerId(3)));
+    cluster.run_for(MILLISECOND * 310);
+    let layout = LayoutRequest::StripeCount(-1);
+    let result =
+        cluster.run_task(0, async move |client| client.mkdir("/parent/new", 0o755, layout).await);
+    assert_eq!(result.unwrap().handle.servers, collect_servers(&[0, 1, 2]));
+    assert_eq!(cluster.get_status(ServerId(0)).unreachable_peers, []);
+    cluster.apply_fault(Fault::ResumeServer(ServerId(3)));
+    cluster.finish_scenario();
+}

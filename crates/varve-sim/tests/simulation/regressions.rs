@@ -320,3 +320,18 @@ fn read_of_a_directory_with_an_undecidable_transaction_names_the_dead_server() {
         cluster.finish_scenario();
     }
 }
+
+#[test]
+fn many_small_updates_start_a_checkpoint() {
+    let mut config = ClusterConfig::new(2, 1);
+    config.settings.checkpoint_update_count = 20;
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.create_directory("/directory", &[1]);
+    for (first_index, expected_count) in [(0, 0), (5, 1)] {
+        for index in first_index..first_index + 5 {
+            cluster.create_file(&format!("/directory/{index}"));
+        }
+        cluster.run_for(MILLISECOND * 200);
+        assert_eq!(cluster.get_status(ServerId(1)).counters.checkpoint_count, expected_count);
+    }
+}
