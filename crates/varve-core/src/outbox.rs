@@ -99,9 +99,6 @@ impl Queues {
                         queue.frame.extend_from_slice(bytes);
                         queue.prepare_count +=
                             u64::from(matches!(recipients, Recipients::Voters(_)));
-                        if matches!(recipients, Recipients::Voters(_)) {
-                            queue.full_frames.push_back(std::mem::take(&mut queue.frame));
-                        }
                     });
                 }
             }

@@ -333,13 +333,7 @@ impl Connections {
         connection.is_output_blocked = !connection.socket.flush_output()?;
         while has_more_frames && !connection.is_output_blocked {
             frames.clear();
-            // Each frame to a peer has its own TLS record and socket write.
-            let write_bytes = if matches!(connection.destination, Destination::Peer(_)) {
-                1
-            } else {
-                WRITE_BYTES
-            };
-            while has_more_frames && frames.len() < write_bytes {
+            while has_more_frames && frames.len() < WRITE_BYTES {
                 append_frame_with(frames, |payload| {
                     has_more_frames = server.take_frame(connection.destination, payload);
                 });
