@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use varve_proto::{LogPosition, MonotonicTime};
+use varve_proto::MonotonicTime;
 use varve_txn::{Decision, LockHolder, LockSet, Outcome, Release};
 
 use crate::coordinator::ChangeTask;
@@ -13,7 +13,6 @@ pub(crate) struct Prepared {
     pub(crate) record: TransactionRecord,
     pub(crate) locks: LockSet,
     pub(crate) since: MonotonicTime,
-    pub(crate) end_position: LogPosition,
     /// On the coordinator, unless it has restarted.
     pub(crate) task: Option<Box<ChangeTask>>,
 }
@@ -37,9 +36,7 @@ impl Server {
         locks: LockSet,
         task: Option<Box<ChangeTask>>,
     ) {
-        let end_position = self.outbox.get_end_position();
-        let prepared =
-            Box::new(Prepared { record, locks, since: self.now.monotonic, end_position, task });
+        let prepared = Box::new(Prepared { record, locks, since: self.now.monotonic, task });
         self.locks.acquire_locks(&prepared.locks, prepared.get_holder());
         self.incarnations.last_transaction_end = self.outbox.get_end_position();
         self.engine.add_prepared(prepared.record.header, prepared, &mut self.outbox);
@@ -89,9 +86,8 @@ impl Server {
                 self.apply_transaction(record);
                 self.watches.record_write(&prepared.locks);
                 if is_coordinator && let Some((request, reply)) = record.get_reply() {
-                    // The votes may arrive before this server's own record is durable.
-                    let release = self.outbox.get_release(prepared.end_position);
-                    self.answer_request(request.id, Ok(reply), release);
+                    // The record is durable on every participant, and that is the commit.
+                    self.answer_request(request.id, Ok(reply), Release::Now);
                 }
             }
             Outcome::Abort if is_coordinator => {

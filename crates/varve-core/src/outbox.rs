@@ -188,15 +188,19 @@ impl Outbox {
         self.batch.extend_from_slice(bytes);
     }
 
-    /// Appends this coordinator's record, and ships it to the other participants at once.
+    /// Appends this coordinator's record, and ships it to the other participants once it is
+    /// durable. A record in any participant's log thus proves that the coordinator has it.
     #[inline]
     pub(crate) fn append_transaction(&mut self, record: &TransactionRecord) {
         let start = self.batch.len();
         record.append_tagged(&mut self.batch);
         if !record.is_local() {
-            let voters = Recipients::Voters(record.header.get_voters());
-            self.queues.push_bytes(voters, &self.batch[start..]);
-            self.request_flush();
+            self.held_bytes.extend_from_slice(&self.batch[start..]);
+            self.hold_message(
+                Recipients::Voters(record.header.get_voters()),
+                self.batch.len() - start,
+                Release::Durable,
+            );
         }
     }
 

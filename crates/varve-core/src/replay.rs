@@ -83,7 +83,6 @@ impl Replay {
             }
             LogRecord::Transaction(record) => {
                 let prepared = Prepared {
-                    end_position: varve_proto::LogPosition::default(),
                     record,
                     locks: LockSet::default(),
                     since: Default::default(),
