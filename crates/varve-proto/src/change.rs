@@ -126,7 +126,6 @@ impl Change {
         match self {
             Self::Create { parent, name, .. }
             | Self::Mkdir { parent, name, .. }
-            | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
             | Self::Rename { source_parent: parent, source_name: name, .. } => {
@@ -136,6 +135,7 @@ impl Change {
                 node.get_inode().get_home()
             }
             Self::Data { inode, .. } => inode.get_home(),
+            Self::Link { file, .. } => file.inode.get_home(),
         }
     }
 
