@@ -126,6 +126,7 @@ impl Change {
         match self {
             Self::Create { parent, name, .. }
             | Self::Mkdir { parent, name, .. }
+            | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
             | Self::Rename { source_parent: parent, source_name: name, .. } => {
@@ -135,7 +136,6 @@ impl Change {
                 node.get_inode().get_home()
             }
             Self::Data { inode, .. } => inode.get_home(),
-            Self::Link { file, .. } => file.inode.get_home(),
         }
     }
 

@@ -13,12 +13,7 @@ impl Planner<'_> {
         parent: &DirectoryHandle,
         name: &Name,
     ) -> PlanResult {
-        if parent.get_entry_servers(name).contains(self.get_server()) {
-            self.require_absent(parent, name)?;
-        } else if self.context.facts.target.node.is_some() {
-            // The entry's server has refused the guess that the name is absent.
-            return Err(varve_proto::Errno::EEXIST.into());
-        }
+        self.require_absent(parent, name)?;
         self.set_entry(parent, name, EntryState::default(), Some(Node::File(file)))?;
         self.add_step(file.inode.get_home().into(), Action::AddLink { file })?;
         Ok(ChangeOutput::Done)
