@@ -129,7 +129,7 @@ impl Change {
             | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
-            | Self::Rename { target_parent: parent, target_name: name, .. } => {
+            | Self::Rename { source_parent: parent, source_name: name, .. } => {
                 parent.get_entry_server(name)
             }
             Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {

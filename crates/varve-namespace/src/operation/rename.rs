@@ -1,4 +1,4 @@
-//! rename. The server of the target entry coordinates, so only the source entry can be unknown.
+//! rename. The server of the source entry coordinates, so only the target entry can be unknown.
 
 use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node};
 
@@ -14,20 +14,19 @@ impl<'a> Planner<'a> {
         (target_parent, target_name): (&DirectoryHandle, &'a Name),
         no_replace: bool,
     ) -> PlanResult {
-        let (target, _) = self.read_entry(target_parent, target_name)?;
-        let source_servers = source_parent.get_entry_servers(source_name);
-        let source = if source_servers.contains(self.get_server()) {
-            self.read_entry(source_parent, source_name)?.0
-        } else {
-            // The first plan guesses an absent source. The refusal carries the entry.
-            let source = self.context.facts.target;
-            self.entry_checks = Some([
-                (source_servers, *source_parent, source_name, source.node),
-                (self.get_server().into(), *target_parent, target_name, target.node),
-            ]);
-            source
-        };
+        let (source, _) = self.read_entry(source_parent, source_name)?;
         let node = source.node.ok_or(Errno::ENOENT)?;
+        let target_servers = target_parent.get_entry_servers(target_name);
+        let target = if target_servers.contains(self.get_server()) {
+            self.read_entry(target_parent, target_name)?.0
+        } else {
+            let target = self.context.facts.target;
+            self.entry_checks = Some([
+                (self.get_server().into(), *source_parent, source_name, source.node),
+                (target_servers, *target_parent, target_name, target.node),
+            ]);
+            target
+        };
 
         if target.node.is_some() && no_replace {
             return Err(Errno::EEXIST.into());
