@@ -15,9 +15,6 @@ use crate::session::Sessions;
 use crate::store::Completion;
 use crate::{LogRecord, Replacement, Server, StartError, StoreRequest, StoreResult};
 
-/// Changes reach RocksDB's memtable in batches of this age, and leave the cache three batches later.
-const WRITE_THROUGH_INTERVAL: std::time::Duration = std::time::Duration::from_millis(5);
-
 /// The part of a checkpoint that is not namespace.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ServerState {
@@ -106,8 +103,6 @@ pub fn create_replacement_writes(
 pub struct Checkpoint {
     generation: Arc<Generation>,
     state: Box<ServerState>,
-    /// The writes go to the memtable only, without `state`, and release no log space.
-    pub is_write_through: bool,
 }
 
 impl Checkpoint {
@@ -120,9 +115,7 @@ impl Checkpoint {
     pub fn encode_writes(&self) -> WriteBatch {
         let mut batch = WriteBatch::default();
         self.generation.encode_writes(&mut batch);
-        if !self.is_write_through {
-            batch.push_write(&StoreKey::ServerState, Some(&self.state));
-        }
+        batch.push_write(&StoreKey::ServerState, Some(&self.state));
         batch
     }
 
@@ -143,7 +136,6 @@ pub(crate) struct Checkpointer {
     waiting: Option<Checkpoint>,
     is_in_progress: bool,
     is_requested: bool,
-    write_through_time: MonotonicTime,
 }
 
 impl Checkpointer {
@@ -155,7 +147,6 @@ impl Checkpointer {
             update_count: 0,
             waiting: None,
             is_in_progress: false,
-            write_through_time: MonotonicTime::default(),
             is_requested: false,
         }
     }
@@ -200,10 +191,6 @@ impl Server {
                 || self.counters.store_read_count > self.checkpointer.store_read_count;
             if checkpointer.is_requested || is_old || (has_grown && self.is_checkpoint_due(1)) {
                 self.start_checkpoint();
-            } else if has_changes
-                && self.now.monotonic - checkpointer.write_through_time >= WRITE_THROUGH_INTERVAL
-            {
-                self.start_write_through();
             }
         }
         let durable = self.outbox.get_durable_position();
@@ -212,24 +199,6 @@ impl Server {
         {
             self.store_requests.push_back(StoreRequest::Checkpoint(checkpoint));
         }
-    }
-
-    fn start_write_through(&mut self) {
-        let (generation, evicted) = self.namespace.freeze_generation(self.settings.cache);
-        self.store_requests.push_back(StoreRequest::Release(Box::new(evicted)));
-        for prepared in self.engine.iterate_prepared() {
-            for action in prepared.record.iterate_updates(self.id) {
-                self.namespace
-                    .pin_modified_key(action)
-                    .expect("a prepared transaction's keys are cached");
-            }
-        }
-        let position = self.outbox.get_end_position();
-        let state = Box::new(ServerState { position, ..ServerState::create_empty() });
-        self.checkpointer.waiting = Some(Checkpoint { generation, state, is_write_through: true });
-        self.checkpointer.is_in_progress = true;
-        self.checkpointer.write_through_time = self.now.monotonic;
-        self.outbox.request_flush();
     }
 
     pub(crate) fn start_checkpoint(&mut self) {
@@ -263,8 +232,7 @@ impl Server {
             start_time: self.now.monotonic,
             store_read_count: self.counters.store_read_count,
             update_count: 0,
-            waiting: Some(Checkpoint { generation, state, is_write_through: false }),
-            write_through_time: self.now.monotonic,
+            waiting: Some(Checkpoint { generation, state }),
             is_in_progress: true,
             is_requested: false,
         };

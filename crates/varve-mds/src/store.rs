@@ -120,24 +120,6 @@ impl Store {
         self.database.ingest_external_file_opts(&ingest_options, paths).map_err(convert_error)
     }
 
-    /// Applies `writes` to the memtable. They are durable only if `is_flushing`.
-    pub(crate) fn write_to_memtable<'a>(
-        &self,
-        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-        is_flushing: bool,
-    ) -> io::Result<()> {
-        let mut batch = rocksdb::WriteBatch::default();
-        for (key, value) in writes {
-            match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
-            }
-        }
-        self.database.write_without_wal(batch).map_err(convert_error)?;
-        let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("opened with it");
-        if is_flushing { self.database.flush_cf(family).map_err(convert_error) } else { Ok(()) }
-    }
-
     /// Looks up all `keys` together, which shares the work per table file among them.
     pub(crate) fn get_values<'a>(
         &self,

@@ -26,10 +26,6 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_level_compaction_dynamic_level_bytes(true);
     options.set_level_zero_file_num_compaction_trigger(8);
-    // Only a checkpoint may flush the memtable, because only it has a log position.
-    options.set_write_buffer_size(1 << 30);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_memtable_prefix_bloom_ratio(0.002);
     options.set_target_file_size_base(32 << 20);
     options.set_max_bytes_for_level_base(64 << 20);
     // One job is reserved for memtable flushes, which never happen.

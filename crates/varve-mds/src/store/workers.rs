@@ -152,10 +152,15 @@ impl Worker {
                 && wait_unless_stopping()
             {}
             let writes = checkpoint.encode_writes();
-            let mut is_full = false;
-            while let Err(error) =
-                self.store.write_to_memtable(writes.iter(), !checkpoint.is_write_through)
-            {
+            let (mut is_full, mut is_staged) = (false, false);
+            let mut attempt_checkpoint = || {
+                if !is_staged {
+                    self.store.stage_writes(writes.iter())?;
+                    is_staged = true;
+                }
+                self.store.ingest_staged_writes()
+            };
+            while let Err(error) = attempt_checkpoint() {
                 if error.kind() != io::ErrorKind::StorageFull {
                     return Err(error).context("cannot write a checkpoint");
                 }
@@ -165,10 +170,6 @@ impl Worker {
                 if !wait_unless_stopping() {
                     return Ok(());
                 }
-            }
-            if checkpoint.is_write_through {
-                self.inbox.push_event(Event::StoreResults(vec![checkpoint.complete()]));
-                continue;
             }
             let position = checkpoint.get_position();
             let result = checkpoint.complete();
