@@ -1,12 +1,13 @@
 //! A data server's directory: formatting, identity and the checkpoint position.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
+use varve_log::server_directory::{create_empty_directory, create_file, lock_directory};
 use varve_log::{DirectoryStorage, LogHeader, format_log};
 use varve_net::{ClusterConfig, ClusterId};
 use varve_proto::{DiskId, DiskVersion, LogPosition};
@@ -55,14 +56,10 @@ pub fn format_data_server(
 }
 
 fn create_files(cluster_id: ClusterId, server: u16, directory: &Path) -> anyhow::Result<()> {
-    fs::create_dir_all(directory)?;
-    for entry in fs::read_dir(directory)? {
-        let name = entry?.file_name();
-        ensure!(name == "lost+found", "the directory is not empty: it contains {name:?}");
-    }
-    // Objects carry no permissions of their own, so only the server's user may reach them.
+    create_empty_directory(directory)?;
+    let _lock = lock_directory(directory)?;
     for name in [OBJECTS_DIRECTORY_NAME, JOURNAL_DIRECTORY_NAME] {
-        fs::DirBuilder::new().mode(0o700).create(directory.join(name))?;
+        create_empty_directory(&directory.join(name))?;
     }
     Objects::format_directory(&directory.join(OBJECTS_DIRECTORY_NAME))?;
     let header = LogHeader {
@@ -79,15 +76,7 @@ fn create_files(cluster_id: ClusterId, server: u16, directory: &Path) -> anyhow:
     // The identity comes last, so an interrupted format leaves no usable disk.
     let disk = fastrand::u32(1..);
     let identity = Identity { data_format_version: FORMAT_VERSION, cluster_id, server, disk };
-    create_file(directory, IDENTITY_FILE_NAME, toml::to_string(&identity)?.as_bytes())?;
-    Ok(File::open(directory.join(".."))?.sync_all()?)
-}
-
-fn create_file(directory: &Path, name: &str, contents: &[u8]) -> std::io::Result<()> {
-    let mut file = File::create_new(directory.join(name))?;
-    file.write_all(contents)?;
-    file.sync_all()?;
-    File::open(directory)?.sync_all()
+    Ok(create_file(directory, IDENTITY_FILE_NAME, toml::to_string(&identity)?.as_bytes())?)
 }
 
 /// The position and its complement, which detects damage.
@@ -101,6 +90,7 @@ pub(crate) struct Disk {
     directory: PathBuf,
     /// Open since the start, so that `syncfs` reports every write-back error since then.
     checkpoint_file: File,
+    _lock: File,
 }
 
 impl Disk {
@@ -134,11 +124,8 @@ impl Disk {
             .write(true)
             .open(directory.join(CHECKPOINT_FILE_NAME))
             .context(CHECKPOINT_FILE_NAME)?;
-        match checkpoint_file.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another process is using it"),
-            result => result?,
-        }
-        Ok(Self { id: DiskId(identity.disk), directory: directory.into(), checkpoint_file })
+        let _lock = lock_directory(directory)?;
+        Ok(Self { id: DiskId(identity.disk), directory: directory.into(), checkpoint_file, _lock })
     }
 
     pub(crate) fn get_objects_directory(&self) -> PathBuf {

@@ -192,7 +192,7 @@ fn unusable_directories_are_refused_with_the_cause() {
     let get_error = |server| {
         format!("{:#}", Store::open_directory(config.cluster_id, server, path).err().unwrap())
     };
-    assert!(get_error(0).contains("another process is using it"));
+    assert!(get_error(0).contains("in use by another server"));
     drop(store);
     assert!(get_error(1).contains("belongs to data server 0"));
     let error = format_data_server(&config, 0, path).unwrap_err();

@@ -26,6 +26,7 @@ mod error;
 mod format;
 mod reader;
 mod segment;
+pub mod server_directory;
 mod simulated;
 mod storage;
 mod writer;

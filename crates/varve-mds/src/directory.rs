@@ -1,14 +1,16 @@
 //! A server's directory: explicit formatting, its identity file, and exclusive use.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt, symlink};
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use varve_core::{Replacement, RootCopy, WriteBatch};
+use varve_log::server_directory::{
+    create_empty_directory, create_file, lock_directory, sync_directory,
+};
 use varve_log::{DirectoryStorage, LogHeader, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
 use varve_proto::{DISK_VERSION, ServerId};
@@ -20,8 +22,6 @@ const IDENTITY_FILE_NAME: &str = "identity.toml";
 pub(crate) const SEGMENT_BYTES: u32 = 8 << 20;
 const INITIAL_SEGMENT_COUNT: u32 = 2;
 pub(crate) const BLOCK_BYTES: u32 = 4096;
-/// A killed server holds its lock until the kernel has torn the process down.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Identity {
@@ -116,10 +116,7 @@ fn format_directories(
         initial_server_count,
         log_id: log_id.cast_signed(),
     };
-    let mut file = File::create_new(directory.join(IDENTITY_FILE_NAME))?;
-    file.write_all(toml::to_string(&identity)?.as_bytes())?;
-    file.sync_all()?;
-    sync_directory(directory)
+    Ok(create_file(directory, IDENTITY_FILE_NAME, toml::to_string(&identity)?.as_bytes())?)
 }
 
 pub(crate) fn get_server_address(config: &ClusterConfig, server: ServerId) -> Result<&str> {
@@ -128,42 +125,6 @@ pub(crate) fn get_server_address(config: &ClusterConfig, server: ServerId) -> Re
         format!("the cluster file lists metadata servers 0 to {last_index}, not {server}")
     })?;
     Ok(&entry.address)
-}
-
-fn create_empty_directory(path: &Path) -> Result<()> {
-    // The files reveal all names, regardless of their permissions in the namespace.
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    result.with_context(|| format!("cannot create {path:?}"))?;
-    for entry in fs::read_dir(path)? {
-        let name = entry?.file_name();
-        ensure!(name == "lost+found", "{path:?} is not empty: it contains {name:?}");
-    }
-    // An existing directory, such as the root of a volume, usually has mode 0755.
-    fs::set_permissions(path, Permissions::from_mode(0o700))
-        .with_context(|| format!("cannot set the mode of {path:?} to 0700"))?;
-    sync_directory(path)?;
-    sync_directory(&path.join(".."))
-}
-
-fn sync_directory(path: &Path) -> Result<()> {
-    File::open(path)
-        .and_then(|file| file.sync_all())
-        .with_context(|| format!("cannot fsync {path:?}"))
-}
-
-fn lock_directory(path: &Path) -> Result<File> {
-    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                std::thread::sleep(Duration::from_millis(2));
-            }
-            Err(TryLockError::WouldBlock) => bail!("{path:?} is in use by another server"),
-            Err(TryLockError::Error(error)) => bail!("cannot lock {path:?}: {error}"),
-        }
-    }
 }
 
 /// Returns the server that `directory` belongs to. Fails if its disk version is unknown.
@@ -213,7 +174,7 @@ impl ClosureMarker {
         } else if self.read_value()? {
             fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
         }
-        sync_directory(&self.directory)
+        Ok(sync_directory(&self.directory)?)
     }
 }
 

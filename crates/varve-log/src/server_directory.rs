@@ -1,0 +1,65 @@
+//! Formatting and locking the directories of metadata servers and data servers.
+//! Each error names its path.
+
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// A killed server holds its lock until the kernel has torn the process down.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server's files reveal names and contents, regardless of their permissions in the namespace.
+const PRIVATE_MODE: u32 = 0o700;
+
+fn add_context(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("cannot {verb} {path:?}: {error}"))
+}
+
+/// Durably creates `path`, or checks that it is empty, and restricts it to its owner.
+pub fn create_empty_directory(path: &Path) -> io::Result<()> {
+    let result = DirBuilder::new().recursive(true).mode(PRIVATE_MODE).create(path);
+    result.map_err(add_context("create", path))?;
+    for entry in fs::read_dir(path).map_err(add_context("list", path))? {
+        let name = entry.map_err(add_context("list", path))?.file_name();
+        if name != "lost+found" {
+            return Err(io::Error::other(format!("{path:?} is not empty: it contains {name:?}")));
+        }
+    }
+    // An existing directory, such as the root of a volume, usually has mode 0755.
+    fs::set_permissions(path, Permissions::from_mode(PRIVATE_MODE))
+        .map_err(add_context("set mode 0700 on", path))?;
+    sync_directory(path)?;
+    sync_directory(&path.join(".."))
+}
+
+/// Durably creates the file `name`, which must not exist, in `directory`.
+pub fn create_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let path = directory.join(name);
+    File::create_new(&path)
+        .and_then(|mut file| file.write_all(contents).and_then(|()| file.sync_all()))
+        .map_err(add_context("create", &path))?;
+    sync_directory(directory)
+}
+
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).map_err(add_context("fsync", path))
+}
+
+/// Excludes other servers from `path` until the returned file is dropped.
+pub fn lock_directory(path: &Path) -> io::Result<File> {
+    let file = File::open(path).map_err(add_context("open", path))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(2));
+            }
+            Err(TryLockError::WouldBlock) => {
+                return Err(io::Error::other(format!("{path:?} is in use by another server")));
+            }
+            Err(TryLockError::Error(error)) => return Err(add_context("lock", path)(error)),
+        }
+    }
+}
