@@ -1,0 +1,30 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses. The figures are
+those of the time; [docs/](../README.md#documentation) has the current ones.
+
+| Area | Entry | Question |
+|---|---|---|
+| Protocol | [errno-proof](errno-proof.md) | When is an error that rests on two servers true? |
+| | [directory-reads](directory-reads.md) | How is a striped directory read at one instant? |
+| | [sessions-and-leases](sessions-and-leases.md) | What bounds the reply table, and why do leases need no epoch? |
+| | [cluster-growth](cluster-growth.md) | How do processes learn of an added server? |
+| Metadata server | [server-runtime](server-runtime.md) | Which threads and connections does a server have? |
+| | [update-log](update-log.md) | How is a torn tail told from damage in recycled segments? |
+| | [write-back-cache](write-back-cache.md) | How do short-lived keys stay out of RocksDB? |
+| | [store](store.md) | How does a checkpoint reach RocksDB? |
+| Clients and data | [client-engine](client-engine.md) | How do the library and the simulator share one client? |
+| | [client-cost](client-cost.md) | What does a call cost in CPU? |
+| | [file-data](file-data.md) | How are small and large writes made durable? |
+| | [mount-kernel-caching](mount-kernel-caching.md) | What may the kernel cache? |
+| | [mount-speed](mount-speed.md) | What limits a system call on a mount? |
+| Administration | [command-line](command-line.md) | How do the commands identify processes and retry changes? |
+| | [parallel-tree-walk](parallel-tree-walk.md) | How do `find`, `du` and `rm -r` use all servers? |
+| | [fsck](fsck.md) | How are 2 billion files checked under load? |
+| Correctness | [simulator](simulator.md) | What made the simulator find bugs? |
+| | [history-checker](history-checker.md) | How is a linearization found when replies are missing? |
+| | [fault-runs](fault-runs.md) | How is isolation from a faulty server measured? |
+| | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
+| Speed | [roofline](roofline.md) | What does the hardware allow? |
+| | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
+| | [scale](scale.md) | What changed on separate machines? |
