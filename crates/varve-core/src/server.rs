@@ -227,7 +227,11 @@ impl Server {
                 );
             }
             ClientMessage::CloseSession { session } => self.close_session(session),
-            ClientMessage::Acknowledge { id } => self.acknowledge_request(id)?,
+            ClientMessage::Acknowledge { tag, id } => {
+                self.acknowledge_request(id)?;
+                let reply = ServerMessage::Acknowledged { tag };
+                self.outbox.send_to_client(connection, &reply, Release::Durable);
+            }
             ClientMessage::RenewLease { tag } => {
                 self.leases.renew_lease(connection, self.now.monotonic);
                 self.outbox.send_to_client(

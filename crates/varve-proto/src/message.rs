@@ -41,8 +41,10 @@ pub enum ClientMessage<'a> {
     CloseSession {
         session: SessionId,
     },
-    /// Discards the stored reply of `id`; later submissions of it are `Expired`.
+    /// Discards the stored reply of `id`; later submissions of it are `Expired`. Answered by
+    /// `Acknowledged` once that is durable.
     Acknowledge {
+        tag: u64,
         id: RequestId,
     },
     /// Answered by `LeaseRenewed`. Cached entries are usable only while the lease is valid.
@@ -102,5 +104,8 @@ pub enum ServerMessage {
     Revoke {
         directory: InodeId,
         name_hash: Option<u64>,
+    },
+    Acknowledged {
+        tag: u64,
     },
 }

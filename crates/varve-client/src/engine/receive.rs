@@ -65,6 +65,14 @@ impl State {
                 let index = self.accept_reply(id, tag, is_change)?;
                 self.finish_call(index, Ok(Answer::Changed(reply)), now);
             }
+            ServerMessage::Acknowledged { tag } => {
+                let index =
+                    self.accept_reply(id, tag, |work| matches!(work, Work::Acknowledge { .. }))?;
+                if let Work::Acknowledge { id: request_id, .. } = self.calls[index].work {
+                    self.servers[id.to_index()].sessions.release_prepared_id(request_id);
+                }
+                self.finish_call(index, Ok(Answer::Acknowledged), now);
+            }
             ServerMessage::Answered { tag, result } => {
                 let is_query = |work: &_| matches!(work, Work::Query(_) | Work::Probe(_));
                 let index = self.accept_reply(id, tag, is_query)?;
@@ -175,12 +183,7 @@ impl State {
         } else if tag == CLOSE_TAG && self.phase != Phase::Running {
             self.abort_connection(id, "closed", now);
         } else {
-            let index =
-                self.accept_reply(id, tag, |work| matches!(work, Work::Acknowledge { .. }))?;
-            if let Work::Acknowledge { id: request_id, .. } = self.calls[index].work {
-                self.servers[id.to_index()].sessions.release_prepared_id(request_id);
-            }
-            self.finish_call(index, Ok(Answer::Acknowledged), now);
+            return Err(ProtocolError::UnexpectedReply(tag));
         }
         Ok(())
     }

@@ -115,9 +115,7 @@ impl State {
                 };
             }
             &Work::Acknowledge { id, .. } => {
-                // `Acknowledge` has no reply, so the reply to a renewal confirms its delivery.
-                append_encoded(&ClientMessage::Acknowledge { id }, output);
-                append_encoded(&ClientMessage::RenewLease { tag }, output);
+                append_encoded(&ClientMessage::Acknowledge { tag, id }, output);
             }
         }
         call.sent_on.insert(id);

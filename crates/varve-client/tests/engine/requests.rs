@@ -164,7 +164,13 @@ fn prepared_request_keeps_its_slot_until_it_is_acknowledged() {
     let _other = harness.start_change(create_unlink(2));
     assert_ne!(harness.expect_change(2).1.slot, id.slot);
     let task = Task::start_task(client.acknowledge_request(&request));
-    assert_eq!(harness.take_messages(2), [Received::Other(ClientMessage::Acknowledge { id })]);
+    let messages = harness.take_messages(2);
+    let [Received::Other(ClientMessage::Acknowledge { tag, id: acknowledged_id })] = messages[..]
+    else {
+        panic!("expected one acknowledgement: {messages:?}")
+    };
+    assert_eq!(acknowledged_id, id);
+    harness.send_reply(2, &varve_proto::ServerMessage::Acknowledged { tag });
     task.take_output().unwrap();
     let _next = harness.start_change(create_unlink(2));
     assert_eq!(harness.expect_change(2).1, RequestId { sequence: 2, ..id });

@@ -57,6 +57,19 @@ fn retry_gets_the_first_error_although_its_cause_is_gone() {
 }
 
 #[test]
+fn confirmed_acknowledgement_survives_a_power_loss() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[1]);
+    let request = prepare_request(&mut cluster, 0, build_create(parent, create_name("file")));
+    cluster.apply_fault(Fault::SetDiskLatency(ServerId(1), MILLISECOND * 200));
+    let copy = request.clone();
+    cluster.run_task(0, async move |client| client.acknowledge_request(&copy).await).unwrap();
+    restart_server(&mut cluster, ServerId(1));
+    let result = submit_request(&mut cluster, 1, &request);
+    assert_eq!(result, Err(Error::Expired { server: ServerId(1) }));
+}
+
+#[test]
 fn clients_with_equal_sequence_numbers_are_kept_apart_across_a_crash() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[2]);
