@@ -45,8 +45,8 @@ A system call is several requests, and other nodes act between them. Three cases
   or socket. pjdfstest passed regardless; a test by hand opened another user's FIFO of mode 0600. `default_permissions`
   would stat every component on all its stripes. The lookup now refuses, unless `/proc` shows a harmless system call.
 
-One race remains by construction: the errors that the kernel derives from two lookups (EEXIST with `RENAME_NOREPLACE`,
-EISDIR, ENOTDIR) describe the source and the target at two instants. Such a call changes nothing.
+The first guard was incomplete, and it left EISDIR and ENOTDIR from two lookups as a race "by construction".
+[independent-check.md](independent-check.md) has what the audit found there, and the fixes.
 
 ## Wrong guesses
 

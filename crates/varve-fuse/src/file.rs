@@ -14,7 +14,7 @@ use crate::caller::Caller;
 use crate::convert::{convert_attributes, convert_inode};
 use crate::mount::Mount;
 use crate::namespace::{Location, report_stale_inode};
-use crate::recent_lookup::RecentLookup;
+use crate::recent_lookup::ThreadLookups;
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -104,14 +104,15 @@ impl Mount {
 
     pub(crate) async fn open_file(
         &self,
-        (caller, previous_lookup): (Caller, Option<RecentLookup>),
+        (caller, previous_lookups): (Caller, Option<ThreadLookups>),
         number: INodeNo,
         flags: OpenFlags,
     ) -> Result<Opened, Error> {
         let (client, file) = (self.create_client(caller)?, self.get_file(number)?);
         // The kernel repeats a path walk only once, so a file that is replaced again and again
         // has to be opened as the lookup found it.
-        let lookup = previous_lookup.filter(|lookup| lookup.inode == file.inode);
+        let lookup = previous_lookups.map(|lookups| lookups.latest);
+        let lookup = lookup.filter(|lookup| lookup.node == Some(varve_proto::Node::File(file)));
         let link_time = lookup.map(|lookup| lookup.start_time);
         let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
         Ok(self.register_file(result.map_err(report_stale_inode)?, flags))

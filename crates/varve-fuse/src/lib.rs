@@ -18,6 +18,7 @@ mod lookup;
 mod mount;
 mod namespace;
 mod recent_lookup;
+mod rename_race;
 mod reply;
 mod system_call;
 mod xattr;

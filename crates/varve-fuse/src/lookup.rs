@@ -13,7 +13,7 @@ use crate::mount::Mount;
 use crate::namespace::{
     Location, MODE_EXECUTE_ALL, create_directory_attributes, create_entry_attributes,
 };
-use crate::recent_lookup::RecentLookup;
+use crate::recent_lookup::{RecentLookup, ThreadLookups};
 use crate::system_call::{SystemCall, read_system_call};
 
 /// The kernel opens a FIFO or connects to a socket without a request and without a check, so the
@@ -32,32 +32,42 @@ async fn check_special_file_access(
         return Ok(());
     }
     match read_system_call(caller.thread_id).await {
-        SystemCall::Rename | SystemCall::Metadata => Ok(()),
+        SystemCall::Rename(_) | SystemCall::Metadata => Ok(()),
         SystemCall::Access(access) => permissions.check_access(credentials, access),
         // The owner could change the mode anyway.
-        SystemCall::Unknown => permissions.check_owner(credentials).map_err(|_| Errno::EACCES),
+        SystemCall::OpenPath | SystemCall::Unknown => {
+            permissions.check_owner(credentials).map_err(|_| Errno::EACCES)
+        }
     }
 }
 
 impl Mount {
     pub(crate) async fn look_up_entry(
         &self,
-        (caller, previous_lookup): (Caller, Option<RecentLookup>),
+        (caller, previous_lookups): (Caller, Option<ThreadLookups>),
         location: Location,
     ) -> Result<FileAttr, Error> {
         let (parent_number, start_time) = (location.parent, BootClock.get_time());
         let (parent, name) = self.resolve_location(location)?;
-        let attributes = self.find_entry(caller, parent, &name).await?;
-        let lookup = RecentLookup { parent, name, inode: attributes.node.get_inode(), start_time };
-        if let Some(previous) = previous_lookup
-            && self.is_rename_overtaken(caller, &previous, &lookup, &attributes).await?
-        {
-            // Kept, because the kernel repeats a lookup that failed to revalidate a cached name.
-            self.recent_lookups.lock().insert_lookup(caller.thread_id, previous);
-            return Err(Errno::ESTALE.into());
+        let mut result = self.find_entry(caller, parent, &name).await;
+        let found = result.as_ref().ok();
+        let node = found.map(|attributes| attributes.node);
+        let link_count = found.filter(|it| !it.node.is_directory()).map_or(1, |it| it.link_count);
+        let lookup = RecentLookup {
+            parent,
+            parent_number,
+            name: name.clone(),
+            node,
+            link_count,
+            start_time,
+        };
+        let mut lookups = ThreadLookups::add_lookup(previous_lookups, lookup);
+        if let Err(error) = self.check_rename_source(caller, &lookups).await {
+            lookups.record_refusal();
+            result = Err(error);
         }
-        self.recent_lookups.lock().insert_lookup(caller.thread_id, lookup);
-        Ok(self.register_entry(parent_number, &attributes))
+        self.recent_lookups.lock().insert_lookups(caller.thread_id, lookups);
+        Ok(self.register_entry((parent_number, name), &result?))
     }
 
     async fn find_entry(
@@ -82,7 +92,9 @@ impl Mount {
             {
                 match client.lookup_at(parent, name.clone()).await? {
                     node @ Node::File(FileHandle { kind: FileKind::Regular, .. }) => {
-                        create_entry_attributes(node, Permissions { mode: 0, uid: 0, gid: 0 })
+                        let permissions = Permissions { mode: 0, uid: 0, gid: 0 };
+                        // A count of 1 would tell `rename_race` that the file has no other name.
+                        Attributes { link_count: 2, ..create_entry_attributes(node, permissions) }
                     }
                     _ => return Err(error),
                 }
@@ -92,31 +104,5 @@ impl Mount {
         check_special_file_access(&client, caller, &attributes).await?;
         client.overlay_attributes(&mut attributes);
         Ok(attributes)
-    }
-
-    /// The kernel looks up a rename's source and then its target, and reports success without a
-    /// request if both are one inode. That is wrong if another node made the same rename between
-    /// the two lookups: both renames would succeed.
-    async fn is_rename_overtaken(
-        &self,
-        caller: Caller,
-        source: &RecentLookup,
-        target: &RecentLookup,
-        attributes: &Attributes,
-    ) -> Result<bool, Error> {
-        let is_same_entry = source.parent == target.parent && source.name == target.name;
-        if source.inode != target.inode || is_same_entry {
-            return Ok(false);
-        }
-        let system_call = read_system_call(caller.thread_id).await;
-        if !matches!(system_call, SystemCall::Rename | SystemCall::Unknown) {
-            return Ok(false);
-        } else if attributes.node.is_directory() || attributes.link_count == 1 {
-            return Ok(true);
-        }
-        match self.create_client(caller)?.lookup_at(source.parent, source.name.clone()).await {
-            Err(Error::Errno(_)) => Ok(true),
-            result => Ok(result? != attributes.node),
-        }
     }
 }

@@ -13,7 +13,7 @@ use crate::caller::Caller;
 use crate::directory::OpenDirectory;
 use crate::file::OpenFile;
 use crate::inode_table::InodeTable;
-use crate::recent_lookup::{RecentLookup, RecentLookups};
+use crate::recent_lookup::{RecentLookups, ThreadLookups};
 
 /// What all requests share. Its operations are in the modules named after their subject.
 pub(crate) struct Mount {
@@ -44,9 +44,9 @@ impl Mount {
         }
     }
 
-    /// Returns the caller of `request`, and its previous request if that was a successful lookup.
-    pub(crate) fn take_caller(&self, request: &fuser::Request) -> (Caller, Option<RecentLookup>) {
-        (request.into(), self.recent_lookups.lock().take_lookup(request.pid()))
+    /// Returns the caller of `request`, and the lookups that directly preceded it.
+    pub(crate) fn take_caller(&self, request: &fuser::Request) -> (Caller, Option<ThreadLookups>) {
+        (request.into(), self.recent_lookups.lock().take_lookups(request.pid()))
     }
 
     /// Returns a client that acts as `caller`.

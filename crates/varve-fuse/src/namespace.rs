@@ -10,6 +10,7 @@ use varve_proto::{
 
 use crate::caller::Caller;
 use crate::convert::{convert_attributes, convert_changes};
+use crate::inode_table::Position;
 use crate::mount::Mount;
 use crate::reply::Usage;
 
@@ -62,9 +63,10 @@ impl Mount {
     }
 
     /// Counts an entry reply. No `await` may follow, or an interrupt would leak the count.
-    pub(crate) fn register_entry(&self, parent: INodeNo, attributes: &Attributes) -> FileAttr {
-        self.inodes.lock().add_lookup(parent, attributes.node);
-        convert_attributes(attributes)
+    pub(crate) fn register_entry(&self, position: Position, attributes: &Attributes) -> FileAttr {
+        // fuser sends `ino` as the node number.
+        let ino = self.inodes.lock().add_lookup(position, attributes.node);
+        FileAttr { ino, ..convert_attributes(attributes) }
     }
 
     /// Reads attributes, with this node's uncommitted writes.
@@ -174,9 +176,10 @@ impl Mount {
             NewFile::CharacterDevice { device } | NewFile::BlockDevice { device } => device,
             _ => 0,
         };
-        let created = self.create_client(caller)?.create_at(parent, name, file, mode).await?;
+        let created =
+            self.create_client(caller)?.create_at(parent, name.clone(), file, mode).await?;
         let attributes = create_entry_attributes(Node::File(created.handle), created.permissions);
-        Ok(self.register_entry(parent_number, &Attributes { device, ..attributes }))
+        Ok(self.register_entry((parent_number, name), &Attributes { device, ..attributes }))
     }
 
     pub(crate) async fn create_directory(
@@ -187,9 +190,9 @@ impl Mount {
     ) -> Result<FileAttr, Error> {
         let (parent_number, client) = (location.parent, self.create_client(caller)?);
         let (parent, name) = self.resolve_location(location)?;
-        let created = client.mkdir_at(parent, name, mode, LayoutRequest::Default).await?;
+        let created = client.mkdir_at(parent, name.clone(), mode, LayoutRequest::Default).await?;
         let attributes = create_directory_attributes(Node::Directory(created.handle), caller);
-        Ok(self.register_entry(parent_number, &attributes))
+        Ok(self.register_entry((parent_number, name), &attributes))
     }
 
     pub(crate) async fn link_file(
@@ -200,8 +203,9 @@ impl Mount {
     ) -> Result<FileAttr, Error> {
         let (parent_number, client) = (location.parent, self.create_client(caller)?);
         let (file, (parent, name)) = (self.get_file(number)?, self.resolve_location(location)?);
-        let link = async { client.link_at(file, parent, name).await.map(drop) };
-        Ok(self.register_entry(parent_number, &self.change_file(&client, file, link).await?))
+        let link = async { client.link_at(file, parent, name.clone()).await.map(drop) };
+        let attributes = self.change_file(&client, file, link).await?;
+        Ok(self.register_entry((parent_number, name), &attributes))
     }
 
     pub(crate) async fn unlink_file(
@@ -229,8 +233,12 @@ impl Mount {
         target: Location,
         no_replace: bool,
     ) -> Result<(), Error> {
+        let source_position = (source.parent, source.name.clone()?);
+        let target_position = (target.parent, target.name.clone()?);
         let (source, target) = (self.resolve_location(source)?, self.resolve_location(target)?);
-        self.create_client(caller)?.rename_at(source, target, no_replace).await.map(drop)
+        self.create_client(caller)?.rename_at(source, target, no_replace).await?;
+        self.inodes.lock().move_entry(&source_position, target_position);
+        Ok(())
     }
 
     /// Sums over the servers that answer.

@@ -1,5 +1,5 @@
 //! The system call that a caller is blocked in, for the two decisions that the kernel takes after
-//! a lookup without another request: a rename onto the same inode, and the open of a FIFO or socket.
+//! a lookup without another request: a rename (see `rename_race`), and the open of a FIFO or socket.
 
 use std::time::Duration;
 
@@ -12,9 +12,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(1);
 
 /// `renameat` has no constant on the architectures that use the generic table.
 #[cfg(not(target_arch = "x86_64"))]
-const RENAME_CALLS: &[c_long] = &[38, libc::SYS_renameat2];
+const RENAME_AT_CALLS: &[c_long] = &[38, libc::SYS_renameat2];
 #[cfg(target_arch = "x86_64")]
-const RENAME_CALLS: &[c_long] = &[libc::SYS_rename, libc::SYS_renameat, libc::SYS_renameat2];
+const RENAME_AT_CALLS: &[c_long] = &[libc::SYS_renameat, libc::SYS_renameat2];
 
 /// Calls that take a path and neither open it nor connect to it.
 #[rustfmt::skip]
@@ -40,13 +40,23 @@ const LEGACY_METADATA_CALLS: &[c_long] = {
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct RenameArguments {
+    /// The addresses of the paths in the caller's memory.
+    pub(crate) source_address: u64,
+    pub(crate) target_address: u64,
+    pub(crate) target_descriptor: i32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum SystemCall {
-    Rename,
+    Rename(RenameArguments),
     /// It gives no access to the contents.
     Metadata,
     /// An open or a connect that needs these `ACCESS_*` bits.
     Access(u16),
-    /// Any other call, `io_uring`, an `O_PATH` open (which can be reopened), or no information.
+    /// An `O_PATH` open, which can be reopened with any access.
+    OpenPath,
+    /// Any other call, `io_uring`, or no information.
     Unknown,
 }
 
@@ -64,21 +74,34 @@ pub(crate) async fn read_system_call(thread_id: u32) -> SystemCall {
 /// `line` has the call's number, and then its arguments in hexadecimal.
 fn parse_system_call(line: &str) -> Option<SystemCall> {
     let mut fields = line.split(' ');
-    match fields.next()?.parse().ok()? {
-        number if RENAME_CALLS.contains(&number) => Some(SystemCall::Rename),
+    let number = fields.next()?.parse().ok()?;
+    let get_argument =
+        |index| u64::from_str_radix(fields.clone().nth(index)?.strip_prefix("0x")?, 16).ok();
+    match number {
+        number if RENAME_AT_CALLS.contains(&number) => Some(SystemCall::Rename(RenameArguments {
+            source_address: get_argument(1)?,
+            target_address: get_argument(3)?,
+            target_descriptor: get_argument(2)? as i32,
+        })),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_rename => Some(SystemCall::Rename(RenameArguments {
+            source_address: get_argument(0)?,
+            target_address: get_argument(1)?,
+            target_descriptor: libc::AT_FDCWD,
+        })),
         number if METADATA_CALLS.contains(&number) || LEGACY_METADATA_CALLS.contains(&number) => {
             Some(SystemCall::Metadata)
         }
         libc::SYS_connect | libc::SYS_sendto => Some(SystemCall::Access(ACCESS_WRITE)),
         libc::SYS_openat => {
-            let flags = u64::from_str_radix(fields.nth(2)?.strip_prefix("0x")?, 16).ok()? as i32;
+            let flags = get_argument(2)? as i32;
             match flags & (libc::O_ACCMODE | libc::O_PATH) {
                 // It fails with `ENOTDIR` on anything but a directory.
                 _ if flags & libc::O_DIRECTORY != 0 => Some(SystemCall::Metadata),
                 libc::O_RDONLY => Some(SystemCall::Access(ACCESS_READ)),
                 libc::O_WRONLY => Some(SystemCall::Access(ACCESS_WRITE)),
                 libc::O_RDWR => Some(SystemCall::Access(ACCESS_READ | ACCESS_WRITE)),
-                _ => None,
+                _ => Some(SystemCall::OpenPath),
             }
         }
         _ => None,
@@ -96,7 +119,7 @@ mod tests {
         };
         assert_eq!(parse_open(libc::O_CLOEXEC), Some(SystemCall::Access(ACCESS_READ)));
         assert_eq!(parse_open(libc::O_WRONLY), Some(SystemCall::Access(ACCESS_WRITE)));
-        assert_eq!(parse_open(libc::O_PATH), None);
+        assert_eq!(parse_open(libc::O_PATH), Some(SystemCall::OpenPath));
         assert_eq!(parse_system_call("-1 0x7ffc 0x7f00"), None);
     }
 }

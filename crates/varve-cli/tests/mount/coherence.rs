@@ -119,6 +119,68 @@ fn only_one_of_two_identical_renames_succeeds() {
     assert_eq!(fs::metadata(mounts.first.join("done/1")).unwrap().nlink(), 2);
 }
 
+/// The kernel looks such a target up twice, and the other rename can fall between the two.
+#[test]
+fn only_one_of_two_identical_renames_succeeds_onto_a_stale_cached_name() {
+    const FILE_COUNT: usize = 400;
+    let Some(mounts) = MountedCluster::start() else { return };
+    let create_files = |suffix| format!("seq -f run/%g.{suffix} {FILE_COUNT} | xargs touch");
+    mounts.run_script(&format!("mkdir run; {}; {}", create_files("old"), create_files("new")));
+    for index in 1..=FILE_COUNT {
+        let [source, target] = ["old", "new"].map(|suffix| format!("run/{index}.{suffix}"));
+        fs::metadata(mounts.second.join(&target)).unwrap();
+        fs::remove_file(mounts.first.join(&target)).unwrap();
+        let rename_file = |mount: &std::path::Path| {
+            fs::rename(mount.join(&source), mount.join(&target))
+                .err()
+                .and_then(|it| it.raw_os_error())
+        };
+        let results = std::thread::scope(|scope| {
+            let first_thread = scope.spawn(|| rename_file(&mounts.first));
+            std::thread::sleep(std::time::Duration::from_micros(index as u64 % 100 * 10));
+            [rename_file(&mounts.second), first_thread.join().unwrap()]
+        });
+        assert!(results.contains(&None) && results.contains(&Some(libc::ENOENT)), "{results:?}");
+    }
+}
+
+#[test]
+fn lookup_of_an_earlier_call_is_not_taken_for_the_source_of_a_rename() {
+    use rustix::fs::{Mode, OFlags, mkdirat, openat, renameat};
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script("mkdir -p left/a right");
+    let [left, right] = ["left", "right"].map(|name| File::open(mounts.first.join(name)).unwrap());
+    // A failed mkdir ends with a lookup. The other mount then moves what that lookup found.
+    let move_after_lookup = |name: &str, target: &str| {
+        assert_eq!(mkdirat(&left, name, Mode::RWXU), Err(rustix::io::Errno::EXIST));
+        fs::rename(mounts.second.join("left").join(name), mounts.second.join(target)).unwrap();
+    };
+    move_after_lookup("a", "left/b");
+    renameat(&left, "b", &left, "c").unwrap();
+    move_after_lookup("c", "right/c");
+    renameat(&right, "c", &left, "c").unwrap();
+    move_after_lookup("c", "left/d");
+    openat(&left, "d", OFlags::PATH, Mode::empty()).unwrap();
+}
+
+#[test]
+fn directory_that_another_mount_moved_can_be_renamed_at_once() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script("mkdir -p scratch/run archive; touch scratch/run/file");
+    let old_descriptor = File::open(mounts.first.join("scratch/run")).unwrap();
+    let inode = old_descriptor.metadata().unwrap().ino();
+    fs::rename(mounts.second.join("scratch/run"), mounts.second.join("archive/run")).unwrap();
+    // The first lookup of the new name comes under the kernel's rename lock.
+    fs::rename(mounts.first.join("archive/run"), mounts.first.join("scratch/back")).unwrap();
+    assert_eq!(fs::metadata(mounts.first.join("scratch/back")).unwrap().ino(), inode);
+    rustix::fs::statat(&old_descriptor, "file", rustix::fs::AtFlags::empty()).unwrap();
+    // A working directory follows a rename through its own mount.
+    mounts.run_script(
+        r#"cd scratch/back; mv "$FIRST/scratch/back" "$FIRST/archive/last"; ls "$FIRST/archive/last"
+        [ "$(/bin/pwd -P)" = "$FIRST/archive/last" ]"#,
+    );
+}
+
 /// Returns the remaining names, each with the offset that follows it.
 fn read_entries(directory: &mut Dir) -> Vec<(String, i64)> {
     let entries = directory.map(Result::unwrap);

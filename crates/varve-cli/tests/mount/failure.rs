@@ -66,6 +66,16 @@ fn check_isolation(signal: Signal) {
 }
 
 #[test]
+fn rename_between_two_links_of_an_unreachable_inode_succeeds() {
+    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    create_directories(&mounts);
+    mounts.run_script("ln source/moved source/link");
+    mounts.cluster.kill_server(FAULTY_SERVER).unwrap();
+    fs::rename(mounts.first.join("source/moved"), mounts.first.join("source/link")).unwrap();
+    assert_eq!(list_names(&mounts.first.join("source")), ["file", "link", "moved"]);
+}
+
+#[test]
 fn a_dead_server_fails_only_its_own_calls() {
     check_isolation(Signal::KILL);
 }
