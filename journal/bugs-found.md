@@ -28,3 +28,9 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | One request on slot 65,535 made its session allocate all lower slots, in memory and in every checkpoint. | Review | Slots are in a map. | `highest_slot_takes_no_more_space_than_the_first` in `crates/varve-core/src/session.rs` |
 | A directory read that an undecidable transaction blocked named a healthy server. | Review | A stripe's response names an unreachable participant of its oldest transaction. | `read_of_a_directory_with_an_undecidable_transaction_names_the_dead_server` |
 | `varve grow` accepted an outdated cluster file, and so reused a server's index, if the one server that it asked had restarted with that file and not yet learned the added address. | Reading the code behind a flaky test | It also compares the durable server count of all servers. | `grow_refuses_an_outdated_file_when_no_server_has_the_added_address` in `crates/varve-cli/tests/growth.rs` |
+| Two identical renames still both succeeded if one mount's kernel had a stale entry for the target: the failed revalidation made the mount forget the source's lookup (P3). | [Audit](independent-check.md), 7 times in its first two runs | The mount keeps the lookups of a thread's last two names. | `only_one_of_two_identical_renames_succeeds_onto_a_stale_cached_name` in `crates/varve-cli/tests/mount/coherence.rs`, which depends on timing; `source_outlives_a_failed_revalidation_of_the_target_but_not_two_refusals` in `crates/varve-fuse/src/recent_lookup.rs` |
+| The guard against that race took the last lookup of an earlier call for a rename's source. A rename or `O_PATH` open then gave ESTALE, however often it was repeated. | Review, after the above | The mount compares the names with the call's arguments. | `lookup_of_an_earlier_call_is_not_taken_for_the_source_of_a_rename` in `crates/varve-cli/tests/mount/coherence.rs` |
+| A mount's rename gave EISDIR or ENOTDIR for a source and a target that never existed together (P3). | Audit, for a name renamed onto itself | The same guard covers operands of different types. | `name_that_changes_its_type_may_be_renamed_onto_itself` in `crates/varve-fuse/src/recent_lookup.rs` |
+| Any call on a directory that another node had moved gave ESTALE while a rename ran on the mount. A rename of that directory always did (P3). | Audit, in 2 to 3% of its histories | The directory gets a new kernel node number at its new position. | `directory_that_another_mount_moved_can_be_renamed_at_once` in `crates/varve-cli/tests/mount/coherence.rs` |
+| `acknowledge_request` returned before its record was durable. After a crash the request was answered again, or executed if it never had been. | Audit | The server confirms it under the output rule. | `confirmed_acknowledgement_survives_a_power_loss` in `crates/varve-sim/tests/simulation/requests.rs` |
+| A mount's rename between two links of an inode on a dead server gave ESTALE, because the lookup's substitute attributes had a link count of 1. | Audit | They have a count of 2. | `rename_between_two_links_of_an_unreachable_inode_succeeds` in `crates/varve-cli/tests/mount/failure.rs` |

@@ -1,0 +1,216 @@
+//! Groups of callers contend on a few names. Each round has new directories, which bounds the search.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::ensure;
+use varve_client::proto::{DirectoryHandle, LayoutRequest, Node};
+use varve_client::{Client, Request};
+
+use super::endpoint::Endpoint;
+use super::library_calls::{HandleTable, create_name};
+use super::system_calls::MountCaller;
+use super::{RETRY_DELAY, Recorder, Workload, run_in_parallel, select_item, sleep_randomly};
+use crate::record::{
+    Attempt, Call, History, INITIAL_MODE, Interval, Location, NamespaceHistory, Operation, Reply,
+};
+
+const CALLS_PER_CALLER: usize = 50;
+/// A caller leaves the round after this many calls without a final result.
+const MAX_FAILURE_COUNT: usize = 2;
+const NAMES: [char; 3] = ['a', 'b', 'c'];
+/// Calls use the most recently seen inodes, most of which still exist.
+const RECENT_INODE_COUNT: usize = 5;
+/// Leaves the outcome of a change unknown even without a fault.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(1);
+const VERIFIER_THREAD_COUNT: usize = 8;
+
+/// An operation, with its request if that is to be submitted again after the load.
+type RecordedOperation = (Operation, Option<Request>);
+
+struct Round<'a> {
+    recorder: &'a Recorder<'a>,
+    roots: Vec<(u64, String)>,
+    handles: HandleTable,
+    directory_percent: u8,
+}
+
+pub(super) fn prepare_workload<'a>(recorder: &'a Recorder) -> anyhow::Result<Workload<'a>> {
+    let (path, parent) = recorder.make_directory("namespace")?;
+    let run_group = move |_| {
+        let mut batches: Vec<_> = (0..VERIFIER_THREAD_COUNT).map(|_| Vec::new()).collect();
+        while let Some(round) = Round::create_roots(recorder, &path, parent) {
+            let results = run_in_parallel(&recorder.endpoints, |endpoint| match endpoint {
+                Endpoint::Library(client, _) => round.run_library_caller(client),
+                Endpoint::Mount(mount) => round.run_mount_caller(mount),
+            });
+            batches[fastrand::usize(..VERIFIER_THREAD_COUNT)].push((round, results.concat()));
+        }
+        run_in_parallel(batches, |batch| {
+            let read_back = |(round, operations)| Round::read_back(round, operations);
+            batch.into_iter().map(read_back).collect::<Vec<_>>()
+        })
+    };
+    Ok(Box::new(move || {
+        let results = run_in_parallel(0..recorder.options.groups, run_group);
+        results.into_iter().flatten().flatten().collect()
+    }))
+}
+
+fn count_failures<'a>(operations: impl IntoIterator<Item = &'a Operation>) -> usize {
+    let has_failed = |it: &&Operation| !it.attempts.iter().any(|attempt| attempt.reply.is_final());
+    operations.into_iter().filter(has_failed).count()
+}
+
+impl<'a> Round<'a> {
+    /// Returns `None` once the load has ended.
+    fn create_roots(recorder: &'a Recorder, path: &str, parent: DirectoryHandle) -> Option<Self> {
+        let (mut roots, handles) = (Vec::new(), HandleTable::default());
+        let stripe_counts = [*select_item(&[1, 2]), *select_item(&[1, -1])];
+        while let Some(&stripe_count) = stripe_counts.get(roots.len()) {
+            if !recorder.is_loading() {
+                return None;
+            }
+            let (name, layout) = (recorder.allocate_id(), LayoutRequest::StripeCount(stripe_count));
+            let client = select_item(&recorder.clients).with_timeout(10 * RETRY_DELAY);
+            let mkdir = client.mkdir_at(parent, create_name(name), INITIAL_MODE, layout);
+            if let Ok(created) = recorder.runtime.block_on(mkdir) {
+                let inode = handles.add_node(Node::Directory(created.handle)).inode;
+                roots.push((inode, format!("{path}/{name}")));
+            }
+        }
+        Some(Self { recorder, roots, handles, directory_percent: *select_item(&[0, 40, 90]) })
+    }
+
+    /// Returns a recently seen inode of the given type, other than a root.
+    fn select_inode(&self, is_directory: bool) -> Option<u64> {
+        let targets = self.handles.list_targets().into_iter().rev().filter(|target| {
+            target.is_directory == is_directory && self.roots.iter().all(|it| it.0 != target.inode)
+        });
+        fastrand::choice(targets.take(RECENT_INODE_COUNT).collect::<Vec<_>>()).map(|it| it.inode)
+    }
+
+    fn select_location(&self, is_root_only: bool) -> Location {
+        let nested = self.select_inode(true).filter(|_| !is_root_only && fastrand::bool());
+        let directory = nested.unwrap_or(select_item(&self.roots).0);
+        Location { directory, name: *select_item(&NAMES) }
+    }
+
+    fn select_call(&self, is_root_only: bool) -> Call {
+        let location = self.select_location(is_root_only);
+        let is_directory = fastrand::u8(..100) < self.directory_percent;
+        match (fastrand::u8(..20), self.select_inode(is_directory)) {
+            (0..3, _) if is_directory => Call::Mkdir(location),
+            (0..3, _) => Call::Create(location),
+            (3..5, _) if is_directory => Call::Rmdir(location),
+            (3..5, _) => Call::Unlink(location),
+            (5..7, Some(inode)) if !is_directory => Call::Link { inode, location },
+            (5..11, _) => {
+                let target = self.select_location(is_root_only);
+                Call::Rename { source: location, target, no_replace: fastrand::u8(..4) == 0 }
+            }
+            (11, Some(inode)) => Call::Chmod { inode, mode: INITIAL_MODE | fastrand::u16(..0o100) },
+            (12, Some(inode)) => Call::GetAttributes(inode),
+            (13..15, _) => Call::List(location.directory),
+            (15..17, _) if !is_root_only => Call::Stat(location),
+            _ => Call::Lookup(location),
+        }
+    }
+
+    fn run_mount_caller(&self, mount: &Path) -> Vec<RecordedOperation> {
+        let Ok(mut caller) = MountCaller::open_directories(self.recorder, mount, &self.roots)
+        else {
+            return Vec::new();
+        };
+        for _ in 0..CALLS_PER_CALLER {
+            caller.perform_call(self.select_call(true), self.select_location(true));
+            if count_failures(&caller.operations) >= MAX_FAILURE_COUNT {
+                break;
+            }
+            sleep_randomly(2);
+        }
+        caller.operations.into_iter().map(|operation| (operation, None)).collect()
+    }
+
+    fn run_library_caller(&self, client: &Client) -> Vec<RecordedOperation> {
+        let mut operations: Vec<RecordedOperation> = Vec::new();
+        while operations.len() < CALLS_PER_CALLER
+            && count_failures(operations.iter().map(|it| &it.0)) < MAX_FAILURE_COUNT
+        {
+            let call = self.select_call(false);
+            operations.push(match fastrand::u8(..100) {
+                0 => (self.perform_call(&client.with_timeout(SHORT_TIMEOUT), call), None),
+                1..20 if let Some(request) = self.prepare_request(client, call) => {
+                    self.perform_request(call, request)
+                }
+                _ => (self.perform_call(client, call), None),
+            });
+            sleep_randomly(4);
+        }
+        operations
+    }
+
+    fn perform_call(&self, client: &Client, call: Call) -> Operation {
+        let perform = || self.recorder.runtime.block_on(self.handles.perform_call(client, call));
+        let (interval, reply) = self.recorder.time_call(perform);
+        let attempts = vec![Attempt { interval, reply }];
+        Operation { is_system_call: false, call, attempts, acknowledgement: None }
+    }
+
+    fn prepare_request(&self, client: &Client, call: Call) -> Option<Request> {
+        let change = self.handles.create_change(call, client.get_server_count())?;
+        self.recorder.runtime.block_on(client.prepare_request(change)).ok()
+    }
+
+    fn submit_request(&self, client: &Client, request: &Request) -> Attempt {
+        let submit = || self.recorder.runtime.block_on(client.submit_request(request));
+        let (interval, result) = self.recorder.time_call(submit);
+        Attempt { interval, reply: self.handles.convert_change_result(result) }
+    }
+
+    /// Submits `request` from two clients at once, and then from a third.
+    fn perform_request(&self, call: Call, request: Request) -> RecordedOperation {
+        let Recorder { clients, runtime, .. } = self.recorder;
+        let callers =
+            [select_item(clients).clone(), select_item(clients).with_timeout(SHORT_TIMEOUT)];
+        let mut attempts = run_in_parallel(callers, |it| self.submit_request(&it, &request));
+        let mut acknowledgement = None;
+        if attempts[0].reply.is_final() && fastrand::bool() {
+            let acknowledge =
+                || runtime.block_on(select_item(clients).acknowledge_request(&request));
+            let (interval, result) = self.recorder.time_call(acknowledge);
+            let end = if result.is_ok() { interval.end } else { u64::MAX };
+            acknowledgement = Some(Interval { end, ..interval });
+        }
+        attempts.push(self.submit_request(select_item(clients), &request));
+        (Operation { is_system_call: false, call, attempts, acknowledgement }, Some(request))
+    }
+
+    /// Submits every request again, then reads every directory and every inode that was ever seen.
+    fn read_back(self, recorded: Vec<RecordedOperation>) -> anyhow::Result<History> {
+        let verifier = &self.recorder.verifier;
+        let mut operations = Vec::new();
+        for (mut operation, request) in recorded {
+            operation.attempts.extend(request.map(|it| self.submit_request(verifier, &it)));
+            operations.push(operation);
+        }
+        let mut read_inodes = Vec::new();
+        while let Some(target) =
+            self.handles.list_targets().into_iter().find(|it| !read_inodes.contains(&it.inode))
+        {
+            read_inodes.push(target.inode);
+            let listing = target.is_directory.then_some(Call::List(target.inode));
+            for call in listing.into_iter().chain([Call::GetAttributes(target.inode)]) {
+                let operation = self.perform_call(verifier, call);
+                ensure!(
+                    operation.attempts[0].reply != Reply::NotApplied,
+                    "{call:?} in {:?} gets no answer after the load",
+                    self.roots
+                );
+                operations.push(operation);
+            }
+        }
+        let root_inodes = self.roots.iter().map(|(inode, _)| *inode).collect();
+        Ok(History::Namespace(NamespaceHistory { root_inodes, operations }))
+    }
+}
