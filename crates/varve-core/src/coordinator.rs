@@ -169,7 +169,7 @@ impl Server {
             plan_change(&mut self.namespace, context, &task.body.change);
         if let Some(conflict) = self.locks.find_conflict(&locks, self.now.monotonic) {
             let deadline = task.deadline;
-            return match self.find_reason_to_give_up(&conflict, deadline) {
+            return match self.find_blocking_server(&conflict, deadline) {
                 Some(server) => self.refuse_change(&task, server),
                 None => self.wait_for_lock(Task::Change(task), &conflict, deadline),
             };
@@ -253,14 +253,14 @@ impl Server {
     /// Continues a change whose transaction was aborted. No other task has run since its unlock.
     pub(crate) fn handle_abort(&mut self, prepared: Prepared) {
         let Prepared { record, task, .. } = prepared;
-        let blamed =
+        let blocker =
             (record.header.participants - self.membership.reachable).get_first().unwrap_or(self.id);
         let Some(mut task) = task else {
             // The arguments were lost in a restart. The client sends them again.
             if let Some(request) = &record.request {
                 self.answer_request(
                     request.id,
-                    Err(Refusal::Unavailable { server: blamed }),
+                    Err(Refusal::Unavailable { server: blocker }),
                     Release::Now,
                 );
             }
@@ -274,7 +274,7 @@ impl Server {
             }
             Some((_, RefusalCause::Busy { server })) => return self.retry_change(task, server),
             Some((peer, _)) => return self.retry_change(task, peer),
-            None => return self.retry_change(task, blamed),
+            None => return self.retry_change(task, blocker),
         };
         if let Some(errno) =
             task.facts.learn_objection(&record.steps, step_index, peer, self.id, objection)
@@ -291,18 +291,18 @@ impl Server {
     }
 
     /// Plans again at once, unless facts keep changing.
-    pub(crate) fn retry_with_new_facts(&mut self, mut task: Box<ChangeTask>, blamed: ServerId) {
+    pub(crate) fn retry_with_new_facts(&mut self, mut task: Box<ChangeTask>, blocker: ServerId) {
         if task.retry_count >= 3 {
-            return self.retry_change(task, blamed);
+            return self.retry_change(task, blocker);
         }
         task.retry_count += 1;
         self.resume_change(task);
     }
 
-    /// Plans again after a randomized exponential backoff, or blames `blamed` at the deadline.
-    fn retry_change(&mut self, mut task: Box<ChangeTask>, blamed: ServerId) {
-        if self.now.monotonic >= task.deadline || !self.membership.reachable.contains(blamed) {
-            return self.refuse_change(&task, blamed);
+    /// Plans again after a randomized exponential backoff, or reports `blocker` at the deadline.
+    fn retry_change(&mut self, mut task: Box<ChangeTask>, blocker: ServerId) {
+        if self.now.monotonic >= task.deadline || !self.membership.reachable.contains(blocker) {
+            return self.refuse_change(&task, blocker);
         }
         let backoff = (FIRST_BACKOFF * (1 << task.retry_count.min(10))).min(MAX_BACKOFF);
         task.retry_count += 1;

@@ -49,7 +49,7 @@ pub(crate) struct Gather {
     freeze_timeout: Option<Duration>,
     freeze_duration: Duration,
     failure_count: u32,
-    blamed: ServerId,
+    blocker: ServerId,
 }
 
 impl QueryTask {
@@ -73,7 +73,7 @@ fn find_median(durations: impl Iterator<Item = Duration>) -> Duration {
 }
 
 impl Gather {
-    /// Returns the oldest pending transaction's age and the server to blame, if there is one.
+    /// Returns the oldest pending transaction's age and the blocking server, if there is one.
     fn find_oldest_pending(&self) -> Option<(Duration, ServerId)> {
         let ages = self.responses.iter().filter_map(|(_, _, response)| match response {
             StripeResponse::Version { pending, .. } => *pending,
@@ -103,7 +103,7 @@ impl Gather {
             .max()
             .filter(|&(delay, _)| delay > timeout);
         self.freeze_timeout = slowest.is_none().then_some(timeout);
-        self.blamed = slowest.map_or(self.blamed, |(_, server)| server);
+        self.blocker = slowest.map_or(self.blocker, |(_, server)| server);
     }
 }
 
@@ -133,7 +133,7 @@ impl Server {
             freeze_timeout: None,
             freeze_duration: Duration::ZERO,
             failure_count: 0,
-            blamed: self.id,
+            blocker: self.id,
         });
     }
 
@@ -145,7 +145,7 @@ impl Server {
             .waiting_readers
             .extract_if(.., |reader| unreachable.is_some() || reader.deadline <= now)
         {
-            let failure = ReadFailure::Unavailable(unreachable.unwrap_or(gather.blamed));
+            let failure = ReadFailure::Unavailable(unreachable.unwrap_or(gather.blocker));
             self.send_answer(reader.origin, Err(failure), Release::Now);
         }
         if !gather.waiting_readers.is_empty() {
@@ -279,7 +279,7 @@ impl Server {
     }
 
     fn handle_failed_round(&mut self, mut gather: Gather, server: ServerId) {
-        gather.blamed = server;
+        gather.blocker = server;
         let reader_count = count_listings(&gather.served_readers);
         gather.waiting_readers.append(&mut gather.served_readers);
         for (server, _, response) in &gather.responses {

@@ -43,7 +43,7 @@ pub struct Heartbeat {
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    last_heard: MonotonicTime,
+    last_frame_time: MonotonicTime,
     usage: Usage,
     /// May be newer than the logged mark.
     mark: Option<DiskMark>,
@@ -98,8 +98,8 @@ impl Membership {
         self.peers.get_mut(peer.to_index()).and_then(|peer| peer.mark.take());
     }
 
-    pub(crate) fn get_last_heard(&self, peer: ServerId) -> MonotonicTime {
-        self.peers[peer.to_index()].last_heard
+    pub(crate) fn get_last_frame_time(&self, peer: ServerId) -> MonotonicTime {
+        self.peers[peer.to_index()].last_frame_time
     }
 
     pub(crate) fn get_usage(&self, server: ServerId) -> Usage {
@@ -165,11 +165,11 @@ impl Server {
     }
 
     #[inline]
-    pub(crate) fn note_peer_heard(&mut self, peer: ServerId) -> Result<(), ProtocolError> {
+    pub(crate) fn record_peer_frame(&mut self, peer: ServerId) -> Result<(), ProtocolError> {
         if !self.membership.connected.contains(peer) {
             return Err(ProtocolError::Invalid("a frame came from a peer that is not connected"));
         }
-        self.membership.peers[peer.to_index()].last_heard = self.now.monotonic;
+        self.membership.peers[peer.to_index()].last_frame_time = self.now.monotonic;
         if !self.membership.reachable.contains(peer) {
             self.update_reachability(peer);
         }
@@ -177,7 +177,7 @@ impl Server {
     }
 
     fn update_reachability(&mut self, peer: ServerId) {
-        let silence = self.now.monotonic - self.membership.peers[peer.to_index()].last_heard;
+        let silence = self.now.monotonic - self.membership.peers[peer.to_index()].last_frame_time;
         let is_reachable = self.is_serving()
             && self.membership.serving.contains(peer)
             && silence < self.settings.peer_timeout;

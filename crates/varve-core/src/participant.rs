@@ -98,7 +98,7 @@ impl Server {
         }
         if let Some(conflict) = self.locks.find_conflict(locks, self.now.monotonic) {
             let deadline = self.get_lock_deadline(task, &conflict);
-            let Some(server) = self.find_reason_to_give_up(&conflict, deadline) else {
+            let Some(server) = self.find_blocking_server(&conflict, deadline) else {
                 return Err(Obstacle::Lock(conflict, deadline));
             };
             record_mark("refused_for_lock");

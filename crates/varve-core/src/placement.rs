@@ -33,7 +33,8 @@ impl Placer<'_> {
         let is_slow = |&server: &ServerId| {
             self.membership.get_usage(server).is_slow
                 || server != self.server
-                    && self.now - self.membership.get_last_heard(server) >= self.peer_timeout / 2
+                    && self.now - self.membership.get_last_frame_time(server)
+                        >= self.peer_timeout / 2
         };
         let slow_servers: ServerSet = candidates.iter().filter(is_slow).collect();
         let remaining = candidates - slow_servers;

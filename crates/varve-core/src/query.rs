@@ -85,7 +85,7 @@ impl Server {
         let progress = self.evaluate_query(&task, &mut locks);
         if let Some(conflict) = self.locks.find_conflict(&locks, self.now.monotonic) {
             let deadline = task.deadline;
-            return match self.find_reason_to_give_up(&conflict, deadline) {
+            return match self.find_blocking_server(&conflict, deadline) {
                 Some(server) => self.send_answer(
                     task.origin,
                     Err(ReadFailure::Unavailable(server)),
@@ -286,7 +286,7 @@ impl Server {
                 Release::Now,
             );
         }
-        // The home gives up first, because it knows better which server to blame.
+        // The home times out first, because it knows better which server blocks the read.
         let deadline =
             self.now.monotonic + self.settings.request_timeout + self.settings.peer_timeout;
         let stat = RemoteStat { task, home, watch: self.watches.start_watch(locks) };

@@ -256,7 +256,7 @@ impl Server {
         peer: ServerId,
         mut frame: &[u8],
     ) -> Result<(), ProtocolError> {
-        self.note_peer_heard(peer)?;
+        self.record_peer_frame(peer)?;
         while !frame.is_empty() {
             self.handle_peer_message(peer, &mut frame)?;
             self.run_ready_work();

@@ -47,12 +47,12 @@ pub struct StripeContents {
 pub enum StripeResponse {
     Version {
         version: u64,
-        /// The age of the oldest pending transaction, and the server to blame for it.
+        /// The age of the oldest pending transaction, and the server that it waits for.
         pending: Option<(Duration, ServerId)>,
         typical_lock_time: Duration,
     },
     Contents(Box<StripeContents>),
-    /// The stripe has changed or is locked, for which `server` is to blame.
+    /// The stripe has changed or is locked, because of `server`.
     Busy {
         server: ServerId,
     },

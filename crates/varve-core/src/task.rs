@@ -161,18 +161,18 @@ impl Server {
         self.locks.add_waiter(conflict.key, waiter, reserved_until);
     }
 
-    /// Returns the server to blame if a task should stop waiting for `conflict`: at `deadline`, or
+    /// Returns the blocking server if a task should stop waiting for `conflict`: at `deadline`, or
     /// as soon as recovery has failed to free the key from a transaction with an unreachable server.
-    pub(crate) fn find_reason_to_give_up(
+    pub(crate) fn find_blocking_server(
         &mut self,
         conflict: &Conflict,
         deadline: MonotonicTime,
     ) -> Option<ServerId> {
         let is_late = self.now.monotonic >= deadline;
         let holder = conflict.first_holder;
-        let is_stuck = conflict.reserved_until.is_none()
+        let is_holder_blocked = conflict.reserved_until.is_none()
             && self.now.monotonic - holder.since > self.settings.request_timeout;
-        if !is_late && !is_stuck {
+        if !is_late && !is_holder_blocked {
             return None;
         }
         self.find_unreachable_participant(holder.id).or(is_late.then_some(self.id))

@@ -209,7 +209,7 @@ impl<P> Engine<P> {
             // Peers forget only after an announcement, which waits for this server's own outcome
             // record to be durable.
             transactions.remove(&sequence);
-            self.announcer.note_settled(sequence);
+            self.announcer.mark_settled(sequence);
         }
     }
 }

@@ -148,8 +148,8 @@ impl<P> Engine<P> {
         self.random = fastrand::Rng::with_seed(incarnation);
         // A checkpoint omits settled transactions, whether they were announced or not.
         if self.next_sequence > 1 {
-            self.announcer.note_settled(0);
-            self.announcer.note_settled(self.next_sequence - 1);
+            self.announcer.mark_settled(0);
+            self.announcer.mark_settled(self.next_sequence - 1);
         }
     }
 

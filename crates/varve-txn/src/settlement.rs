@@ -53,7 +53,7 @@ pub(crate) struct Announcer {
 
 impl Announcer {
     #[inline]
-    pub(crate) fn note_settled(&mut self, sequence: u64) {
+    pub(crate) fn mark_settled(&mut self, sequence: u64) {
         let (lowest, highest) = self.range.unwrap_or((sequence, sequence));
         self.range = Some((lowest.min(sequence), highest.max(sequence)));
     }

@@ -34,13 +34,13 @@ fn crash_servers(
     let mut random = Rng::with_seed(experiment.seed);
     let (mut killed_count, mut in_doubt_counts) = (0, Vec::new());
     for _ in 0..crash_count {
-        let victims = choose_victims(testbed.get_servers(), &mut random);
-        testbed.kill_servers(victims)?;
+        let killed_servers = choose_servers_to_kill(testbed.get_servers(), &mut random);
+        testbed.kill_servers(killed_servers)?;
         load.wait_for(MAX_DOWN_SECONDS * random.f64())?;
-        testbed.start_servers(victims)?;
+        testbed.start_servers(killed_servers)?;
         in_doubt_counts
-            .push(testbed.sum_statuses(victims, |it| it.counters.in_doubt_at_start_count)?);
-        killed_count += victims.len() as u64;
+            .push(testbed.sum_statuses(killed_servers, |it| it.counters.in_doubt_at_start_count)?);
+        killed_count += killed_servers.len() as u64;
         testbed.wait_until_zero("transactions in doubt", |status| status.in_doubt_count)?;
         load.wait_for(HEALTHY_SECONDS)?;
     }
@@ -56,14 +56,14 @@ fn crash_servers(
     Ok((load.finish_load()?, figures))
 }
 
-/// Each server is a coordinator and a participant at once, so any victim is both.
-fn choose_victims(servers: ServerSet, random: &mut Rng) -> ServerSet {
-    let victim_count = match random.u8(..20) {
+/// Each server is a coordinator and a participant at once, so any killed server is both.
+fn choose_servers_to_kill(servers: ServerSet, random: &mut Rng) -> ServerSet {
+    let server_count = match random.u8(..20) {
         0 => servers.len(),
         1..=6 => random.usize(2..=4),
         _ => 1,
     };
     let mut servers: Vec<ServerId> = servers.iter().collect();
     random.shuffle(&mut servers);
-    servers.into_iter().take(victim_count).collect()
+    servers.into_iter().take(server_count).collect()
 }
