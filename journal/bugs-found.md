@@ -34,3 +34,6 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | Any call on a directory that another node had moved gave ESTALE while a rename ran on the mount. A rename of that directory always did (P3). | Audit, in 2 to 3% of its histories | The directory gets a new kernel node number at its new position. | `directory_that_another_mount_moved_can_be_renamed_at_once` in `crates/varve-cli/tests/mount/coherence.rs` |
 | `acknowledge_request` returned before its record was durable. After a crash the request was answered again, or executed if it never had been. | Audit | The server confirms it under the output rule. | `confirmed_acknowledgement_survives_a_power_loss` in `crates/varve-sim/tests/simulation/requests.rs` |
 | A mount's rename between two links of an inode on a dead server gave ESTALE, because the lookup's substitute attributes had a link count of 1. | Audit | They have a count of 2. | `rename_between_two_links_of_an_unreachable_inode_succeeds` in `crates/varve-cli/tests/mount/failure.rs` |
+| Clients abandoned a handshake after 3 s and started another. When a server's handshakes together took longer, none ever finished, and calls timed out although the server ran ([fault-runs.md](fault-runs.md)). | One restart run, then a server limited to 3% of its time | A handshake continues while the server's kernel responds. | `slow_handshake_with_a_live_machine_is_not_repeated` in `crates/varve-client/tests/engine/failures.rs` |
+| A full log of small records took 1.4 s or more to replay. | Killing a server just before a checkpoint | Prefetched values go straight into the cache, and 500,000 updates start a checkpoint. | `many_small_updates_start_a_checkpoint` |
+| The store's cache kept the blocks of deleted files, so memory grew with time up to the cache's limit. | `varve fault-run dead-server` | RocksDB erases them. | The memory target of that run |

@@ -23,7 +23,7 @@ pub struct ClientOptions {
     /// has left it unanswered for 5 s longer than this.
     pub unreachable_timeout: Option<Duration>,
     /// How long a connection attempt, or a probe of a silent server, may go unanswered before the
-    /// connection is replaced.
+    /// connection is replaced. A handshake continues while the server's machine responds.
     pub silence_timeout: Duration,
     /// Maximum count of cached directory entries. 0 disables the cache and leases.
     pub cache_capacity: usize,

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use varve_net::{
-    ClusterConfig, ClusterFileError, ClusterId, Connection, Purpose, Role, ServerTable,
-    append_frame_with,
+    ClusterConfig, ClusterFileError, ClusterId, Connection, Hello, Purpose, Role, ServerIdentity,
+    ServerTable, append_frame_with,
 };
-use varve_proto::{Credentials, MonotonicTime, ServerId};
+use varve_proto::{Credentials, MonotonicTime};
 
 use crate::engine::{Clock, ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
 use crate::file::DataService;
@@ -132,7 +133,7 @@ impl Connector {
 
     async fn run_connection(self, engine: Arc<Engine>, id: ConnectionId) {
         // Boxed, so that the handshake's state is freed when it ends.
-        let cause = match Box::pin(self.connect_server(id.server)).await {
+        let cause = match Box::pin(self.connect_server(&engine, id)).await {
             Ok(connection) => {
                 let mut pump =
                     Pump { engine: &engine, id, connection, output: Vec::new(), written_count: 0 };
@@ -149,10 +150,29 @@ impl Connector {
         engine.handle_disconnected(id, cause);
     }
 
-    async fn connect_server(&self, server: ServerId) -> Result<Connection, Disconnection> {
-        let address = self.servers.find_address(server.into()).await;
+    async fn connect_server(
+        &self,
+        engine: &Engine,
+        id: ConnectionId,
+    ) -> Result<Connection, Disconnection> {
+        let address = self.servers.find_address(id.server.into()).await;
         let address = address.map_err(|error| Disconnection::Failed(error.to_string().into()))?;
-        self.servers.connect_server(server.into(), Purpose::Client).await.map_err(|error| {
+        let attempt = async {
+            let socket = TcpStream::connect(&address).await?;
+            engine.handle_accepted(id);
+            let expected = ServerIdentity::new(self.servers.get_file_config(), id.server);
+            let hello = Hello { expected, purpose: Purpose::Client };
+            let (credentials, options) =
+                (self.servers.get_credentials(), &engine.get_config().options);
+            Connection::start_monitored_connection(
+                socket,
+                credentials,
+                hello,
+                options.silence_timeout,
+            )
+            .await
+        };
+        attempt.await.map_err(|error| {
             let reason = format!("{address}: {error}").into();
             match error.is_misconfiguration() {
                 true => Disconnection::Rejected(reason),

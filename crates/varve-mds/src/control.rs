@@ -14,10 +14,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
-use varve_net::{Connection, Purpose, Role, ServerIdentity, ServerTable, is_peer_handshake};
+use varve_net::{
+    Connection, Purpose, Role, ServerIdentity, ServerTable, is_peer_handshake,
+    set_connection_timeout,
+};
 use varve_proto::ServerId;
 use varve_proto::limits::MAX_SERVER_COUNT;
 
@@ -202,14 +204,6 @@ fn bind_listener(address: &str) -> Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
-}
-
-/// Makes the kernel close `socket` once the other machine has not responded for `timeout`.
-fn set_connection_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
-    sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, timeout / 3)?;
-    sockopt::set_tcp_keepintvl(socket, timeout / 3)?;
-    Ok(sockopt::set_tcp_user_timeout(socket, timeout.as_millis() as u32)?)
 }
 
 /// Reports the volume with the least free space.

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -14,6 +15,12 @@ use crate::{
 
 /// Bound on the TLS handshake and the hello exchange together.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The bound while the other end is known to be alive. Handshakes that start together share the
+/// CPU and end together, so under a short timeout all would be abandoned and repeated forever.
+pub const BUSY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Three keepalive intervals, each of which is at least 1 s.
+const MIN_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The ALPN name that a peer offers. No server selects it.
 const PEER_PROTOCOL: &[u8] = b"varve-peer";
@@ -59,10 +66,26 @@ impl Connection {
         credentials: &TlsCredentials,
         hello: Hello,
     ) -> Result<Self, ConnectError> {
-        apply_handshake_timeout(async {
+        apply_handshake_timeout(HANDSHAKE_TIMEOUT, async {
             Self::start_connection(TcpStream::connect(address).await?, credentials, hello).await
         })
         .await
+    }
+
+    /// Performs the connecting side's handshake on `socket`, within [`BUSY_HANDSHAKE_TIMEOUT`].
+    /// Fails earlier if the server's kernel does not respond for `silence_timeout`.
+    pub async fn start_monitored_connection(
+        socket: TcpStream,
+        credentials: &TlsCredentials,
+        hello: Hello,
+        silence_timeout: Duration,
+    ) -> Result<Self, ConnectError> {
+        let silence_timeout = silence_timeout.clamp(MIN_KEEPALIVE_TIMEOUT, BUSY_HANDSHAKE_TIMEOUT);
+        set_connection_timeout(&socket, silence_timeout)?;
+        let handshake = Self::start_connection(socket, credentials, hello);
+        let connection = apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, handshake).await?;
+        clear_connection_timeout(connection.stream.get_ref().0)?;
+        Ok(connection)
     }
 
     /// Performs the connecting side's handshake on `socket`, without a timeout.
@@ -84,13 +107,13 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Performs the server's handshake on `socket`, within [`HANDSHAKE_TIMEOUT`].
+    /// Performs the server's handshake on `socket`, within [`BUSY_HANDSHAKE_TIMEOUT`].
     pub async fn accept_connection(
         socket: TcpStream,
         credentials: &TlsCredentials,
         identity: &ServerIdentity,
     ) -> Result<(Self, Purpose), ConnectError> {
-        apply_handshake_timeout(async {
+        apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, async {
             configure_socket(&socket)?;
             let stream = TlsAcceptor::from(credentials.get_server_config()).accept(socket).await?;
             let role = get_peer_role(stream.get_ref().1);
@@ -126,7 +149,9 @@ impl Connection {
 /// consuming it. The claim is unauthenticated: use it only to order handshakes.
 pub async fn is_peer_handshake(socket: &TcpStream) -> Result<bool, ConnectError> {
     let mut bytes = [0; 1024];
-    let byte_count = apply_handshake_timeout(async { Ok(socket.peek(&mut bytes).await?) }).await?;
+    let byte_count =
+        apply_handshake_timeout(HANDSHAKE_TIMEOUT, async { Ok(socket.peek(&mut bytes).await?) })
+            .await?;
     Ok(bytes[..byte_count].windows(PEER_PROTOCOL.len()).any(|window| window == PEER_PROTOCOL))
 }
 
@@ -163,15 +188,29 @@ fn create_closed_error() -> io::Error {
 /// Metadata frames are small and bursty. BBR, the default of some systems, paces each with a timer,
 /// which costs more than the packet; Reno is the one algorithm that Linux always allows.
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
-    rustix::net::sockopt::set_tcp_congestion(socket, "reno")?;
+    sockopt::set_tcp_congestion(socket, "reno")?;
     socket.set_nodelay(true)
 }
 
+/// Makes the kernel close `socket` once the other machine has not responded for `timeout`.
+pub fn set_connection_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, timeout / 3)?;
+    sockopt::set_tcp_keepintvl(socket, timeout / 3)?;
+    Ok(sockopt::set_tcp_user_timeout(socket, timeout.as_millis() as u32)?)
+}
+
+fn clear_connection_timeout(socket: &TcpStream) -> io::Result<()> {
+    sockopt::set_socket_keepalive(socket, false)?;
+    Ok(sockopt::set_tcp_user_timeout(socket, 0)?)
+}
+
 async fn apply_handshake_timeout<T>(
+    timeout: Duration,
     handshake: impl Future<Output = Result<T, ConnectError>>,
 ) -> Result<T, ConnectError> {
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|_| {
-        let message = format!("no handshake within {HANDSHAKE_TIMEOUT:?}");
+    tokio::time::timeout(timeout, handshake).await.unwrap_or_else(|_| {
+        let message = format!("no handshake within {timeout:?}");
         Err(io::Error::new(io::ErrorKind::TimedOut, message).into())
     })
 }

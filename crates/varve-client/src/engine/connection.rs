@@ -36,6 +36,8 @@ pub(super) struct Server {
     pub(super) id: ServerId,
     pub(super) link: Link,
     generation: u64,
+    /// The server's machine has accepted the current attempt.
+    pub(super) is_accepted: bool,
     send_waker: Option<Waker>,
     /// The send waker was woken, and the output has not been drained since.
     pub(super) has_output: bool,
@@ -153,6 +155,21 @@ impl State {
         self.counters.connect_attempt_count += 1;
         self.push_event(DriverEvent::Connect(connection));
         self.schedule_server_tick(id);
+    }
+
+    pub(super) fn handle_accepted(&mut self, connection: ConnectionId) {
+        if self.get_link(connection) == Link::Connecting {
+            self.servers[connection.server.to_index()].is_accepted = true;
+        }
+    }
+
+    /// Treats the calls for `id` as after a failed attempt, but lets its handshake continue: a new
+    /// one would add to the load that delays it.
+    pub(super) fn prolong_handshake(&mut self, id: ServerId, reason: &str, now: MonotonicTime) {
+        self.end_connection(id, Disconnection::Failed(reason.into()), now);
+        let server = &mut self.servers[id.to_index()];
+        (server.link, server.is_accepted) = (Link::Connecting, true);
+        server.disconnect_time = Some(now + self.config.options.silence_timeout);
     }
 
     pub(super) fn handle_connected(

@@ -207,6 +207,12 @@ impl Engine {
         self.update_state(|state| state.handle_tick(self.get_time()));
     }
 
+    /// Reports that the server's machine has accepted the connection. The engine then no longer
+    /// cancels the attempt, so the driver must end it if that machine fails. This call is optional.
+    pub fn handle_accepted(&self, connection: ConnectionId) {
+        self.update_state(|state| state.handle_accepted(connection));
+    }
+
     /// Reports a completed hello exchange. `send_waker` is woken when there is a frame to take:
     /// once, and again only after [`Self::take_frame`] has drained the connection.
     pub fn handle_connected(&self, connection: ConnectionId, send_waker: Waker) {

@@ -195,7 +195,11 @@ impl State {
             Link::Backoff { end_time } if now >= end_time => self.end_backoff(id, now),
             Link::Connecting | Link::Connected if is_due(server.disconnect_time) => {
                 let reason = format!("no reply within {:?}", self.config.options.silence_timeout);
-                self.abort_connection(id, &reason, now);
+                if server.link == Link::Connecting && server.is_accepted {
+                    self.prolong_handshake(id, &reason, now);
+                } else {
+                    self.abort_connection(id, &reason, now);
+                }
             }
             _ => {}
         }

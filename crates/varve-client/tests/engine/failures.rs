@@ -69,6 +69,23 @@ fn silent_connection_is_replaced_but_a_slow_call_is_not() {
 }
 
 #[test]
+fn slow_handshake_with_a_live_machine_is_not_repeated() {
+    let mut harness = create_mount_harness();
+    let task = harness.start_change(create_unlink(2));
+    let Some(DriverEvent::Connect(id)) = harness.engine.pop_event() else { panic!() };
+    harness.engine.handle_accepted(id);
+    harness.advance_milliseconds(30_000);
+    assert!(harness.connections.is_empty(), "the engine started another attempt");
+    let message = task.take_output().unwrap_err().to_string();
+    assert_eq!(message, "not applied: metadata server 2 is unreachable: no reply within 3s");
+
+    harness.handle_event(DriverEvent::Connect(id));
+    harness.run_driver();
+    let _task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+}
+
+#[test]
 fn pause_of_the_client_does_not_count_as_a_server_failure() {
     let mut harness = create_mount_harness();
     let mut task = harness.start_change(create_unlink(2));

@@ -164,7 +164,7 @@ impl Harness {
         }
     }
 
-    fn handle_event(&mut self, event: DriverEvent) {
+    pub(crate) fn handle_event(&mut self, event: DriverEvent) {
         match event {
             DriverEvent::Connect(id) if self.down.contains(id.server) => {
                 self.engine.handle_disconnected(id, Disconnection::Failed("refused".into()));

@@ -12,10 +12,13 @@ use anyhow::Result;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
-use varve_net::{ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity};
+use varve_net::{
+    ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity,
+    set_connection_timeout,
+};
 use varve_proto::ServerId;
 
-use super::{Control, set_connection_timeout};
+use super::Control;
 use crate::event_loop::TlsSocket;
 use crate::inbox::Event;
 
