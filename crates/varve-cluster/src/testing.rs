@@ -13,6 +13,7 @@
 //! ```
 
 use std::ffi::OsStr;
+use std::io::Write;
 use std::ops::{Deref, DerefMut, Range};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -187,4 +188,29 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Writes past the test harness's capture, so that the reason shows although the test passes.
+pub fn report_skip(reason: &str) {
+    let test_name = std::thread::current().name().unwrap_or_default().to_owned();
+    std::io::stderr().write_all(format!("SKIPPED {test_name}: {reason}\n").as_bytes()).unwrap();
+}
+
+/// Returns whether this process is root, and reports a skip otherwise.
+pub fn require_root() -> bool {
+    let is_root = rustix::process::geteuid().is_root();
+    if !is_root {
+        report_skip("only root can act as other users");
+    }
+    is_root
+}
+
+/// Returns whether FUSE works, and reports a skip otherwise. It mounts an empty file system, so
+/// that a fault of Varve never counts as a missing FUSE.
+pub fn require_fuse() -> bool {
+    struct EmptyFileSystem;
+    impl fuser::Filesystem for EmptyFileSystem {}
+    let mount_point = tempfile::tempdir().unwrap();
+    let session = fuser::Session::new(EmptyFileSystem, mount_point.path(), &Default::default());
+    session.inspect_err(|error| report_skip(&format!("FUSE is unavailable: {error}"))).is_ok()
 }

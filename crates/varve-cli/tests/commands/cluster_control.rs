@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
-use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
 use varve_cluster::{ClusterSpecification, Signal};
 use varve_proto::ServerId;
 
@@ -77,6 +77,9 @@ fn start_creates_the_documented_files_and_starts_only_stopped_servers() {
 
 #[test]
 fn start_mounts_once_and_stop_unmounts() {
+    if !require_fuse() {
+        return;
+    }
     let cluster = reserve_cluster();
     let mount_point = cluster.get_scratch_path("mount point");
     for _ in 0..2 {

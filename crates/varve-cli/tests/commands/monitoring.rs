@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use varve_cluster::Signal;
-use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
 use varve_net::{Faults, ServerAddress};
 use varve_proto::ServerId;
 
@@ -154,6 +154,9 @@ fn top_finds_the_job_the_user_and_the_directory_of_a_storm() {
 
 #[test]
 fn top_attributes_calls_on_a_mount_to_the_callers_job() {
+    if !require_fuse() {
+        return;
+    }
     let cluster = TestCluster::start(PROGRAM, 2, 1);
     let mount_point = cluster.get_scratch_path("mount");
     cluster.mount_cluster(&mount_point).unwrap();

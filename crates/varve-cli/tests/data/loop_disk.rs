@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use varve_cluster::testing::CommandOutput;
+use varve_cluster::testing::{CommandOutput, report_skip};
 
 /// `EXT4_IOC_SHUTDOWN`, and its flag that writes nothing more, not even the file system's journal.
 const SHUTDOWN_REQUEST: libc::c_ulong = 0x8004_587d;
@@ -24,7 +24,7 @@ pub(crate) fn has_loop_devices() -> bool {
     let output =
         CommandOutput::capture(Command::new("sh").args(["-c", script]).current_dir(&directory));
     if output.exit_code != Some(0) {
-        eprintln!("skipped: cannot mount ext4 on a loop device: {}", output.stderr);
+        report_skip(&format!("cannot mount ext4 on a loop device: {}", output.stderr));
     }
     output.exit_code == Some(0)
 }

@@ -6,13 +6,11 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 
 use varve_cluster::Signal;
-use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
 use varve_net::ServerAddress;
 use varve_proto::ServerId;
 
-use crate::fixture::{
-    DATA_SERVER_COUNT, MountedCluster, generate_bytes, get_errno, list_names, require_fuse,
-};
+use crate::fixture::{DATA_SERVER_COUNT, MountedCluster, generate_bytes, get_errno, list_names};
 
 const FAULTY_SERVER: ServerId = ServerId(3);
 

@@ -1,10 +1,9 @@
 //! A cluster with two mounts.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use varve_cluster::testing::{CommandOutput, TestCluster};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
 
 pub(crate) const METADATA_SERVER_COUNT: usize = 4;
 pub(crate) const DATA_SERVER_COUNT: usize = 2;
@@ -14,31 +13,6 @@ pub(crate) struct MountedCluster {
     /// Each mount has its own process and kernel state, like a node of its own.
     pub(crate) first: PathBuf,
     pub(crate) second: PathBuf,
-}
-
-/// Writes past the test harness's capture, so that the reason shows although the test passes.
-pub(crate) fn report_skip(reason: &str) {
-    let test_name = std::thread::current().name().unwrap_or_default().to_owned();
-    std::io::stderr().write_all(format!("SKIPPED {test_name}: {reason}\n").as_bytes()).unwrap();
-}
-
-/// Returns whether this process is root, and reports a skip otherwise.
-pub(crate) fn require_root() -> bool {
-    let is_root = rustix::process::geteuid().is_root();
-    if !is_root {
-        report_skip("only root can act as other users");
-    }
-    is_root
-}
-
-/// Returns whether FUSE works, and reports a skip otherwise. It mounts an empty file system, so
-/// that a fault of Varve never counts as a missing FUSE.
-pub(crate) fn require_fuse() -> bool {
-    struct EmptyFileSystem;
-    impl fuser::Filesystem for EmptyFileSystem {}
-    let mount_point = tempfile::tempdir().unwrap();
-    let session = fuser::Session::new(EmptyFileSystem, mount_point.path(), &Default::default());
-    session.inspect_err(|error| report_skip(&format!("FUSE is unavailable: {error}"))).is_ok()
 }
 
 impl MountedCluster {

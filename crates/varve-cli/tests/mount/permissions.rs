@@ -2,7 +2,9 @@
 
 use varve_cluster::testing::CommandOutput;
 
-use crate::fixture::{MountedCluster, require_root};
+use varve_cluster::testing::require_root;
+
+use crate::fixture::MountedCluster;
 
 const MEMBER: &str = "setpriv --reuid 1001 --regid 1001 --groups 7,500";
 const NON_MEMBER: &str = "setpriv --reuid 1002 --regid 1002 --clear-groups";

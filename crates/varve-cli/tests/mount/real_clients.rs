@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use varve_cluster::testing::CommandOutput;
+use varve_cluster::testing::{CommandOutput, report_skip, require_root};
 
-use crate::fixture::{MountedCluster, report_skip, require_root};
+use crate::fixture::MountedCluster;
 
 const MANIFEST_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
 
