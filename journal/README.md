@@ -24,7 +24,10 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | Correctness | [simulator](simulator.md) | What made the simulator find bugs? |
 | | [history-checker](history-checker.md) | How is a linearization found when replies are missing? |
 | | [fault-runs](fault-runs.md) | How is isolation from a faulty server measured? |
+| | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
+| | [baseline](baseline.md) | How fast was the first complete version? |
+| | [trade-offs](trade-offs.md) | Would another design of commit or storage be faster? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
 | | [scale](scale.md) | What changed on separate machines? |
