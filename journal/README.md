@@ -29,5 +29,6 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
 | | [baseline](baseline.md) | How fast was the first complete version? |
 | | [trade-offs](trade-offs.md) | Would another design of commit or storage be faster? |
+| | [cephfs-comparison](cephfs-comparison.md) | How much faster is Varve than CephFS on one machine? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
 | | [scale](scale.md) | What changed on separate machines? |

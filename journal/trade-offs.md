@@ -62,7 +62,7 @@ what the batching of requests gains by itself. The alternative gains no latency 
 ## Shipping during the fsync: 1.2 ms sooner, and wrong
 
 The alternative ships the record at once, and holds only the reply until the coordinator's log is durable. Throughput is
-the same. The median falls by 1.2 ms, a fifth. That is one paced iteration of the event loop, not the 0.2 ms of an fsync.
+the same. The median falls by 1.2 ms, a fifth. That is about one paced iteration of the event loop; an fsync takes 0.2 ms.
 
 Recovery commits a transaction that all other participants hold, without asking the coordinator, because a shipped record
 proves that the coordinator has it. In the alternative, a coordinator that loses power can restart without a record that
