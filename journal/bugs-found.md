@@ -37,3 +37,9 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | Clients abandoned a handshake after 3 s and started another. When a server's handshakes together took longer, none ever finished, and calls timed out although the server ran ([fault-runs.md](fault-runs.md)). | One restart run, then a server limited to 3% of its time | A handshake continues while the server's kernel responds. | `slow_handshake_with_a_live_machine_is_not_repeated` in `crates/varve-client/tests/engine/failures.rs` |
 | A full log of small records took 1.4 s or more to replay. | Killing a server just before a checkpoint | Prefetched values go straight into the cache, and 500,000 updates start a checkpoint. | `many_small_updates_start_a_checkpoint` |
 | The store's cache kept the blocks of deleted files, so memory grew with time up to the cache's limit. | `varve fault-run dead-server` | RocksDB erases them. | The memory target of that run |
+| One failed `fsync` of RocksDB's manifest left a store that never opened again ([assumptions.md](assumptions.md)). | Reading RocksDB, then an injected error | The start restores the deleted table from the staging file. | `table_deleted_after_a_failed_manifest_fsync_is_restored_from_the_staging_file` in `crates/varve-mds/src/store.rs` |
+| A data disk that was restored from an older copy returned old bytes. | Review | Inodes record disk versions. | `old_copy_of_a_data_disk_refuses_the_files_that_changed_since` in `crates/varve-cli/tests/data/fsck.rs` |
+| Another node's append in flight read as zeros. | Review | Readers wait for pending appends. | `reader_never_sees_zeros_for_an_append_in_flight` in `crates/varve-cli/tests/data/semantics.rs` |
+| An append through a mount relied on the kernel to drop the pages of other handles, which not every kernel does. | Review | The mount drops them, as for other direct writes. | `a_cached_reader_sees_each_append_of_either_mount` in `crates/varve-cli/tests/mount/data.rs`; not run on such a kernel |
+| A replaced server 0 or 1 answered ENOENT for existing names in the root until the repair. | Review | `replace-disk` copies the root. | `replaced_root_server_finds_every_root_entry_before_the_repair` in `crates/varve-cli/tests/fsck/lost_disk.rs` |
+| A metadata directory that existed before the format kept its mode, so local users could read all names. | Review | The format sets mode 0700. | `format_closes_existing_directories_to_other_users` in `crates/varve-mds/tests/runtime/directory.rs` |

@@ -61,3 +61,26 @@ disk. One writer reached 50 to 65% in runs of 3 and 4 GiB, and more only in some
 **A wrong baseline.** Varve seemed to beat the bare disk, on which `dd` and `fio` reached 1,100 to 1,500 MB/s. The disk
 takes 254 segments per request, and their buffers were 4 KiB pages, while mimalloc uses huge pages. With huge pages `fio`
 reached 2,544 MB/s for writes and 3,010 for reads, and the benchmark now runs it that way.
+
+**Two more attempts at one writer's rate**, on 18 reserved cores with a shared disk: 4 GiB, alternating, in MB/s.
+
+| Variant | Varve | Unchanged, in the same rounds | `fio` |
+|---|---|---|---|
+| Batches of 192 MiB, not 64 | 2381, 2439, 2939 | 2634, 2796, 2221 | 4014, 4025, 2873 |
+| Two files at once, as a bound on what overlapping batches could gain | 2374, 3621, 2389 | 2217, 2161, 2256 | 3831, 3751, 3712 |
+
+Larger batches gain nothing. Overlap gained under 10% in two rounds of three, and needs a sync that covers one batch of
+several on a connection, so it was not built. Over these and three further rounds, one writer reached 53 to 100% of
+`fio`, with a median of 66%.
+
+## Other programs while servers are killed
+
+Two mounts with `--timeout 120` ran the programs below, while a random one of four metadata and four data servers was
+killed with SIGKILL and restarted 21 times in about 2 minutes. Afterwards both mounts showed the same tree and contents, and
+`varve fsck` was clean.
+
+| Program | Result |
+|---|---|
+| IOR `-w -r -W -R -C -e`, one rank per mount: a shared file with 47,008-byte transfers, and a 128 MiB file per rank | Three runs each, no data error |
+| mdtest `-n 2000 -N 1`, one rank per mount | No error |
+| fsstress `-n 4000 -p 4` on each mount, in one directory | Ended normally |

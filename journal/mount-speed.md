@@ -71,3 +71,19 @@ overloaded. Both systems are measured with barriers that sleep.
 With 64 callers on 16 mounts, a `stat` takes about 1 ms and the rate is about 60,000 per second. This was not profiled on
 a quiet machine. CephFS's own library reached the same rate with 128 threads in an earlier measurement, and 5,900 to 9,700
 durable creates per second, so the large ratios to ceph-fuse owe something to ceph-fuse.
+
+## Reads of large files, again
+
+A 2 GiB file with `dd`, on 18 reserved cores, in GB/s, two rounds.
+
+| Variant | Rate |
+|---|---|
+| Page cache, read-ahead of 128 KiB (the default) | 0.5, 1.8 |
+| Read-ahead of 4 MiB; of 16 MiB | 1.8, 1.7; 1.5, 1.6 |
+| No page cache, reads of 4 MiB; of 128 KiB; of 8 KiB | 3.5, 3.2; 1.7, 1.7; 0.28, 0.24 |
+| A local ext4 file through the page cache | 0.52, 0.41 |
+
+The 0.5 looked like a limit of the mount's small requests, but a local file is as slow. The probable cause is this virtual
+machine's cost of touching fresh memory. Bypassing the cache for large files would reach the disk's rate with large reads,
+but makes 8 KiB reads several times slower, and the mount cannot know the read size at the open. It stays the caller's
+choice, through `O_DIRECT`.
