@@ -4,17 +4,21 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use clap::error::ErrorKind;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{Attributes, Errno, FileKind, Node, Timestamp};
 
 use super::mode::format_mode;
-use crate::client::{ClientArgs, Failures};
+use crate::client::{ClientArgs, Failures, Worker};
 use crate::text::{
     VarvePath, align_columns, append_record, describe_type, escape_bytes, format_time, write_stdout,
 };
+use crate::tree::get_worker_count;
 
-const CONCURRENT_STAT_COUNT: usize = 1024;
+/// Entries that one task of `ls -l` stats concurrently. A smaller listing uses only one worker.
+const BATCH_ENTRY_COUNT: usize = 512;
+const BATCHES_PER_WORKER: usize = 4;
 
 #[derive(clap::Args)]
 pub(crate) struct LsArgs {
@@ -71,14 +75,15 @@ pub(crate) struct ReadlinkArgs {
 /// Prints what `describe_path` returns for each of `paths`, and continues after failures.
 fn print_each_path(
     client_args: &ClientArgs,
+    worker_count: usize,
     verb: &str,
     paths: &[VarvePath],
-    mut describe_path: impl AsyncFnMut(&Client, &VarvePath) -> anyhow::Result<Vec<u8>>,
+    mut describe_path: impl AsyncFnMut(&[Worker], &VarvePath) -> anyhow::Result<Vec<u8>>,
 ) -> anyhow::Result<ExitCode> {
-    client_args.run_with_client(async |client| {
+    client_args.run_with_workers(worker_count, async |workers| {
         let failures = Failures::default();
         for path in paths {
-            let result = describe_path(client, path).await;
+            let result = describe_path(workers, path).await;
             let result = result.with_context(|| format!("cannot {verb} '{path}'"));
             failures.check_result(result).map_or(Ok(()), write_stdout)?;
         }
@@ -89,8 +94,9 @@ fn print_each_path(
 pub(super) fn run_ls(args: LsArgs) -> anyhow::Result<ExitCode> {
     // Whether the previous operand had a heading.
     let mut previous_has_heading = None;
-    print_each_path(&args.client, "list", &args.paths, async |client, path| {
-        let (entries, is_directory) = list_path(client, &args, path).await?;
+    let worker_count = if args.long { get_worker_count() } else { 1 };
+    print_each_path(&args.client, worker_count, "list", &args.paths, async |workers, path| {
+        let (entries, is_directory) = list_path(&workers[0].client, &args, path).await?;
         let has_heading = is_directory && args.paths.len() > 1 && !args.zero;
         let mut output = Vec::new();
         if previous_has_heading.replace(has_heading).is_some_and(|previous| previous || has_heading)
@@ -101,7 +107,7 @@ pub(super) fn run_ls(args: LsArgs) -> anyhow::Result<ExitCode> {
             output.extend(format!("{path}:\n").bytes());
         }
         if args.long {
-            output.extend(format_long_listing(client, entries).await?.bytes());
+            output.extend(format_long_listing(workers, entries).await?.bytes());
         } else {
             entries.iter().for_each(|(name, _)| append_record(name, args.zero, &mut output));
         }
@@ -144,9 +150,22 @@ async fn list_path(
     Ok((entries, true))
 }
 
-async fn format_long_listing(client: &Client, entries: Vec<NamedNode>) -> Result<String, Error> {
+async fn format_long_listing(
+    workers: &[Worker],
+    entries: Vec<NamedNode>,
+) -> anyhow::Result<String> {
+    let batches = entries.chunks(BATCH_ENTRY_COUNT).zip(workers.iter().cycle());
+    let tasks = stream::iter(batches).map(async |(batch, worker)| {
+        let task = worker.runtime.spawn(format_rows(worker.client.clone(), batch.to_vec()));
+        anyhow::Ok(task.await??)
+    });
+    let rows: String = tasks.buffered(workers.len() * BATCHES_PER_WORKER).try_collect().await?;
+    Ok(align_columns(&rows))
+}
+
+async fn format_rows(client: Client, entries: Vec<NamedNode>) -> Result<String, Error> {
     let format_row = async |(name, node): NamedNode| {
-        let (attributes, target) = match read_details(client, node).await {
+        let (attributes, target) = match read_details(&client, node).await {
             // The file was removed after the listing's instant.
             Err(Error::Errno(Errno::ENOENT)) => return Ok(String::new()),
             result => result?,
@@ -162,8 +181,7 @@ async fn format_long_listing(client: &Client, entries: Vec<NamedNode>) -> Result
             target.map_or(String::new(), |target| format!(" -> {target}"))
         ))
     };
-    let rows = stream::iter(entries).map(format_row).buffered(CONCURRENT_STAT_COUNT);
-    Ok(align_columns(&rows.try_collect::<Vec<_>>().await?.concat()))
+    Ok(try_join_all(entries.into_iter().map(format_row)).await?.concat())
 }
 
 async fn read_details(
@@ -186,7 +204,8 @@ pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
     if args.json && args.paths.len() > 1 {
         clap::Error::raw(ErrorKind::TooManyValues, "--json takes one PATH\n").exit();
     }
-    print_each_path(&args.client, "stat", &args.paths, async |client, path| {
+    print_each_path(&args.client, 1, "stat", &args.paths, async |workers, path| {
+        let client = &workers[0].client;
         let attributes =
             if args.dereference { client.stat(path).await? } else { client.lstat(path).await? };
         let text = match &args.format {
@@ -274,7 +293,8 @@ fn expand_format(
 }
 
 pub(super) fn run_readlink(args: ReadlinkArgs) -> anyhow::Result<ExitCode> {
-    print_each_path(&args.client, "read the link", &args.paths, async |client, path| {
+    print_each_path(&args.client, 1, "read the link", &args.paths, async |workers, path| {
+        let client = &workers[0].client;
         let mut output = Vec::new();
         append_record(&client.readlink(path).await?, false, &mut output);
         Ok(output)

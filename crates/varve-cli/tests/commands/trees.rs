@@ -128,3 +128,17 @@ fn find_filters_and_du_counts_linked_files_once() {
     );
     assert_eq!(run_line(&cluster, "ls /t").expect_success(), "large.nc\nlink\nsub\n");
 }
+
+#[test]
+fn long_listing_of_many_batches_is_complete_sorted_and_aligned() {
+    let cluster = TestCluster::start(PROGRAM, 4, 0);
+    create_large_tree(&cluster);
+    let names = run_line(&cluster, "ls /tree/wide").expect_success();
+    let listing = run_line(&cluster, "ls -l /tree/wide").expect_success();
+    assert_eq!(listing.lines().count(), 6701);
+    let name_column = listing.find("directory-0").unwrap();
+    for (row, name) in listing.lines().zip(names.lines()) {
+        assert_eq!(&row[name_column..], name);
+        assert_eq!(row.starts_with('d'), name.starts_with("directory"), "{row}");
+    }
+}
