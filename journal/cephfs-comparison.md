@@ -36,8 +36,8 @@ are flat from there on. Varve's concurrency was not searched, so its best may be
 - A CephFS phase lasts 3 s, and a Varve phase 0.6 to 2.6 s. Both leave out deferred work, such as compaction, and both
   namespaces are small. These are not sustained rates.
 - The host delayed the virtual CPUs by 2% to 8% of the CPU time in CephFS's first three runs, and by at most 0.5% in Varve's. The
-  least delayed run was the fastest at 128 callers, by 9% to 33%. Against it, the ratios at 128 callers are 20, 19, 2.8, 14 and 12.
+  least delayed run was the fastest at 128 callers, by 9% to 35%. Against it, the ratios at 128 callers are 20, 19, 2.8, 14 and 12.
 - The smallest ratio is mkdir's at 128 callers. Varve puts a new directory on another server 94% of the time, which takes two
   fsyncs in sequence. CephFS leaves it on its parent's rank.
 - Varve's CPU per operation is 5 to 10 times higher with 128 callers than with 8,192, because each wake-up, packet and fsync then
-  serves few operations. CephFS's falls by at most half.
+  serves few operations. CephFS's falls by about half at most.
