@@ -50,6 +50,10 @@ impl InodeTable {
     /// Returns the node number for a reply that gives the kernel an entry, and counts that reply.
     pub(crate) fn add_lookup(&mut self, position: Position, node: Node) -> INodeNo {
         let mut number = convert_inode(node.get_inode());
+        if !node.is_directory() {
+            // Otherwise a rename of this file would move the directory that it replaced.
+            self.directories.remove(&position);
+        }
         let position = match node {
             Node::File(FileHandle { kind: FileKind::Regular, .. }) => return number,
             Node::File(_) => None,
@@ -134,6 +138,9 @@ mod tests {
         let second = table.add_lookup(create_position("c"), directory);
         assert_ne!(second, first);
         assert_eq!([first, second].map(|number| table.get_node(number)), [directory; 2]);
+        table.add_lookup(create_position("c"), create_file(1 << 21, FileKind::Regular));
+        table.move_entry(&create_position("c"), create_position("d"));
+        assert_eq!(table.inodes[&second].position, Some(create_position("c")));
         table.forget_lookups(first, 2);
         table.forget_lookups(second, 1);
         assert_eq!((table.inodes.len(), table.directories.len()), (1, 0));
