@@ -25,10 +25,12 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [history-checker](history-checker.md) | How is a linearization found when replies are missing? |
 | | [fault-runs](fault-runs.md) | How is isolation from a faulty server measured? |
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
+| | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
 | | [baseline](baseline.md) | How fast was the first complete version? |
 | | [trade-offs](trade-offs.md) | Would another design of commit or storage be faster? |
 | | [cephfs-comparison](cephfs-comparison.md) | How much faster is Varve than CephFS on one machine? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
+| | [cephfs-comparison](cephfs-comparison.md) | How does CephFS do on the same machine? |
 | | [scale](scale.md) | What changed on separate machines? |
