@@ -27,6 +27,8 @@ struct ResourceUse {
     memory_mib: f64,
     log_mib: f64,
     unsettled_count: f64,
+    /// It grows, because a job that waits for the dead server never purges its run.
+    file_count: f64,
 }
 
 pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Findings> {
@@ -72,6 +74,8 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
             .with_maximum(NOISE_FACTOR * early_use.log_mib),
         Figure::new("unsettled_per_server_after_a_fifth", early_use.unsettled_count),
         Figure::new("unsettled_per_server_at_end", final_use.unsettled_count),
+        Figure::new("files_per_server_after_a_fifth", early_use.file_count),
+        Figure::new("files_per_server_at_end", final_use.file_count),
     ]);
     Ok((measurements, figures))
 }
@@ -149,6 +153,7 @@ fn measure_resources(testbed: &Testbed, servers: ServerSet) -> anyhow::Result<Re
     Ok(ResourceUse {
         memory_mib: get_mean(memory_bytes >> 20),
         log_mib: get_mean(log_bytes >> 20),
+        file_count: get_mean(testbed.sum_statuses(servers, |status| status.file_count)?),
         unsettled_count: get_mean(testbed.sum_statuses(servers, |status| status.unsettled_count)?),
     })
 }

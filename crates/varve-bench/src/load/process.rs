@@ -232,8 +232,15 @@ impl Process {
                 worker.recorder.borrow_mut().counts.unsent_count += 1;
             }
             if worker.shared.entries.is_some() {
-                // Its servers are unknown. Counting it as isolated cannot hide a stall.
-                worker.count_offered(scheduled_time, (1, 1));
+                // Its servers are unknown. Counting it as isolated, with the time that it has
+                // waited, cannot hide a stall.
+                worker.update_offered(scheduled_time, |offered| {
+                    offered.count += 1;
+                    offered.isolated_count += 1;
+                    offered
+                        .isolated_latencies
+                        .record_latency(get_end().saturating_sub(scheduled_time));
+                });
             }
         }
         Err(Interruption::Finished)
@@ -251,7 +258,7 @@ impl Process {
         let faulty_servers = self.get_plan().faulty_servers;
         let avoids_faulty_servers = |servers: ServerSet| (servers & faulty_servers).is_empty();
         let is_isolated = avoids_faulty_servers(entries.predict_servers(request));
-        worker.count_offered(timing.1, (1, 0));
+        worker.update_offered(timing.1, |offered| offered.count += 1);
         if is_isolated {
             // A mkdir waits even if the file system selects a faulty server. Starting another job
             // instead would turn every operation of the process into a mkdir.

@@ -137,14 +137,7 @@ impl Worker {
         }
     }
 
-    /// Adds `counts` (all, isolated) to the offered operations at `scheduled_time`.
-    pub(super) fn count_offered(&self, scheduled_time: Nanoseconds, counts: (u64, u64)) {
-        self.update_offered(scheduled_time, |offered| {
-            offered.count += counts.0;
-            offered.isolated_count += counts.1;
-        });
-    }
-
+    /// Updates the operations that were due at `time`.
     pub(super) fn update_offered(
         &self,
         time: Nanoseconds,
