@@ -43,3 +43,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | An append through a mount relied on the kernel to drop the pages of other handles, which not every kernel does. | Review | The mount drops them, as for other direct writes. | `a_cached_reader_sees_each_append_of_either_mount` in `crates/varve-cli/tests/mount/data.rs`; not run on such a kernel |
 | A replaced server 0 or 1 answered ENOENT for existing names in the root until the repair. | Review | `replace-disk` copies the root. | `replaced_root_server_finds_every_root_entry_before_the_repair` in `crates/varve-cli/tests/fsck/lost_disk.rs` |
 | A metadata directory that existed before the format kept its mode, so local users could read all names. | Review | The format sets mode 0700. | `format_closes_existing_directories_to_other_users` in `crates/varve-mds/tests/runtime/directory.rs` |
+| A submission after the acknowledgement got the request's result instead of `Expired` if the transaction was still undecided, as after a restart. It was never applied twice. | Audit | The copy waits for the attempt, and then gets `Expired`. | `copy_that_joins_an_acknowledged_request_expires_when_the_attempt_ends` in `crates/varve-sim/tests/simulation/requests.rs` |

@@ -41,6 +41,9 @@ pub(crate) struct ChangeTask {
 
 /// A request that has no answer yet.
 pub(crate) struct RunningRequest {
+    /// A copy arrived after the ID expired. It gets `Expired`, but only once the attempt has ended,
+    /// because that answer promises that nothing takes effect later.
+    pub(crate) is_expired: bool,
     pub(crate) digest: u64,
     /// The connection and tag of each copy.
     pub(crate) copies: SmallVec<[(ConnectionId, u64); 1]>,
@@ -86,6 +89,8 @@ impl Server {
                     running.copies.remove(0);
                 }
                 running.copies.push((connection, tag));
+                running.is_expired = self.sessions.find_answer(id, digest, self.now.monotonic)
+                    == Some(Err(Refusal::Expired));
                 return Ok(());
             }
             Some(_) => Some(Err(Refusal::ArgumentMismatch)),
@@ -101,8 +106,10 @@ impl Server {
             return Ok(());
         }
         let timer = Some(RequestTimer::from_change(&body.change, self.now.monotonic));
-        self.running_requests
-            .insert(id, RunningRequest { digest, copies: [(connection, tag)].into(), timer });
+        self.running_requests.insert(
+            id,
+            RunningRequest { is_expired: false, digest, copies: [(connection, tag)].into(), timer },
+        );
         let (first_time, deadline) =
             (self.now.wall, self.now.monotonic + self.settings.request_timeout);
         let facts = Facts::default();
@@ -131,6 +138,10 @@ impl Server {
         if let Some(timer) = running.timer {
             self.record_reply(timer, answer.map_or(1, |reply| reply.participant_count), release);
         }
+        let (answer, release) = match running.is_expired {
+            true => (Err(Refusal::Expired), Release::Durable),
+            false => (answer, release),
+        };
         for (connection, tag) in running.copies {
             self.outbox.send_to_client(connection, &create_response(tag, answer), release);
         }

@@ -152,6 +152,7 @@ impl Replay {
                 server.running_requests.insert(
                     request.id,
                     RunningRequest {
+                        is_expired: false,
                         digest: request.digest,
                         copies: Default::default(),
                         timer: None,

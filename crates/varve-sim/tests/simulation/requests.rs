@@ -70,6 +70,23 @@ fn confirmed_acknowledgement_survives_a_power_loss() {
 }
 
 #[test]
+fn copy_that_joins_an_acknowledged_request_expires_when_the_attempt_ends() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[1]);
+    let request = prepare_request(&mut cluster, 0, build_mkdir(parent, "new", &[2]));
+    cluster.apply_fault(Fault::PauseServer(ServerId(2)));
+    let [original, acknowledged] = [request.clone(), request.clone()];
+    let _original = cluster.spawn_task(0, async move |it| it.submit_request(&original).await);
+    cluster.run_for(MILLISECOND * 20);
+    cluster.run_task(0, async move |it| it.acknowledge_request(&acknowledged).await).unwrap();
+    let copy = cluster.spawn_task(1, async move |it| it.submit_request(&request).await);
+    cluster.run_for(MILLISECOND * 20);
+    cluster.apply_fault(Fault::ResumeServer(ServerId(2)));
+    assert_eq!(cluster.finish_task(&copy), Err(Error::Expired { server: ServerId(1) }));
+    assert!(cluster.read_tree().contains_key("/parent/new"));
+}
+
+#[test]
 fn clients_with_equal_sequence_numbers_are_kept_apart_across_a_crash() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[2]);
