@@ -49,3 +49,21 @@ enabled.
 The test's second run passed its first steps with the previous commit's binary: `cargo install --git` took the crates in
 a shared target directory as fresh, and `cargo package` reused its earlier unpacked crates. The script now removes the
 former, and packages in a new directory.
+
+## Timing every command
+
+`scripts/measure-operations` ran each command on six shapes of directory. The worst gap was `ls -l` of a million files: 5.6 s
+in a striped directory, where `du` made the same stats in 0.8 s. It used one client with 1,024 calls in flight. It now hands
+batches of 512 entries to the workers of the tree commands. Three alternating runs on a busy machine, with identical output:
+
+| Directory | Before, s | After, s |
+|---|---|---|
+| Striped | 6.9, 8.0, 5.1 | 4.0, 3.2, 2.9 |
+| Single | 8.9, 7.8, 5.9 | 5.9, 4.8, 5.2 |
+
+That is less than expected, and a later single run in the single directory took 6.6 s. Reading and sorting the names (1 to 2 s)
+and aligning the columns are still serial. The rest was not profiled.
+
+Left as they are: `mv`, `ln` and `touch` of a path 1,000 levels deep take two to three times as long as `stat`, because commands
+have no cache and walk the path more than once. `varve --version` takes 9 to 13 ms, more than half of a simple command. The guess
+that mimalloc's huge pages cause this was wrong: `MIMALLOC_ALLOW_THP=0` changed nothing.
