@@ -43,3 +43,86 @@ more than a quarter of the servers are slow.
 | A job's run was purged while a stat of it continued in the background. | `ENOENT` reported as a wrong answer, in `every_fault_scenario_ends_with_correct_answers`. | A run joins the purge queue only when its job has ended. |
 | The log comparison read the logs only between crashes. | Servers had recycled the segments of the set-up, which looked like a damaged log. | A thread follows the logs every 400 ms, and a gap is reported as such. |
 | Recovery after a restart required every later half second to reach 90%. | A restart that was back in 0.3 s was reported as 5 s, because of one dip on a shared machine. | Two figures: the time of recovery, and the lowest second after it. |
+
+An independent check rejected the last fix: the burst of resent requests alone met the recovery target, and the window had
+grown to 1 s after a miss. The target again applies to the start of the last unbroken run of 0.5 s windows. The same check
+found that placement on the faulty server showed in no figure, and that an overloaded baseline made the restart target easy.
+Both have targets now. Later, an overloaded run reported an isolated p99 of 0 ms, because no operation that was due after the
+fault had been sent. Unsent operations now count with their wait.
+
+## A call without a reply for 120 s
+
+In one early restart run, a link got no reply from server 0 until its timeout. Its logs were not kept.
+
+The first guess was a lost wake-up. Reading every wait of the coordinator, the engine's timers, the event loop and the
+client's driver found none. It did find that `unreachable_timeout` never ended a call whose transaction cannot be decided.
+
+A build from the time of that run then failed at the first try on an overloaded machine: `metadata server 8 is unreachable:
+no reply within 3s`, for 120 s, while server 8 ran and logged nothing. Handshakes that start together share the CPU and
+finish together. If that takes more than 3 s, every client abandons its attempt and starts another, and none ever
+finishes. 1,000 clients then needed 4 to 6 s. Cheaper curves ([client-cost.md](client-cost.md)) had only moved the threshold:
+
+| One server that runs 3 ms in every 100 (SIGSTOP), `varve bench create` with 3,000 clients | Result, one run each |
+|---|---|
+| Fixed 3 s per attempt | The first mkdir times out after 60 s |
+| The handshake continues while the server's kernel answers keepalives | Set-up and verification finish in 33 s |
+
+A timeout that doubles was considered. It has a threshold too, and would delay reconnection after a partition. Without the
+first run's logs, this cause is likely but not proved. After the fix, 32 restart runs on overloaded
+8-core machines, and 200 crashes with 1,000 clients, ended without an unanswered call.
+
+Connections to data servers still have the fixed timeout.
+
+## A paused server stopped every process
+
+Until a paused server counted as down, after 600 to 700 ms, each new job waited in a mkdir with a stripe on it. By then all
+8,192 processes did: throughput fell to a tenth or less, and the backlog kept the p99 high into the second second. Placement
+now treats a peer as slow after 300 ms of silence. In a run at 6,000 per second with 820 processes, the rate no longer
+dipped, and only operations due in the first 300 ms waited.
+
+## Replay of a full log
+
+One server under `varve bench create` or `unlink`, killed while it wrote a checkpoint, which leaves the longest log. The times
+are from process start to serving, with a warm and a cold page cache, on a machine with other load:
+
+| Log | Prefetched bytes in a map | Decoded values, straight into the cache |
+|---|---|---|
+| 57 MB of creates | 0.83, 0.63, 1.61, 0.80 s | 0.69, 1.15 s |
+| 54 MB of unlinks | 1.38, 1.48, 1.73, 1.35 s | 0.79, 1.04 s |
+
+The rest is cache misses in hash tables, about 1 µs per update whatever the record's size. Halving `checkpoint_log_bytes`
+would have doubled the checkpoints of `climate` at peak load, whose records are large and whose keys often die before a
+checkpoint. A limit of 500,000 updates hits only the logs that are slow to replay.
+
+## Memory with a dead server
+
+The mean per server went from 173 MiB after 75 s to 218 MiB after 150 s. RocksDB's cache kept the blocks of files that
+compaction had deleted. With `uncache_aggressiveness`, it was 165 MiB after 200 s. In 600 s on a busy machine, it went from
+165 MiB at 120 s to 184 MiB, which missed the target of 10%. Part of that is the namespace: a job that waits for the dead
+server never purges its run. At 15,000 per second, the files tripled over the same span, and memory went from 94 to 100 MiB.
+With the store's cache cut to 2 MiB, anonymous memory was constant from 210 s on (76 to 77 MiB).
+
+## Lustre's bug classes
+
+The classes come from the commit log of Lustre's distributed namespace. Tests without a path are in `crates/varve-sim`.
+
+| Tickets | Class | Test |
+|---|---|---|
+| LU-14719, 13389 | A participant fails after another has applied | `full_participant_refuses_growth_allows_removal_and_recovers`, `crash_points.rs`; apply cannot fail |
+| LU-4471 | rmdir races create | `rmdir_and_create_in_any_stripe_exclude_each_other` |
+| LU-11549, 12848 | link revives a replaced file | `link_does_not_revive_a_file_that_a_rename_has_replaced` |
+| LU-4659, 8569 | Back pointers are stale or unbounded | Files have none; fsck checks directories' in every seed. `thousands_of_links_to_one_file_survive_power_loss` |
+| LU-7039, 8753, 8348 | Work follows a failed append | `failed_fsync_stops_the_server_and_acknowledges_nothing` |
+| LU-13974, 15645 | Gaps after reconnection | `connection_that_breaks_in_a_batch_applies_each_operation_once` |
+| LU-8370, 9848, 6896, 15938 | Block boundaries, new log files, a short log | `every_batch_size_round_trips_from_every_block_offset`, `crashes_keep_acknowledged_batches_and_revive_nothing` and `truncated_or_missing_segment_below_the_durable_position_is_an_error` in `varve-log` |
+| LU-16159 | Clean-up overtakes updates | Seeded bug `forgotten_read_as_never_seen` |
+| LU-6840, 6880, 7638 | The reply is lost, or recovery needs the client | `crash_points.rs`, which kills the client and submits again |
+| LU-11251, 14876, 19076, 11444, 20014, 7653, 14470 | Duplicates that are confused, concurrent, late or planned anew | `requests.rs` |
+| LU-11131 | A graceful stop loses replies | `a_rolling_restart_under_load_gives_no_client_an_error` in `varve-cli` |
+| LU-7117, 17441, 15118 | Reads of keys in doubt; waiters use up threads | `key_of_an_undecidable_transaction_blocks_its_readers_and_no_others` |
+| LU-15527 | An operation builds on an unsettled one | `chain_of_acknowledged_operations_survives_power_loss_on_every_subset` |
+| LU-10406 | A late reply is cached | `grant_that_a_revocation_overtakes_is_not_cached` |
+| LU-13437 | Rename misses a cached name | `rename_over_a_directory_revokes_both_cached_entries_in_every_placement` |
+| LU-8353 | The name changes before the lock | `unlink_removes_the_inode_that_the_name_has_when_it_commits` |
+| LU-15285, 15491, 5144 | Lock order | `opposing_renames_both_finish`, and the progress check of every seed |
+| LU-4603 | A listing loses entries between pages | `listing_with_pages_of_one_entry_shows_one_instant_while_entries_move`; the cursor holds the name, so equal hashes do not matter |
