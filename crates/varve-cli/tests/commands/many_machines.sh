@@ -13,7 +13,7 @@ for host in mds0 mds1 mds2 data0 compute; do
     mkdir -p "$host/etc"
     ip netns add "$host"
     ip link add "to-$host" up master bridge0 type veth peer name eth0 netns "$host"
-    ip -n "$host" address add "10.77.0.$host_count/24" dev eth0
+    ip -n "$host" address add "192.0.2.$host_count/24" dev eth0
     ip -n "$host" link set eth0 up
     ip -n "$host" link set lo up
 done
@@ -34,9 +34,9 @@ expect_failure() {
 }
 
 "$program" init --config admin/cluster.toml --metrics-port-offset 1000 \
-    --metadata-servers 10.77.0.1:7400,10.77.0.2:7400,10.77.0.3:7400 --data-servers 10.77.0.4:7500
+    --metadata-servers 192.0.2.1:7400,192.0.2.2:7400,192.0.2.3:7400 --data-servers 192.0.2.4:7500
 [[ $(stat -c %a admin/server.pem admin/client.pem) == $'600\n600' ]]
-expect_failure 1 exists "$program" init --config admin/cluster.toml --metadata-servers 10.77.0.1:7400
+expect_failure 1 exists "$program" init --config admin/cluster.toml --metadata-servers 192.0.2.1:7400
 for host in mds0 mds1 mds2 data0; do
     cp admin/{cluster.toml,server.pem} "$host/etc"
 done
@@ -47,10 +47,10 @@ done
 run_in_namespace data0 format --data-server 0 --dir data0/disk
 
 # Servers with a wrong index, host, cluster or credential file.
-"$program" init --config other/cluster.toml --metadata-servers 10.77.0.1:7400
+"$program" init --config other/cluster.toml --metadata-servers 192.0.2.1:7400
 expect_failure 1 "belongs to metadata server 0, not 1" run_in_namespace mds0 mds --server 1 --dir mds0/disk
 expect_failure 1 "0 to 2, not 3" run_in_namespace mds0 mds --server 3 --dir mds0/disk
-expect_failure 1 "10.77.0.1:7400" run_in_namespace mds1 mds --server 0 --dir mds0/disk
+expect_failure 1 "192.0.2.1:7400" run_in_namespace mds1 mds --server 0 --dir mds0/disk
 expect_failure 1 "belongs to cluster" run_in_namespace mds0 mds --server 0 --dir mds0/disk --config other/cluster.toml
 cp admin/client.pem mds0/etc/server.pem
 expect_failure 1 "server credentials are required" run_in_namespace mds0 mds --server 0 --dir mds0/disk
@@ -73,10 +73,10 @@ run_with_edit() {
     sed "$1" admin/cluster.toml >compute/etc/edited.toml
     run_in_namespace compute "${@:2}" --config compute/etc/edited.toml
 }
-swap_addresses='s/0.1:7400/0.x:7400/; s/0.2:7400/0.1:7400/; s/0.x:7400/0.2:7400/'
+swap_addresses='s/2.1:7400/2.x:7400/; s/2.2:7400/2.1:7400/; s/2.x:7400/2.2:7400/'
 expect_failure 1 "the address belongs to metadata server" run_with_edit "$swap_addresses" ls /
 expect_failure 1 "expected 0123456789abcdef" run_with_edit 's/^cluster_id.*/cluster_id = "0123456789abcdef"/' ls /
 expect_failure 1 "not valid in this cluster" run_with_edit "s|client.pem|$PWD/other/client.pem|" ls /
-expect_failure 75 "10.77.0.3:7401" run_with_edit 's/0.3:7400/0.3:7401/' ls /scratch/output /scratch --timeout 2
+expect_failure 75 "192.0.2.3:7401" run_with_edit 's/2.3:7400/2.3:7401/' ls /scratch/output /scratch --timeout 2
 expect_failure 1 "server.pem" run_in_namespace compute ls / --admin
 echo "All checks passed."
