@@ -31,7 +31,7 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | Two identical renames still both succeeded if one mount's kernel had a stale entry for the target: the failed revalidation made the mount forget the source's lookup (P3). | [Audit](independent-check.md), 7 times in its first two runs | The mount keeps the lookups of a thread's last two names. | `only_one_of_two_identical_renames_succeeds_onto_a_stale_cached_name` in `crates/varve-cli/tests/mount/coherence.rs`, which depends on timing; `source_outlives_a_failed_revalidation_of_the_target_but_not_two_refusals` in `crates/varve-fuse/src/recent_lookup.rs` |
 | The guard against that race took the last lookup of an earlier call for a rename's source. A rename or `O_PATH` open then gave ESTALE, however often it was repeated. | Review, after the above | The mount compares the names with the call's arguments. | `lookup_of_an_earlier_call_is_not_taken_for_the_source_of_a_rename` in `crates/varve-cli/tests/mount/coherence.rs` |
 | A mount's rename gave EISDIR or ENOTDIR for a source and a target that never existed together (P3). | Audit, for a name renamed onto itself | The same guard covers operands of different types. | `name_that_changes_its_type_may_be_renamed_onto_itself` in `crates/varve-fuse/src/recent_lookup.rs` |
-| Any call on a directory that another node had moved gave ESTALE while a rename ran on the mount. A rename of that directory always did (P3). | Audit, in 2 to 3% of its histories | The directory gets a new kernel node number at its new position. | `directory_that_another_mount_moved_can_be_renamed_at_once` in `crates/varve-cli/tests/mount/coherence.rs` |
+| Any call on a directory that another node had moved gave ESTALE while a rename ran on the mount. A rename of that directory always did (P3). | Audit, in 9 of the 160 namespace histories of one run | The directory gets a new kernel node number at its new position. | `directory_that_another_mount_moved_can_be_renamed_at_once` in `crates/varve-cli/tests/mount/coherence.rs` |
 | `acknowledge_request` returned before its record was durable. After a crash the request was answered again, or executed if it never had been. | Audit | The server confirms it under the output rule. | `confirmed_acknowledgement_survives_a_power_loss` in `crates/varve-sim/tests/simulation/requests.rs` |
 | A mount's rename between two links of an inode on a dead server gave ESTALE, because the lookup's substitute attributes had a link count of 1. | Audit | They have a count of 2. | `rename_between_two_links_of_an_unreachable_inode_succeeds` in `crates/varve-cli/tests/mount/failure.rs` |
 | Clients abandoned a handshake after 3 s and started another. When a server's handshakes together took longer, none ever finished, and calls timed out although the server ran ([fault-runs.md](fault-runs.md)). | One restart run, then a server limited to 3% of its time | A handshake continues while the server's kernel responds. | `slow_handshake_with_a_live_machine_is_not_repeated` in `crates/varve-client/tests/engine/failures.rs` |

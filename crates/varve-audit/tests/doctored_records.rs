@@ -188,6 +188,10 @@ fn lost_repeated_and_reordered_appends_are_rejected() {
         ("lacks the confirmed", |it| it.reads[0].extents[1].cell_count = 3),
         ("two ranges", |it| it.reads[0].extents[2].write_id = 2),
         ("follows a later", |it| it.reads[0].extents.swap(0, 1)),
+        ("explains the holes", |it| {
+            it.writes[2].is_confirmed = true;
+            it.writes[2].interval.end = 50;
+        }),
         ("explains the holes", |it| it.reads[0].extents[2].cell_count = 8),
     ];
     assert_doctors_are_caught(correct, History::Appends, doctors);

@@ -53,7 +53,7 @@ pub(super) fn check_region(history: &SharedFileHistory) -> anyhow::Result<()> {
 }
 
 /// Each append has one range, which is complete once the append is confirmed. Appends that do not
-/// overlap in time are in order, and holes are no larger than the unconfirmed appends.
+/// overlap in time are in order, and only failed appends leave holes: a read waits for one in progress.
 pub(super) fn check_appends(history: &SharedFileHistory) -> anyhow::Result<()> {
     let mut offsets = HashMap::new();
     for read in &history.reads {
@@ -84,7 +84,7 @@ pub(super) fn check_appends(history: &SharedFileHistory) -> anyhow::Result<()> {
                     "data: the read at {:?} lacks the confirmed append {write:?}",
                     read.interval
                 );
-            } else {
+            } else if !write.is_confirmed {
                 unconfirmed_size += cell_count;
             }
         }
