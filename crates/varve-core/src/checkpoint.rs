@@ -15,10 +15,6 @@ use crate::session::Sessions;
 use crate::store::Completion;
 use crate::{LogRecord, Replacement, Server, StartError, StoreRequest, StoreResult};
 
-/// Servers under one load reach their limits together. Drawing each trigger from this range
-/// separates their checkpoints, which would otherwise compete where servers share a machine.
-const TRIGGER_PERCENTS: std::ops::RangeInclusive<u64> = 50..=100;
-
 /// The part of a checkpoint that is not namespace.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ServerState {
@@ -136,8 +132,6 @@ pub(crate) struct Checkpointer {
     store_read_count: u64,
     /// Updates applied since then.
     pub(crate) update_count: u64,
-    /// The share of the limits, in percent, at which the next checkpoint starts.
-    trigger_percent: u64,
     /// A checkpoint that waits for the log to be durable through its position.
     waiting: Option<Checkpoint>,
     is_in_progress: bool,
@@ -151,7 +145,6 @@ impl Checkpointer {
             start_time: MonotonicTime::default(),
             store_read_count: 0,
             update_count: 0,
-            trigger_percent: 100,
             waiting: None,
             is_in_progress: false,
             is_requested: false,
@@ -166,22 +159,21 @@ impl Server {
         self.advance_checkpoint();
     }
 
-    /// Returns whether the changes since the last checkpoint have reached `percent` of their limit.
+    /// Returns whether the changes since the last checkpoint have reached `factor` times their limit.
     #[inline]
-    pub(crate) fn is_checkpoint_due(&self, percent: u64) -> bool {
-        let is_reached = |value: u64, limit: u64| value * 100 >= limit.saturating_mul(percent);
-        let Self { checkpointer, settings, .. } = self;
-        let log_bytes = self.outbox.get_end_position().0 - checkpointer.position.0;
-        let cache_bytes = self.namespace.get_active_bytes() as u64;
-        is_reached(log_bytes, settings.checkpoint_log_bytes)
-            || is_reached(checkpointer.update_count, settings.checkpoint_update_count)
-            || is_reached(cache_bytes, settings.checkpoint_cache_bytes as u64)
+    pub(crate) fn is_checkpoint_due(&self, factor: u64) -> bool {
+        self.outbox.get_end_position().0 - self.checkpointer.position.0
+            >= self.settings.checkpoint_log_bytes.saturating_mul(factor)
+            || self.checkpointer.update_count
+                >= self.settings.checkpoint_update_count.saturating_mul(factor)
+            || self.namespace.get_active_bytes()
+                >= self.settings.checkpoint_cache_bytes.saturating_mul(factor as usize)
     }
 
     /// Returns whether the store lags so far that new work must wait for it.
     #[inline]
     pub(crate) fn is_checkpoint_behind(&self, factor: u64) -> bool {
-        self.checkpointer.is_in_progress && self.is_checkpoint_due(factor * 100)
+        self.checkpointer.is_in_progress && self.is_checkpoint_due(factor)
     }
 
     pub(crate) fn is_checkpoint_in_progress(&self) -> bool {
@@ -192,14 +184,12 @@ impl Server {
         if !self.checkpointer.is_in_progress && !self.is_cut_holding_checkpoints() {
             let checkpointer = &self.checkpointer;
             let has_changes = self.incarnations.last_transaction_end > checkpointer.position;
-            let percent = checkpointer.trigger_percent;
             let is_old = has_changes
                 && self.now.monotonic - checkpointer.start_time
-                    >= self.settings.checkpoint_interval / 100 * percent as u32;
+                    >= self.settings.checkpoint_interval;
             let has_grown = self.outbox.get_end_position() > checkpointer.position
                 || self.counters.store_read_count > self.checkpointer.store_read_count;
-            if checkpointer.is_requested || is_old || (has_grown && self.is_checkpoint_due(percent))
-            {
+            if checkpointer.is_requested || is_old || (has_grown && self.is_checkpoint_due(1)) {
                 self.start_checkpoint();
             }
         }
@@ -242,7 +232,6 @@ impl Server {
             start_time: self.now.monotonic,
             store_read_count: self.counters.store_read_count,
             update_count: 0,
-            trigger_percent: self.random.u64(TRIGGER_PERCENTS),
             waiting: Some(Checkpoint { generation, state }),
             is_in_progress: true,
             is_requested: false,

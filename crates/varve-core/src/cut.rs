@@ -86,7 +86,7 @@ impl Server {
 
     pub(crate) fn is_cut_holding_checkpoints(&mut self) -> bool {
         let Some((_, deadline)) = self.cuts.active else { return false };
-        if self.now.monotonic >= deadline || self.is_checkpoint_due(CUT_BACKLOG_FACTOR * 100) {
+        if self.now.monotonic >= deadline || self.is_checkpoint_due(CUT_BACKLOG_FACTOR) {
             self.cuts.active = None;
         }
         self.cuts.active.is_some()
