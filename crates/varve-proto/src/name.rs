@@ -2,9 +2,9 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
 
 use crate::Errno;
 use crate::limits::MAX_NAME_BYTES;
@@ -12,19 +12,10 @@ use crate::limits::MAX_NAME_BYTES;
 /// A valid entry name: 1 to 255 bytes without `/` or NUL, and neither `.` nor `..`.
 ///
 /// Names are ordered by hash and then by bytes, which is the order of listings.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     hash: u64,
-    /// Inline for nearly all names, because an allocation costs a cache miss at each later use.
-    bytes: SmallVec<[u8; 64]>,
-}
-
-impl Clone for Name {
-    /// `SmallVec::clone` would copy byte by byte.
-    #[inline]
-    fn clone(&self) -> Self {
-        Self { hash: self.hash, bytes: SmallVec::from_slice(&self.bytes) }
-    }
+    bytes: Arc<[u8]>,
 }
 
 impl Name {
@@ -41,7 +32,7 @@ impl Name {
         if has_separator || matches!(bytes, b"" | b"." | b"..") {
             return Err(Errno::EINVAL);
         }
-        Ok(Self { hash: hash_name(bytes), bytes: SmallVec::from_slice(bytes) })
+        Ok(Self { hash: hash_name(bytes), bytes: bytes.into() })
     }
 
     #[inline]
