@@ -1,8 +1,9 @@
 //! The event loop's input from other threads.
 
 use std::io;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 use varve_core::{LatencyHistogram, StoreResult};
 use varve_net::Faults;
@@ -45,6 +46,12 @@ pub(crate) enum Event {
     Stop,
 }
 
+impl Event {
+    fn is_log_durable(&self) -> bool {
+        matches!(self, Self::LogDurable { .. })
+    }
+}
+
 /// The event loop's state, for administrators and metrics.
 #[derive(Debug)]
 pub(crate) struct Report {
@@ -61,17 +68,19 @@ struct Queue {
     is_closed: bool,
 }
 
-/// A queue that makes a system call only if the event loop is blocked in `poll`.
+/// A queue that makes a system call only if the event loop is blocked on it.
 pub(crate) struct Inbox {
     queue: Mutex<Queue>,
     waker: mio::Waker,
+    log_durable: Condvar,
 }
 
 impl Inbox {
     pub(crate) const TOKEN: mio::Token = mio::Token(usize::MAX);
 
     pub(crate) fn new(poll: &mio::Poll) -> io::Result<Self> {
-        Ok(Self { queue: Mutex::default(), waker: mio::Waker::new(poll.registry(), Self::TOKEN)? })
+        let waker = mio::Waker::new(poll.registry(), Self::TOKEN)?;
+        Ok(Self { queue: Mutex::default(), waker, log_durable: Condvar::new() })
     }
 
     pub(crate) fn push_event(&self, event: Event) {
@@ -79,11 +88,14 @@ impl Inbox {
         if queue.is_closed {
             return;
         }
+        let is_log_durable = event.is_log_durable();
         queue.events.push(event);
         let is_receiver_waiting = std::mem::take(&mut queue.is_receiver_waiting);
         drop(queue);
         if is_receiver_waiting {
             self.waker.wake().expect("an eventfd accepts writes");
+        } else if is_log_durable {
+            self.log_durable.notify_one();
         }
     }
 
@@ -102,6 +114,12 @@ impl Inbox {
         let mut queue = self.queue.lock();
         queue.is_receiver_waiting = queue.events.is_empty();
         queue.is_receiver_waiting
+    }
+
+    /// Blocks until an [`Event::LogDurable`] is queued, for at most `timeout`.
+    pub(crate) fn wait_for_log(&self, timeout: Duration) {
+        let is_pending = |queue: &mut Queue| !queue.events.iter().any(Event::is_log_durable);
+        self.log_durable.wait_while_for(&mut self.queue.lock(), is_pending, timeout);
     }
 
     /// Swaps the queued events into the empty `events`.
