@@ -93,13 +93,10 @@ impl EventLoop {
         let mut socket_events = mio::Events::with_capacity(MAX_EVENT_COUNT);
         let mut events = Vec::new();
         let mut is_serving = false;
-        let mut period = Duration::ZERO;
         loop {
             self.wait_for_input(&mut socket_events)?;
             let start_time = read_monotonic_time();
-            self.process_input(&mut events)?;
-            let wait_time = self.wait_for_log(start_time + period, &mut events)?;
-            self.write_output()?;
+            self.run_iteration(&mut events)?;
             if !is_serving && self.server.is_serving() {
                 is_serving = true;
                 let in_doubt_count = self.server.get_status().counters.in_doubt_at_start_count;
@@ -110,14 +107,14 @@ impl EventLoop {
             {
                 return Ok(());
             }
-            let elapsed_time = end_time - start_time;
-            self.metrics.iteration_seconds.observe((elapsed_time - wait_time).as_secs_f64());
+            let busy_time = end_time - start_time;
+            self.metrics.iteration_seconds.observe(busy_time.as_secs_f64());
             let system_call_count = self.connections.take_system_call_count();
-            period =
+            let period =
                 pacing::get_minimum_period(system_call_count, self.connections.get_peer_count());
-            if period > elapsed_time {
+            if period > busy_time {
                 // Unlike `poll`, a sleep costs the senders of packets no wake-up.
-                std::thread::sleep(period - elapsed_time);
+                std::thread::sleep(period - busy_time);
             }
         }
     }
@@ -152,7 +149,7 @@ impl EventLoop {
         Ok(())
     }
 
-    fn process_input(&mut self, events: &mut Vec<Event>) -> Result<()> {
+    fn run_iteration(&mut self, events: &mut Vec<Event>) -> Result<()> {
         self.inbox.take_events(events);
         let is_accepting_clients = self.is_accepting_clients();
         self.server.set_time(read_clocks());
@@ -171,43 +168,13 @@ impl EventLoop {
         if self.server.get_next_deadline() <= now.monotonic {
             self.server.handle_tick();
         }
-        self.check_fatal_error()?;
-        self.submit_disk_requests();
-        Ok(())
-    }
-
-    /// Spends the pause of a paced iteration, up to `deadline`, on the fsync in progress. What
-    /// waits for that fsync then leaves in this iteration's packets instead of the next one's.
-    /// Returns the time spent blocked.
-    fn wait_for_log(
-        &mut self,
-        deadline: MonotonicTime,
-        events: &mut Vec<Event>,
-    ) -> Result<Duration> {
-        let start_time = read_monotonic_time();
-        if self.log_buffer.is_some() || start_time >= deadline {
-            return Ok(Duration::ZERO);
-        }
-        self.inbox.wait_for_log(deadline - start_time);
-        self.inbox.take_events(events);
-        let now = read_clocks();
-        self.server.set_time(now);
-        for event in events.drain(..) {
-            self.handle_event(event, now.monotonic)?;
+        if let Some(error) = self.server.get_fatal_error() {
+            bail!("{error}");
         }
         self.submit_disk_requests();
-        Ok(now.monotonic - start_time)
-    }
-
-    fn write_output(&mut self) -> Result<()> {
-        self.check_fatal_error()?;
-        self.connections.write_sockets(&mut self.server, read_monotonic_time());
+        self.connections.write_sockets(&mut self.server, now.monotonic);
         self.submit_disk_requests();
         Ok(())
-    }
-
-    fn check_fatal_error(&self) -> Result<()> {
-        self.server.get_fatal_error().map_or(Ok(()), |error| bail!("{error}"))
     }
 
     fn submit_disk_requests(&mut self) {

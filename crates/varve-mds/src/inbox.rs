@@ -1,9 +1,8 @@
 //! The event loop's input from other threads.
 
 use std::io;
-use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use varve_core::{LatencyHistogram, StoreResult};
 use varve_net::Faults;
@@ -46,12 +45,6 @@ pub(crate) enum Event {
     Stop,
 }
 
-impl Event {
-    fn is_log_durable(&self) -> bool {
-        matches!(self, Self::LogDurable { .. })
-    }
-}
-
 /// The event loop's state, for administrators and metrics.
 #[derive(Debug)]
 pub(crate) struct Report {
@@ -68,19 +61,17 @@ struct Queue {
     is_closed: bool,
 }
 
-/// A queue that makes a system call only if the event loop is blocked on it.
+/// A queue that makes a system call only if the event loop is blocked in `poll`.
 pub(crate) struct Inbox {
     queue: Mutex<Queue>,
     waker: mio::Waker,
-    log_durable: Condvar,
 }
 
 impl Inbox {
     pub(crate) const TOKEN: mio::Token = mio::Token(usize::MAX);
 
     pub(crate) fn new(poll: &mio::Poll) -> io::Result<Self> {
-        let waker = mio::Waker::new(poll.registry(), Self::TOKEN)?;
-        Ok(Self { queue: Mutex::default(), waker, log_durable: Condvar::new() })
+        Ok(Self { queue: Mutex::default(), waker: mio::Waker::new(poll.registry(), Self::TOKEN)? })
     }
 
     pub(crate) fn push_event(&self, event: Event) {
@@ -88,14 +79,11 @@ impl Inbox {
         if queue.is_closed {
             return;
         }
-        let is_log_durable = event.is_log_durable();
         queue.events.push(event);
         let is_receiver_waiting = std::mem::take(&mut queue.is_receiver_waiting);
         drop(queue);
         if is_receiver_waiting {
             self.waker.wake().expect("an eventfd accepts writes");
-        } else if is_log_durable {
-            self.log_durable.notify_one();
         }
     }
 
@@ -114,12 +102,6 @@ impl Inbox {
         let mut queue = self.queue.lock();
         queue.is_receiver_waiting = queue.events.is_empty();
         queue.is_receiver_waiting
-    }
-
-    /// Blocks until an [`Event::LogDurable`] is queued, for at most `timeout`.
-    pub(crate) fn wait_for_log(&self, timeout: Duration) {
-        let is_pending = |queue: &mut Queue| !queue.events.iter().any(Event::is_log_durable);
-        self.log_durable.wait_while_for(&mut self.queue.lock(), is_pending, timeout);
     }
 
     /// Swaps the queued events into the empty `events`.
