@@ -44,3 +44,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A replaced server 0 or 1 answered ENOENT for existing names in the root until the repair. | Review | `replace-disk` copies the root. | `replaced_root_server_finds_every_root_entry_before_the_repair` in `crates/varve-cli/tests/fsck/lost_disk.rs` |
 | A metadata directory that existed before the format kept its mode, so local users could read all names. | Review | The format sets mode 0700. | `format_closes_existing_directories_to_other_users` in `crates/varve-mds/tests/runtime/directory.rs` |
 | A submission after the acknowledgement got the request's result instead of `Expired` if the transaction was still undecided, as after a restart. It was never applied twice. | Audit | The copy waits for the attempt, and then gets `Expired`. | `copy_that_joins_an_acknowledged_request_expires_when_the_attempt_ends` in `crates/varve-sim/tests/simulation/requests.rs` |
+| Stopping or freezing a process, as a job suspension does, made its call on a mount fail with EINTR or EIO after 3 s, although no handler ran. | Audit, with a frozen client machine | Only a pending signal that the process catches ends the call. | `suspending_a_waiting_process_does_not_fail_its_call` in `crates/varve-cli/tests/mount/failure.rs` |

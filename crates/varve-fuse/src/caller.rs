@@ -55,9 +55,21 @@ impl Caller {
     /// Returns whether a signal is terminating the caller, which the kernel records as a pending
     /// `SIGKILL` on each of its threads.
     pub(crate) fn has_fatal_signal(self) -> bool {
-        read_status_field(self.thread_id, "SigPnd")
-            .and_then(|mask| u128::from_str_radix(&mask, 16).ok())
-            .is_some_and(|mask| mask & (1 << (libc::SIGKILL - 1)) != 0)
+        self.read_signal_mask("SigPnd").is_some_and(|mask| mask & (1 << (libc::SIGKILL - 1)) != 0)
+    }
+
+    /// Returns whether a signal handler waits for the call to end, or `/proc` does not tell. The
+    /// kernel also interrupts a call to stop, freeze or trace the caller, which must not fail it.
+    pub(crate) fn has_handled_signal(self) -> bool {
+        let masks = ["SigPnd", "ShdPnd", "SigCgt", "SigBlk"].map(|it| self.read_signal_mask(it));
+        let [Some(pending), Some(shared_pending), Some(caught), Some(blocked)] = masks else {
+            return true;
+        };
+        (pending | shared_pending) & caught & !blocked != 0
+    }
+
+    fn read_signal_mask(self, field: &str) -> Option<u128> {
+        u128::from_str_radix(&read_status_field(self.thread_id, field)?, 16).ok()
     }
 }
 

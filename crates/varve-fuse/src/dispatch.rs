@@ -44,7 +44,9 @@ impl Interrupt {
         let deadline = Instant::now() + HANDLED_SIGNAL_DELAY;
         loop {
             tokio::time::sleep(FATAL_SIGNAL_POLL_INTERVAL).await;
-            if Instant::now() >= deadline || caller.has_fatal_signal() {
+            if caller.has_fatal_signal()
+                || (Instant::now() >= deadline && caller.has_handled_signal())
+            {
                 return;
             }
         }

@@ -74,6 +74,22 @@ fn rename_between_two_links_of_an_unreachable_inode_succeeds() {
 }
 
 #[test]
+fn suspending_a_waiting_process_does_not_fail_its_call() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    create_directories(&mounts);
+    mounts.cluster.signal_server(FAULTY_SERVER, Signal::STOP).unwrap();
+    let mut process =
+        start_blocked_process(Command::new("mkdir").arg(mounts.first.join("faulty/new")));
+    let pid = rustix::process::Pid::from_child(&process);
+    rustix::process::kill_process(pid, Signal::STOP).unwrap();
+    // Longer than a handled signal lets a call continue.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    mounts.cluster.signal_server(FAULTY_SERVER, Signal::CONT).unwrap();
+    assert!(process.wait().unwrap().success());
+}
+
+#[test]
 fn a_dead_server_fails_only_its_own_calls() {
     check_isolation(Signal::KILL);
 }
