@@ -1,4 +1,93 @@
 # The independent check
 
+## Problem
+
+The simulator and `varve chaos` share one model, written with the product. A mistake in it would hide a bug from both.
 `varve-audit` ([testing](../docs/testing.md#audit)) was written from the design and the manual, without reading
-`varve-check`, the chaos checker or the simulator's model. [bugs-found.md](bugs-found.md) lists what it found.
+`varve-check`, the chaos checker or the simulator's model.
+
+## Method
+
+One recorder runs four library clients and three mounts on one clock, so no result depends on clocks that agree. Each
+client machine has its own recorder and its own files.
+
+| Decision | Reason |
+|---|---|
+| Short rounds in new directories, read back after the load | Unknown outcomes make a search exponential. Rounds bound it, and the late read checks durability for all of them |
+| The model holds entries only | Link counts, sizes and the existence of inodes are derived, so a half-applied change matches no state |
+| P5 from a fixed set of healthy servers | It needs no log of fault times, and a wrongly delayed call cannot be reclassified |
+| ESTALE from a call by name needs a concurrent change | The first checker accepted every ESTALE as "changed nothing". That would have hidden three of the bugs below |
+
+## Final runs
+
+All ran on commit 62de931, built without link-time optimization, with six metadata and three data servers. No run had a
+violation, fsck was clean after each, and the `climate` load beside them had no wrong answer.
+
+| Setup | Runs | Faults | `climate`, cross-server operations per second offered |
+|---|---|---|---|
+| One machine, `scripts/run-audit`, shared with other work | 240 s on all hosts; 150 s on hosts 0 and 3; 150 s on 1 and 4 | 73 power losses (8 of all hosts), 23 kills, 33 pauses, 60 partitions, 9 paused mounts; a last power loss in each run | 2,000 |
+| Six server machines of 2 cores, three client machines of 4 | 240 s on all machines; 200 s on servers 0 and 5 | First run: 14 power losses (4 of one machine, 5 of two, 5 of all six), 9 kills, 13 frozen machines, 12 partitions. Second: 22 power losses, pauses and partitions of 6 to 7 s | 7,500 |
+
+| Promise | Evidence | One machine | Separate machines |
+|---|---|---|---|
+| P1 durability, P2 atomicity | Namespace histories whose every directory and inode was read back after the load | 856 | 1,592 |
+| P3 linearizability, with errors, caches and striped reads | Library calls in them | 187,146 | 336,654 |
+| The same between mounts | Operations of system calls in them | 138,033 | 247,895 |
+| No cycle | Renames refused with EINVAL, each at an instant when it would have made one | 1,073 | 1,778 |
+| A listing is a snapshot | Listings of 600 files during renames | 1,540 | 1,838 |
+| P4: one effect and one result per request ID | Further submissions | 53,811 | 98,700 |
+| "Not applied" and EAGAIN change nothing | Such results | 1,531 | 4,198 |
+| An unknown outcome has at most one effect | Such results, most from 1 ms timeouts | 17,739 | 34,756 |
+| P5 failure isolation | Calls on healthy servers, all successful | 148,959 | 169,271 |
+| | The longest of them; the limit is 3 s | 872 ms | 963 ms |
+| `fsync` and `close` make data durable and visible; unaligned regions do not disturb each other | Writes; reads | 25,514; 65,123 | 38,249; 104,606 |
+| Each append has its own range, and readers wait for it | Appends; reads | 18,390; 18,438 | 25,136; 25,167 |
+| Truncation cuts, holes are zeros, and an unlinked file stays readable while open | Writes and truncations; reads | 28,357; 12,652 | 47,997; 21,560 |
+| Locks exclude, survive restarts, carry data and end at close | Critical sections | 23,553 | 36,409 |
+
+These promises of the manual are outside the audit, and only the project's other tests cover them: permissions, extended
+attributes, symbolic links, timestamps, `mmap`, shared and partial locks, clients that die or stay silent beyond the hold
+term, reclaimed space, full, failing, old and lost disks, growth, and clock drift. Mounts move and remove directories
+here, but only library clients work inside those, so only they attempt cycles. P5 is checked for metadata only.
+
+## Violations
+
+[bugs-found.md](bugs-found.md) names each test. None lost an acknowledged change or file data, or applied a request twice.
+
+| Where | Violation | Seen |
+|---|---|---|
+| Mount | Two identical renames both succeeded, if the kernel had a stale entry for the target | In the first 30 s run, and 6 times in the next |
+| Mount | The guard against that race gave a permanent ESTALE after an unrelated lookup | While reading the guard |
+| Mount | Calls on a directory that another node had moved gave ESTALE during any rename between directories, including their own | 9 of 160 histories |
+| Mount | A rename gave EISDIR for operands that never existed together | Once |
+| Mount | A rename between two links of an inode on a dead server gave ESTALE | Once |
+| Mount | A stopped or frozen process got EINTR after 3 s | Once, on separate machines |
+| Server | An acknowledgement was confirmed before it was durable | Twice |
+| Server | An acknowledged request that was still undecided gave its result instead of `Expired` | Once |
+
+The moved directory had three possible fixes. Invalidating the kernel's old entry takes the old parent's lock, which the
+waiting rename can hold. A new node number only after a failure needs a signal that the kernel does not send. So the
+directory always gets a new node number at its new position. The cost is that a process already inside it keeps the old
+position until it changes directory, where a lookup of the new path used to repair it.
+
+For the last row, relaxing the checker was tempting, because the old answer was true. The server changed instead.
+
+Two windows remain in the mount's rename guard, reasoned but not seen. A source that leaves and returns between three
+lookups passes it. And it cannot act for a caller outside the mount's PID namespace.
+
+## Can it fail?
+
+- `crates/varve-audit/tests/doctored_records.rs` alters a correct record in each way that a check should notice.
+- With `fsync` replaced by a no-op in the data servers, and then in the metadata servers, a run of `scripts/run-audit`
+  failed: restarted servers reported a damaged log or an old disk. So its power loss does drop writes.
+- The first script started servers with `ip netns exec`, whose mount namespaces kept a shut-down file system alive. A
+  restarted server then read EIO. It uses `nsenter` now.
+
+## Review of two changes to the fault runs
+
+Both were made after a missed target ([fault-runs.md](fault-runs.md)).
+
+| Change | Verdict | Result |
+|---|---|---|
+| Recovery after a restart: a 1 s window, and separate figures for first reaching 90% and for later dips | Less strict. A half second at 80% passed, and a burst of resends alone met the 2 s target | Commit cb57a48 restores the 0.5 s window and the time of the last dip, and adds a target for the baseline |
+| A process waits for a mkdir whose path is isolated | As strict, except that a directory placed on the faulty server counted nowhere | The same commit adds targets for those directories and for job starts |
