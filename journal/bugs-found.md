@@ -45,3 +45,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A metadata directory that existed before the format kept its mode, so local users could read all names. | Review | The format sets mode 0700. | `format_closes_existing_directories_to_other_users` in `crates/varve-mds/tests/runtime/directory.rs` |
 | A submission after the acknowledgement got the request's result instead of `Expired` if the transaction was still undecided, as after a restart. It was never applied twice. | Audit | The copy waits for the attempt, and then gets `Expired`. | `copy_that_joins_an_acknowledged_request_expires_when_the_attempt_ends` in `crates/varve-sim/tests/simulation/requests.rs` |
 | Stopping or freezing a process, as a job suspension does, made its call on a mount fail with EINTR or EIO after 3 s, although no handler ran. | Audit, with a frozen client machine | Only a pending signal that the process catches ends the call. | `suspending_a_waiting_process_does_not_fail_its_call` in `crates/varve-cli/tests/mount/failure.rs` |
+| A proposer whose own query still waited for its log promised a lower ballot of another server, and deferred to it. The others deferred to the higher one, so nobody continued for up to 12 s (P5). A proposer could also defer to its own earlier incarnation. | Seed 67223; the second case by review | A server defers only to a higher ballot of another server. | `proposer_does_not_defer_to_a_lower_ballot`, `proposer_does_not_defer_to_its_earlier_incarnation` in `crates/varve-txn/src/proposer.rs` |

@@ -231,12 +231,14 @@ impl<P> Engine<P> {
     /// Gives another server's higher `ballot` time to finish. The delay must be able to exceed the
     /// duration of a ballot on slow disks, or two proposers would preempt each other forever.
     pub(crate) fn defer_to_proposer(&mut self, id: TransactionId, ballot: Ballot) {
-        if ballot.server == self.server && ballot.incarnation == self.incarnation {
-            return;
-        }
+        let is_own_ballot = ballot.server == self.server;
         let Some((_, recovery)) = self.get_recovery(id) else { return };
         recovery.highest_round = recovery.highest_round.max(ballot.round);
         recovery.proposer.take_if(|proposer| proposer.ballot < ballot);
+        // The others defer to this server if it has, or had before a restart, the highest ballot.
+        if is_own_ballot || recovery.proposer.is_some() {
+            return;
+        }
         let factor = recovery.highest_round.clamp(1, 16) as u32;
         recovery.attempt_count += 1;
         self.schedule_attempt(id, self.settings.decision_timeout * factor / 2);
@@ -244,5 +246,68 @@ impl<P> Engine<P> {
         let transaction = self.get_or_create_transaction(id);
         transaction.recovery.get_or_insert_default().deferral_end = transaction.deadline;
         transaction.deadline = transaction.deadline.min(poll_time);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use varve_proto::MonotonicTime;
+
+    use super::*;
+    use crate::{EngineRecord, EngineSettings};
+
+    const ID: TransactionId = TransactionId { coordinator: ServerId(0), sequence: 1 };
+
+    /// The ballot of the last query that was sent.
+    struct LastQuery(Ballot);
+
+    impl Effects for LastQuery {
+        fn append_engine_record(&mut self, _: EngineRecord) {}
+
+        fn send_engine_message(&mut self, _: ServerSet, message: EngineMessage, _: Release) {
+            if let EngineMessage::Query { ballot, .. } = message {
+                self.0 = ballot;
+            }
+        }
+    }
+
+    fn create_ballot(round: u64, server: u8, incarnation: u64) -> Ballot {
+        Ballot { round, server: ServerId(server), incarnation }
+    }
+
+    fn find_query_at(engine: &mut Engine<()>, seconds: u64) -> Ballot {
+        let mut query = LastQuery(Ballot::default());
+        engine.set_time(MonotonicTime::default() + Duration::from_secs(seconds));
+        engine.handle_tick(&mut query);
+        query.0
+    }
+
+    /// Returns server 2 at 60 s, in round 21 after a long duel. Its own query is yet to reach it.
+    fn start_late_ballot() -> Engine<()> {
+        let mut engine = Engine::new(ServerId(2), EngineSettings::default());
+        engine.start_incarnation(5);
+        let header = Header { id: ID, participants: ServerSet::from_count(3), witness: None };
+        engine.restore_prepared(header, ());
+        for round in 1..=20 {
+            let effects = &mut LastQuery(Ballot::default());
+            engine.handle_query(ServerId(1), ID, create_ballot(round, 1, 1), false, effects);
+        }
+        assert_eq!(find_query_at(&mut engine, 60), create_ballot(21, 2, 5));
+        engine
+    }
+
+    #[test]
+    fn proposer_does_not_defer_to_a_lower_ballot() {
+        let mut engine = start_late_ballot();
+        let effects = &mut LastQuery(Ballot::default());
+        engine.handle_query(ServerId(1), ID, create_ballot(21, 1, 1), false, effects);
+        assert_eq!(find_query_at(&mut engine, 62), create_ballot(21, 2, 5));
+    }
+
+    #[test]
+    fn proposer_does_not_defer_to_its_earlier_incarnation() {
+        let mut engine = start_late_ballot();
+        engine.handle_rejection(ID, create_ballot(22, 2, 4));
+        assert_eq!(find_query_at(&mut engine, 62), create_ballot(23, 2, 5));
     }
 }
