@@ -29,8 +29,8 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
 | | [baseline](baseline.md) | How fast was the first complete version? |
+| | [server-speed](server-speed.md) | Why is the rate half the target, and where does the tail come from? |
 | | [trade-offs](trade-offs.md) | Would another design of commit or storage be faster? |
 | | [cephfs-comparison](cephfs-comparison.md) | How much faster is Varve than CephFS on one machine? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
-| | [cephfs-comparison](cephfs-comparison.md) | How does CephFS do on the same machine? |
 | | [scale](scale.md) | What changed on separate machines? |
