@@ -50,6 +50,37 @@ attributes, symbolic links, timestamps, `mmap`, shared and partial locks, client
 term, reclaimed space, full, failing, old and lost disks, growth, and clock drift. Mounts move and remove directories
 here, but only library clients work inside those, so only they attempt cycles. P5 is checked for metadata only.
 
+## Repeat after the proposer fix
+
+Commit 20546c0 changed when a recovery proposer defers, so the check ran again on it, with the same build options,
+machine sizes and offered rates. Each run was made once. None had a violation, fsck was clean after each, and `climate`
+had no wrong answer.
+
+| | One machine, both runs at once | Separate machines |
+|---|---|---|
+| Runs | 150 s on all hosts; 150 s on 0 and 5 | 150 s on all servers; 100 s on 1 and 3 |
+| Power losses | 28, and a last one in each run | 11 (4 of one machine, 4 of two, 3 of all six) |
+| Kills; pauses; partitions | 17; 37 (7 of a mount); 25 | 5; 6 (1 of a client machine); 9 |
+| Namespace histories | 323 | 1,141 |
+| Library calls; operations of system calls | 69,885; 51,352 | 247,745; 183,563 |
+| Further submissions; unknown outcomes | 20,283; 7,066 | 71,229; 24,461 |
+| Writes, appends and truncations; reads | 24,863; 32,457 | 63,324; 78,041 |
+| Critical sections | 8,280 | 22,884 |
+| Calls on healthy servers, all successful; the longest | 44,721; 865 ms | 140,520; 1,028 ms |
+
+- Two reads after the load took 61 s, each of a file with a failed append. That matches the rule for
+  [appends](../docs/data.md#semantics): a reserved range that is never flushed delays readers for a hold term, which
+  begins again when the server restarts. The audit does not bound this delay.
+- In the runs on two servers, `climate` ended 30 to 106 s after the recorder, probably because its set-up waits for all
+  servers. One of the three client machines measured no fault at all, so the load during those faults was below the
+  offered rate.
+
+A review of the commit found no defect. It changes only deadlines and a volatile proposer, never what an acceptor
+promises, and the next ballot is always above a discarded one. Both of its unit tests fail without the fix, and each
+fails alone when its half of the new condition is removed. One case is reasoned but not seen: a restarted server that
+has no proposer yet can still defer to a ballot below one that only its peers recorded. That can delay a decision, but
+not change it.
+
 ## Violations
 
 [bugs-found.md](bugs-found.md) names each test. None lost an acknowledged change or file data, or applied a request twice.
