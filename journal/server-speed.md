@@ -39,10 +39,10 @@ That is a bound on this code, not on the hardware.
 | Attempt | Result | Kept |
 |---|---|---|
 | Reno instead of BBR, which arms a timer per packet (`80cad06`) | 276 to 296 thousand, one run each | Yes, but the comparison with `baseline` does not confirm the gain |
-| No pause between iterations | 177 thousand against 342, one run | No |
+| No pause between iterations | 177 thousand against about 300, one run | No |
 | Replies to clients at most every 2 or 3 ms | Event loops' system time from 7.7 cores to 6.8 and 6.4, in six runs at 200,000/s. Window p99 27 to 197 ms, against 19 to 221 | No |
 | Generator threads that poll every 1 to 3 ms | Their system time from 5.3 cores to 5.1 at 1 ms, and to 3.2 at 3 ms with paced replies. No better p99 | No |
-| Iterations of up to 2 ms instead of 1 | Event loops' system time from 7.7 cores to 5.6; the closed loop loses 12% | No |
+| Iterations of up to 2 ms instead of 1 | Event loops' system time from 7.7 cores to 5.6; with the next change, the closed loop loses 12% | No |
 | Spend the pause on the fsync, and write afterwards (`54645de`, reverted in `cb7ebf4`) | System time from 7.9 cores to 7.0 at 150,000/s. Closed loop 220, 226, 252 thousand against 240, 222, 255. No better p99; the median was not recorded | No |
 
 ## Attempts on cache misses
@@ -50,7 +50,7 @@ That is a bound on this code, not on the hardware.
 | Attempt | Result | Kept |
 |---|---|---|
 | Hash tables for transactions, and smaller records (`f73adaa`) | 296 to 306 thousand, one run each | Yes, with the same doubt as Reno |
-| jemalloc with huge pages, whose free lists are LIFO | Event loops' user time 6.5 to 6.7 cores, against 6.5 to 7.0 with mimalloc; three runs each | No |
+| jemalloc with huge pages, whose free lists are LIFO | Event loops' user time 6.5 to 6.7 cores, against 6.3 to 7.0 with mimalloc; three runs each | No |
 | glibc's allocator | 263 thousand against 306, one run | No |
 | Names inline instead of allocated (`7290266`, reverted in `99fbeff`) | User time 6.1, 6.2, 6.4 cores against 6.0, 6.1, 6.3 at 180,000/s | No |
 
