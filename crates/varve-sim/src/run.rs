@@ -277,6 +277,8 @@ impl Run {
     fn check_old_disk(&mut self, id: ServerId, backup: Disk) {
         trace!(self.cluster.environment.scheduler, "phase: server {id} gets an old disk");
         let layout = LayoutRequest::Servers(id.into());
+        // A change that is resent in a session that has timed out must get `Expired`.
+        self.cluster.apply_fault(Fault::RestartClient(0));
         let result = self
             .cluster
             .run_task(0, async move |client| client.mkdir("/newer", 0o755, layout).await);
