@@ -52,3 +52,11 @@ nearly every change loads its key first, so no operation of the workload can cha
   One in 400,000 failed after that, on idempotent chmods with late replies, so answered changes end at their commit as well.
 - **A client that fails fast can run the final checks.** After a power loss its connection may be half open for seconds, and
   an early failure is then correct. The final checks use a client without that option.
+
+## The million seeds
+
+| Attempt | Result |
+|---|---|
+| 1 | Stopped at seed 67223, a deferral to a lower ballot ([bugs-found.md](bugs-found.md)) |
+| 2 | Only seed 529175 failed, in the set-up of the old-disk check. Its sessions expire after 1 s, and a mkdir that was resent after a power loss got `Expired`, as the protocol requires. The set-up now uses a new client. A review apart from the author found the check equally strict |
+| 3 | All passed, in 395 s on 32 cores |
