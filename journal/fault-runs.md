@@ -126,3 +126,17 @@ The classes come from the commit log of Lustre's distributed namespace. Tests wi
 | LU-8353 | The name changes before the lock | `unlink_removes_the_inode_that_the_name_has_when_it_commits` |
 | LU-15285, 15491, 5144 | Lock order | `opposing_renames_both_finish`, and the progress check of every seed |
 | LU-4603 | A listing loses entries between pages | `listing_with_pages_of_one_entry_shows_one_instant_while_entries_move`; the cursor holds the name, so equal hashes do not matter |
+
+## Runs on a shared machine
+
+[fault-tolerance.md](../docs/fault-tolerance.md) has all runs of 20546c0 on an idle machine. On a machine with other load,
+the same scenarios were worse and varied widely:
+
+| Commit and conditions | Result |
+|---|---|
+| 348d700, 32 cores, up to 7% steal time | `pause`: p99 59 ms before and 57 ms during. `slow-disk`: 70 and 111 ms. `restart`: 56,000 per second before, first answer after 0.30 s, 90% after 0.75 s |
+| The same, while all cores were busy | `restart --dead-server 1`: 18,200 per second before, first answer after 0.84 s, 90% after 1.81 s |
+| Shortly before it, 18 cores | 25,000 to 54,000 of the offered 60,000 per second. `pause` and `slow-disk` missed nearly every target, and `restart` reached 90% after 2.7 s or never |
+| Shortly before it, 18 cores, 10 minutes with a dead server | Isolated p99 197 ms before and 459 ms during |
+
+No run at 60,000 per second had a p99 of 20 ms before the fault. [server-speed.md](server-speed.md) examines that tail.
