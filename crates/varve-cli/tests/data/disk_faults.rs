@@ -62,8 +62,9 @@ async fn full_disk_gives_enospc_until_a_truncation_frees_space() {
     let last_offset = synced_size - contents.len() as u64;
     assert_same_bytes(&file.read_at(last_offset, 8 * MIB).await.unwrap(), &contents, "last sync");
 
-    file.truncate(0).await.unwrap();
     let has_space = async || client.get_data_space().await.free_bytes > 32 * MIB as u64;
+    assert!(!has_space().await, "the free space is from before the writes");
+    file.truncate(0).await.unwrap();
     wait_until("the cut frees space", has_space).await;
     write_file(&client, "/next", &contents).await.unwrap();
 }

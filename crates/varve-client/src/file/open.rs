@@ -168,10 +168,10 @@ impl Client {
         }
     }
 
-    /// Returns each data server's status, at most about a second old, in index order.
+    /// Returns each data server's current status, in index order.
     pub async fn get_data_server_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
         let Ok(service) = self.get_data_service() else { return Vec::new() };
-        service.pool.get_statuses().await
+        service.pool.fetch_statuses().await
     }
 
     pub async fn get_data_space(&self) -> DataSpace {

@@ -23,6 +23,8 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 /// Bound on the wait for a silent server when all are asked.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bound on the wait for a connected server's current status. A slower one is reported as it was.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 /// Age at which the list of data servers is read again, so that new files use added servers.
 const SERVER_LIST_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -176,10 +178,34 @@ impl DataPool {
         join_all((0..self.get_server_count()).map(get_status)).await
     }
 
+    /// As [`Self::get_statuses`], but asks the connected servers first: a heartbeat may be a second
+    /// old, and a disk can fill up or be emptied in less.
+    pub(super) async fn fetch_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
+        let refresh_status = |server| async move {
+            let link = self.get_link(server).borrow().clone();
+            if let Link::Up(connection) = link {
+                let reply = connection.send_request(&DataRequest::GetStatus, Vec::new());
+                let _ = tokio::time::timeout(REFRESH_TIMEOUT, reply).await;
+            }
+        };
+        join_all((0..self.get_server_count()).map(refresh_status)).await;
+        self.get_statuses().await
+    }
+
     /// Chooses among the connected servers that have space, from a random first one.
     pub(super) async fn choose_layout(&self) -> Result<DataLayout, Error> {
+        match self.select_stripes(self.get_statuses().await) {
+            Err(_) => self.select_stripes(self.fetch_statuses().await),
+            layout => layout,
+        }
+    }
+
+    fn select_stripes(
+        &self,
+        statuses: Vec<Result<DataServerStatus, Error>>,
+    ) -> Result<DataLayout, Error> {
         let (mut stripes, mut error) = (Vec::new(), Errno::ENOSPC.into());
-        for (server, status) in (0..).zip(self.get_statuses().await) {
+        for (server, status) in (0..).zip(statuses) {
             match status {
                 Ok(status) if status.free_bytes < STRIPE_UNIT_BYTES => {}
                 Ok(status) => stripes.push(DataStripe { server, disk: status.disk }),
