@@ -73,6 +73,13 @@ impl Model {
         change: &Change,
         result: &Result<ChangeOutput, Errno>,
     ) -> Judgement<'static> {
+        if let (
+            Change::LinkEntry { source_parent, source_name, .. },
+            Ok(ChangeOutput::SourceFound { node }),
+        ) = (change, result)
+        {
+            return self.judge_found_source(caller, source_parent, source_name, node);
+        }
         let new_inode = match result {
             Ok(ChangeOutput::Created { node, .. }) => node.get_inode(),
             _ => InodeId(u64::MAX),
@@ -100,6 +107,10 @@ impl Model {
                 self.plan_mkdir(caller, (parent, name), *layout, *mode, new_inode)
             }
             Change::Link { file, parent, name } => self.plan_link(caller, file, (parent, name)),
+            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+                let (source, target) = ((source_parent, source_name), (target_parent, target_name));
+                self.plan_entry_link(caller, source, target)
+            }
             Change::Unlink { parent, name } => self.plan_removal(caller, (parent, name), false),
             Change::Rmdir { parent, name } => self.plan_removal(caller, (parent, name), true),
             Change::Rename {

@@ -1,8 +1,8 @@
 //! Turning a change by path into a change by handle.
 
 use varve_proto::{
-    AttributeChanges, Change, DirectoryHandle, Errno, LayoutRequest, MonotonicTime, Name, NewFile,
-    Node, XattrChange,
+    AttributeChanges, Change, ChangeOutput, DirectoryHandle, Errno, LayoutKind, LayoutRequest,
+    MonotonicTime, Name, NewFile, Node, XattrChange,
 };
 
 use crate::walk::{LastComponent, Walk};
@@ -58,10 +58,24 @@ struct Location {
     has_trailing_slash: bool,
 }
 
+/// How a link finds the inode of its source.
+#[derive(Default)]
+enum LinkSource {
+    /// The result is a `Change::Link`.
+    #[default]
+    Lookup,
+    /// The result may be a `Change::LinkEntry`, so the caller must handle `SourceFound`.
+    Entry,
+    /// A `Change::LinkEntry` has returned it.
+    Found(Node),
+}
+
 /// Resolves the paths of one operation under one deadline.
 pub(crate) struct Resolver<'a> {
     client: &'a Client,
     deadline: Option<MonotonicTime>,
+    /// Applies to the next resolution only.
+    link_source: LinkSource,
 }
 
 impl Client {
@@ -72,7 +86,7 @@ impl Client {
 
     /// Resolves the paths of `change` and applies it. The timeout covers both steps.
     pub async fn change_path(&self, change: PathChange<'_>) -> Result<Changed, Error> {
-        let mut resolver = Resolver::new(self);
+        let mut resolver = Resolver { link_source: LinkSource::Entry, ..Resolver::new(self) };
         let mut missing_node = None;
         loop {
             let resolved = resolver.resolve_change(&change).await?;
@@ -89,6 +103,9 @@ impl Client {
             match self.change_until(resolved, resolver.get_deadline()).await {
                 // A rename may have replaced the inode after the lookup, while the path existed.
                 Err(Error::Errno(Errno::ENOENT)) if node.is_some() => missing_node = node,
+                Ok(Changed { output: ChangeOutput::SourceFound { node }, .. }) => {
+                    resolver.link_source = LinkSource::Found(node)
+                }
                 result => return result,
             }
         }
@@ -97,7 +114,7 @@ impl Client {
 
 impl<'a> Resolver<'a> {
     pub(crate) fn new(client: &'a Client) -> Self {
-        Self { client, deadline: None }
+        Self { client, deadline: None, link_source: LinkSource::Lookup }
     }
 
     #[inline]
@@ -135,14 +152,7 @@ impl<'a> Resolver<'a> {
                 let LastComponent::Name(name) = last else { return Err(Errno::EEXIST.into()) };
                 Change::Mkdir { parent, name, mode, layout }
             }
-            PathChange::Link { source, target } => {
-                let node = self.resolve_node(source, Symlinks::NoFollow).await?;
-                let (parent, name) = self.resolve_new_file(target, false).await?;
-                let Node::File(file) = node else {
-                    return Err(self.select_creation_error(parent, name, Errno::EPERM).await);
-                };
-                Change::Link { file, parent, name }
-            }
+            PathChange::Link { source, target } => self.resolve_link(source, target).await?,
             PathChange::Unlink { path } => {
                 let Location { parent, last, has_trailing_slash } =
                     self.resolve_location(path).await?;
@@ -189,6 +199,51 @@ impl<'a> Resolver<'a> {
                 Err(self.select_creation_error(parent, name, Errno::ENOENT).await)
             }
             _ => Err(Errno::EEXIST.into()),
+        }
+    }
+
+    async fn resolve_link(&mut self, source: &[u8], target: &[u8]) -> Result<Change, Error> {
+        let node = match std::mem::take(&mut self.link_source) {
+            LinkSource::Found(node) => node,
+            LinkSource::Lookup => self.resolve_node(source, Symlinks::NoFollow).await?,
+            LinkSource::Entry => {
+                let mut walk = Walk::new(self.client, source, self.deadline)?;
+                let last = walk.resolve_parent().await?;
+                self.deadline = Some(walk.get_deadline());
+                // In a striped directory, a rename usually moves the entry off the file's home, and
+                // `SourceFound` costs a log write. A lookup in the root needs only one replica.
+                if let LastComponent::Name(name) = &last
+                    && !walk.has_trailing_slash()
+                    && walk.directory.get_layout_kind() == LayoutKind::Single
+                {
+                    return self.resolve_entry_link(walk.directory, name.clone(), target).await;
+                }
+                walk.resolve_last(last, Symlinks::NoFollow).await?
+            }
+        };
+        let (parent, name) = self.resolve_new_file(target, false).await?;
+        let Node::File(file) = node else {
+            return Err(self.select_creation_error(parent, name, Errno::EPERM).await);
+        };
+        Ok(Change::Link { file, parent, name })
+    }
+
+    async fn resolve_entry_link(
+        &mut self,
+        source_parent: DirectoryHandle,
+        source_name: Name,
+        target: &[u8],
+    ) -> Result<Change, Error> {
+        match self.resolve_new_file(target, false).await {
+            Ok((target_parent, target_name)) => {
+                Ok(Change::LinkEntry { source_parent, source_name, target_parent, target_name })
+            }
+            Err(Error::Errno(errno)) => {
+                // As in Linux, an error of the source takes precedence.
+                self.client.fetch_entry(source_parent, source_name, self.get_deadline()).await?;
+                Err(errno.into())
+            }
+            Err(error) => Err(error),
         }
     }
 

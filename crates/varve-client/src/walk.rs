@@ -99,8 +99,18 @@ impl<'a> Walk<'a> {
 
     /// Resolves the whole path.
     pub(crate) async fn resolve_node(&mut self, symlinks: Symlinks) -> Result<Node, Error> {
+        let last = self.resolve_parent().await?;
+        self.resolve_last(last, symlinks).await
+    }
+
+    /// Resolves the rest of the path, after `resolve_parent` has returned `last`.
+    pub(crate) async fn resolve_last(
+        &mut self,
+        mut last: LastComponent,
+        symlinks: Symlinks,
+    ) -> Result<Node, Error> {
         loop {
-            let name = match self.resolve_parent().await? {
+            let name = match last {
                 LastComponent::Name(name) => name,
                 last => return Ok(Node::Directory(self.select_directory(&last))),
             };
@@ -115,6 +125,7 @@ impl<'a> Walk<'a> {
                 Some(link) => Box::pin(self.follow_symlink(link)).await?,
                 None => return Ok(node),
             }
+            last = self.resolve_parent().await?;
         }
     }
 

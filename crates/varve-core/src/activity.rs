@@ -113,6 +113,7 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         Change::Create { parent, .. }
         | Change::Mkdir { parent, .. }
         | Change::Link { parent, .. }
+        | Change::LinkEntry { target_parent: parent, .. }
         | Change::Unlink { parent, .. }
         | Change::Rmdir { parent, .. }
         | Change::Rename { source_parent: parent, .. } => Some(parent.inode),

@@ -53,7 +53,7 @@ impl RequestTimer {
         let operation = match change {
             Change::Create { .. } => Operation::Create,
             Change::Mkdir { .. } => Operation::Mkdir,
-            Change::Link { .. } => Operation::Link,
+            Change::Link { .. } | Change::LinkEntry { .. } => Operation::Link,
             Change::Unlink { .. } => Operation::Unlink,
             Change::Rmdir { .. } => Operation::Rmdir,
             Change::Rename { .. } => Operation::Rename,

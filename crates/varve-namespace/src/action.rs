@@ -130,6 +130,21 @@ pub fn get_entry_lock(directory: InodeId, name: &Name) -> LockKey {
 }
 
 impl Action {
+    /// Returns the action that requires the entry to be `node`, and changes nothing.
+    pub(crate) fn create_entry_check(
+        directory: DirectoryHandle,
+        name: &Name,
+        node: Option<Node>,
+    ) -> Self {
+        Self::SetEntry {
+            directory,
+            name: name.clone(),
+            old: node,
+            new: node,
+            is_owner_required: false,
+        }
+    }
+
     #[inline]
     pub fn add_locks(&self, locks: &mut LockSet) {
         use LockMode::{Commute, Exclusive};

@@ -27,6 +27,9 @@ impl<'a> Planner<'a> {
                 self.plan_mkdir(parent, name, *mode, *layout)
             }
             Change::Link { file, parent, name } => self.plan_link(*file, parent, name),
+            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+                self.plan_entry_link((source_parent, source_name), (target_parent, target_name))
+            }
             Change::Unlink { parent, name } => self.plan_remove(parent, name, false),
             Change::Rmdir { parent, name } => self.plan_remove(parent, name, true),
             Change::Rename {

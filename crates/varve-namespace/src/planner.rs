@@ -47,10 +47,10 @@ pub(crate) struct EntryState {
     pub(crate) is_owner_required: bool,
 }
 
-/// What earlier attempts at a rename have learned. Each fact but the rank is validated again.
+/// What earlier attempts at a change have learned. Each fact but the rank is validated again.
 #[derive(Debug, Clone, Default)]
 pub struct Facts {
-    pub(crate) target: EntryState,
+    target: EntryState,
     /// An action that a server refused with an errno.
     failure: Option<Box<(ServerId, Action, Errno)>>,
     /// An upper bound on the rank of the target's parent.
@@ -140,8 +140,8 @@ pub(crate) struct Planner<'a> {
     pub(crate) context: PlanContext<'a>,
     steps: Vec<Step>,
     locks: LockSet,
-    /// Set once the plan rests on a remote entry: the steps that hold both of a rename's entries.
-    pub(crate) entry_checks: Option<[EntryCheck<'a>; 2]>,
+    /// Set once the plan rests on a remote entry: the steps that hold the source and the target.
+    entry_checks: Option<[EntryCheck<'a>; 2]>,
     /// The step that caused the errno, if one did.
     failed_step: Option<Step>,
 }
@@ -167,7 +167,7 @@ pub fn plan_change<'a>(
     Plan { result, steps: planner.steps, locks: planner.locks }
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
     #[inline]
     pub(crate) fn get_server(&self) -> ServerId {
         self.context.id.coordinator
@@ -191,6 +191,26 @@ impl Planner<'_> {
         let (node, permissions) = self.namespace.find_entry(caller, parent, name)?;
         let is_owner_required = node.is_some() && is_owner_required(caller, &permissions);
         Ok((EntryState { node, is_owner_required }, permissions))
+    }
+
+    /// Reads or guesses the target entry of a change whose local source entry names `source_node`.
+    #[inline]
+    pub(crate) fn read_target(
+        &mut self,
+        (source_parent, source_name): (&DirectoryHandle, &'a Name),
+        source_node: Node,
+        (target_parent, target_name): (&DirectoryHandle, &'a Name),
+    ) -> Result<EntryState, Interruption> {
+        let target_servers = target_parent.get_entry_servers(target_name);
+        if target_servers.contains(self.get_server()) {
+            return Ok(self.read_entry(target_parent, target_name)?.0);
+        }
+        let target = self.context.facts.target;
+        self.entry_checks = Some([
+            (self.get_server().into(), *source_parent, source_name, Some(source_node)),
+            (target_servers, *target_parent, target_name, target.node),
+        ]);
+        Ok(target)
     }
 
     /// Fails with `EEXIST` if the local entry exists. Returns the permissions of `parent`.
@@ -295,13 +315,7 @@ impl Planner<'_> {
         // A remote failure is known only to a plan that rests on a remote entry.
         let Some(entry_checks) = self.entry_checks.take() else { return };
         for (servers, directory, name, node) in entry_checks {
-            let action = Action::SetEntry {
-                directory,
-                name: name.clone(),
-                old: node,
-                new: node,
-                is_owner_required: false,
-            };
+            let action = Action::create_entry_check(directory, name, node);
             self.steps.push(Step { servers, action, expected_errno: None });
         }
         self.steps.extend(self.failed_step.take());

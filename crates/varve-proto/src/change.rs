@@ -118,6 +118,14 @@ pub enum Change {
         inode: InodeId,
         change: DataChange,
     },
+    /// A `Link` to the file that the source entry names, if that entry's server is the file's home.
+    /// For any other source, it changes nothing and returns [`ChangeOutput::SourceFound`].
+    LinkEntry {
+        source_parent: DirectoryHandle,
+        source_name: Name,
+        target_parent: DirectoryHandle,
+        target_name: Name,
+    },
 }
 
 impl Change {
@@ -129,7 +137,8 @@ impl Change {
             | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
-            | Self::Rename { source_parent: parent, source_name: name, .. } => {
+            | Self::Rename { source_parent: parent, source_name: name, .. }
+            | Self::LinkEntry { source_parent: parent, source_name: name, .. } => {
                 parent.get_entry_server(name)
             }
             Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {
@@ -172,6 +181,10 @@ pub enum ChangeOutput {
     Reserved {
         offset: u64,
         readable_size: u64,
+    },
+    /// From a `LinkEntry` that made no link: the source is a directory, or has another home.
+    SourceFound {
+        node: Node,
     },
 }
 

@@ -38,6 +38,10 @@ pub(super) fn describe_change(change: &Change) -> String {
         Change::Link { file, parent, name } => {
             format!("link {} {}/{name}", file.inode, parent.inode)
         }
+        Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+            let (source, target) = (source_parent.inode, target_parent.inode);
+            format!("link {source}/{source_name} {target}/{target_name}")
+        }
         Change::Unlink { parent, name } => format!("unlink {}/{name}", parent.inode),
         Change::Rmdir { parent, name } => format!("rmdir {}/{name}", parent.inode),
         Change::Rename { source_parent, source_name, target_parent, target_name, no_replace } => {

@@ -36,7 +36,8 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                 }
                 Change::Rename {
                     source_parent, source_name, target_parent, target_name, ..
-                } => {
+                }
+                | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
                     objects.push(get_entry_object(source_parent, source_name));
                     objects.push(get_entry_object(target_parent, target_name));
                 }
@@ -45,7 +46,10 @@ fn list_objects(call: &Call<'_>) -> Vec<Object> {
                     inodes.push(node.get_inode());
                 }
             }
-            if let Some(Ok(ChangeOutput::Created { node, .. })) = result {
+            if let Some(Ok(
+                ChangeOutput::Created { node, .. } | ChangeOutput::SourceFound { node },
+            )) = result
+            {
                 inodes.push(node.get_inode());
             }
         }

@@ -175,6 +175,27 @@ impl Model {
     ) -> Plan {
         let mut errnos = ErrnoSet::default();
         let source = errnos.require_present(self.find_inode(file.inode));
+        self.plan_link_insertion(caller, source, location, errnos)
+    }
+
+    /// As in Linux, an error of the source's lookup hides those of the target.
+    pub(super) fn plan_entry_link(
+        &self,
+        caller: &Credentials,
+        source: Location<'_>,
+        target: Location<'_>,
+    ) -> Plan {
+        let source = self.look_up_child(caller, source.0, source.1)?;
+        self.plan_link_insertion(caller, Some(source), target, ErrnoSet::default())
+    }
+
+    fn plan_link_insertion(
+        &self,
+        caller: &Credentials,
+        source: Option<(InodeId, &Inode)>,
+        location: Location<'_>,
+        errnos: ErrnoSet,
+    ) -> Plan {
         let slot = self.find_free_slot(caller, location, errnos)?;
         let (key, inode) = source.ok_or(errnos)?;
         let mut inode = inode.clone();

@@ -74,6 +74,10 @@ impl Model {
                 footprint.add_entry(self, parent, name, access);
                 footprint.add_inode(self.get_key(file.inode), access);
             }
+            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+                footprint.add_entry(self, source_parent, source_name, access);
+                footprint.add_entry(self, target_parent, target_name, access);
+            }
             Change::Unlink { parent, name } | Change::Rmdir { parent, name } => {
                 footprint.add_entry(self, parent, name, access);
             }

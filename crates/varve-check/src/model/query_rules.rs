@@ -37,6 +37,25 @@ impl Model {
         }
     }
 
+    /// A `LinkEntry` that returns its source is a lookup. It must not return a file that it could link.
+    pub(super) fn judge_found_source(
+        &self,
+        caller: &Credentials,
+        parent: &DirectoryHandle,
+        name: &Name,
+        node: &Node,
+    ) -> Judgement<'static> {
+        if !node.is_directory() && node.get_inode().get_home() == parent.get_entry_server(name) {
+            return Err(Box::new(|| "a link or an errno for a file on its entry's server".into()));
+        }
+        let mut updates = Vec::new();
+        match self.look_up_child(caller, parent, name) {
+            Ok(child) if self.match_node(child, node, &mut updates) => Ok(updates),
+            Ok((key, _)) => Err(Box::new(move || format!("the source inode {key}"))),
+            Err(errno) => Err(Box::new(move || ErrnoSet::from(errno).to_string())),
+        }
+    }
+
     fn answer_query(&self, caller: &Credentials, query: &Query) -> Result<Answer<'_>, ErrnoSet> {
         let find_inode = |number| self.find_inode(number).ok_or(Errno::ENOENT);
         Ok(match query {
@@ -83,7 +102,7 @@ impl Model {
         })
     }
 
-    fn look_up_child(
+    pub(super) fn look_up_child(
         &self,
         caller: &Credentials,
         parent: &DirectoryHandle,

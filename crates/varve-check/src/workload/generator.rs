@@ -239,7 +239,16 @@ impl Generator {
                 let (parent, name) = self.choose_entry(Node::is_directory);
                 Change::Rmdir { parent, name }
             }
-            (22..30, Some(file)) => Change::Link { file, parent, name },
+            (22..27, Some(file)) => Change::Link { file, parent, name },
+            (27..33, Some(_)) => {
+                let (source_parent, source_name) = self.choose_entry(is_file);
+                Change::LinkEntry {
+                    source_parent,
+                    source_name,
+                    target_parent: parent,
+                    target_name: name,
+                }
+            }
             (22..40, _) => {
                 let (file, mode) = (self.choose_new_file(), self.choose_mode());
                 Change::Create { parent, name, file, mode }
@@ -336,6 +345,13 @@ impl Generator {
             ) => self.set_entry(parent, name, Some(*node)),
             (Change::Link { file, parent, name }, Ok(_)) => {
                 self.set_entry(parent, name, Some(Node::File(*file)));
+            }
+            (
+                Change::LinkEntry { source_parent, source_name, target_parent, target_name },
+                Ok(ChangeOutput::Done),
+            ) => {
+                let node = self.entries.get(&(*source_parent, source_name.clone())).copied();
+                self.set_entry(target_parent, target_name, node);
             }
             (
                 Change::Unlink { parent, name } | Change::Rmdir { parent, name },

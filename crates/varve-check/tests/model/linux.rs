@@ -204,6 +204,15 @@ impl LinuxDirectory {
         {
             return None;
         }
+        if let Change::LinkEntry { source_parent, source_name, .. } = change
+            && result == Err(Errno::EPERM)
+        {
+            let parent = self.get_descriptor(source_parent.inode).unwrap();
+            let source = fs::statat(parent, source_name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW);
+            if source.unwrap().st_uid != caller.uid {
+                return None;
+            }
+        }
         Some(result.map(|()| self.register_creation(change)))
     }
 
@@ -237,6 +246,16 @@ impl LinuxDirectory {
                     (get_path(self.get_descriptor(file.inode)?), get_parent(parent)?);
                 run_as(caller, || {
                     fs::linkat(CWD, path, parent, name.as_bytes(), AtFlags::SYMLINK_FOLLOW)
+                })
+            }
+            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+                let source = get_parent(source_parent)?;
+                let (source_name, target_name) = (source_name.as_bytes(), target_name.as_bytes());
+                // The harness reports a removed target directory itself, so it keeps Linux's order.
+                run_as(caller, || fs::statat(source, source_name, AtFlags::SYMLINK_NOFOLLOW))?;
+                let target = get_parent(target_parent)?;
+                run_as(caller, || {
+                    fs::linkat(source, source_name, target, target_name, AtFlags::empty())
                 })
             }
             Change::Unlink { parent, name } | Change::Rmdir { parent, name } => {

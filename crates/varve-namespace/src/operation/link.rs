@@ -1,12 +1,12 @@
 //! link.
 
-use varve_proto::{ChangeOutput, DirectoryHandle, FileHandle, Name, Node};
+use varve_proto::{ChangeOutput, DirectoryHandle, Errno, FileHandle, Name, Node};
 
 use super::PlanResult;
 use crate::Action;
 use crate::planner::{EntryState, Planner};
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
     pub(super) fn plan_link(
         &mut self,
         file: FileHandle,
@@ -14,6 +14,36 @@ impl Planner<'_> {
         name: &Name,
     ) -> PlanResult {
         self.require_absent(parent, name)?;
+        self.add_link_steps(file, parent, name)
+    }
+
+    /// The participants are those of `plan_link`: the file's home and the target entry's servers.
+    pub(super) fn plan_entry_link(
+        &mut self,
+        source @ (source_parent, source_name): (&DirectoryHandle, &'a Name),
+        target @ (target_parent, target_name): (&DirectoryHandle, &'a Name),
+    ) -> PlanResult {
+        let server = self.get_server();
+        let node = self.read_entry(source_parent, source_name)?.0.node.ok_or(Errno::ENOENT)?;
+        let file = match node {
+            Node::File(file) if file.inode.get_home() == server => file,
+            _ => return Ok(ChangeOutput::SourceFound { node }),
+        };
+        if self.read_target(source, node, target)?.node.is_some() {
+            return Err(Errno::EEXIST.into());
+        }
+        // A step, because a restarted server locks only the keys that the record names.
+        let source_check = Action::create_entry_check(*source_parent, source_name, Some(node));
+        self.add_step(server.into(), source_check)?;
+        self.add_link_steps(file, target_parent, target_name)
+    }
+
+    fn add_link_steps(
+        &mut self,
+        file: FileHandle,
+        parent: &DirectoryHandle,
+        name: &Name,
+    ) -> PlanResult {
         self.set_entry(parent, name, EntryState::default(), Some(Node::File(file)))?;
         self.add_step(file.inode.get_home().into(), Action::AddLink { file })?;
         Ok(ChangeOutput::Done)

@@ -16,17 +16,8 @@ impl<'a> Planner<'a> {
     ) -> PlanResult {
         let (source, _) = self.read_entry(source_parent, source_name)?;
         let node = source.node.ok_or(Errno::ENOENT)?;
-        let target_servers = target_parent.get_entry_servers(target_name);
-        let target = if target_servers.contains(self.get_server()) {
-            self.read_entry(target_parent, target_name)?.0
-        } else {
-            let target = self.context.facts.target;
-            self.entry_checks = Some([
-                (self.get_server().into(), *source_parent, source_name, source.node),
-                (target_servers, *target_parent, target_name, target.node),
-            ]);
-            target
-        };
+        let target =
+            self.read_target((source_parent, source_name), node, (target_parent, target_name))?;
 
         if target.node.is_some() && no_replace {
             return Err(Errno::EEXIST.into());

@@ -151,6 +151,17 @@ fn link_with_a_witness_is_atomic() {
 }
 
 #[test]
+fn link_by_entry_is_atomic() {
+    let setup = |cluster: &mut Cluster| {
+        let source = cluster.create_directory("/source", &[2]);
+        let target = cluster.create_directory("/target", &[3]);
+        cluster.create_file("/source/file");
+        build_entry_link((source, "file"), (target, "link"))
+    };
+    check_all_crash_points(setup, 2);
+}
+
+#[test]
 fn create_in_the_replicated_root_is_atomic() {
     let setup = |_: &mut Cluster| {
         build_create(varve_proto::DirectoryHandle::create_root(SERVER_COUNT), create_name("file"))

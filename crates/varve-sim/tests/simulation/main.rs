@@ -6,6 +6,7 @@ mod disks;
 mod fuzzing;
 mod isolation;
 mod leases;
+mod links;
 mod lost_disk;
 mod races;
 mod regressions;

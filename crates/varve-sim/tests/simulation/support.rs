@@ -60,6 +60,18 @@ pub(crate) fn build_rename(
     }
 }
 
+pub(crate) fn build_entry_link(
+    source: (DirectoryHandle, &str),
+    target: (DirectoryHandle, &str),
+) -> Change {
+    Change::LinkEntry {
+        source_parent: source.0,
+        source_name: create_name(source.1),
+        target_parent: target.0,
+        target_name: create_name(target.1),
+    }
+}
+
 /// For each path: the inode's mode and link count.
 pub(crate) type Tree = BTreeMap<String, (u16, u32)>;
 

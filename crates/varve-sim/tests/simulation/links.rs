@@ -1,0 +1,98 @@
+//! Hard links by path: requests, participants and errors.
+
+use varve_client::Error;
+use varve_proto::{Credentials, Errno, ServerId};
+use varve_sim::{Cluster, Fault};
+
+use crate::support::*;
+
+/// `/single/moved` has its entry on server 2 and its inode on server 3.
+fn create_tree() -> Cluster {
+    let mut cluster = start_cluster(5);
+    let single = cluster.create_directory("/single", &[2]);
+    let target = cluster.create_directory("/target", &[3]);
+    cluster.create_directory("/other", &[4]);
+    cluster.create_directory("/striped", &[1, 2]);
+    cluster.create_directory("/single/directory", &[2]);
+    for path in ["/file", "/single/file", "/striped/file", "/target/file", "/target/moved"] {
+        cluster.create_file(path);
+    }
+    cluster.run_change(build_rename((target, "moved"), (single, "moved"))).unwrap();
+    cluster
+}
+
+/// Returns the counts of requests and of participants, with all directories cached.
+fn run_link(
+    cluster: &mut Cluster,
+    source: &'static str,
+    target: &'static str,
+) -> Result<(u64, u8), Error> {
+    cluster.run_task(0, async move |client| {
+        // The first change on a server opens a session.
+        client.link(source, target).await?;
+        client.unlink(target).await?;
+        let initial_count = client.get_counters().sent_request_count;
+        let changed = client.link(source, target).await?;
+        Ok((client.get_counters().sent_request_count - initial_count, changed.participant_count))
+    })
+}
+
+#[test]
+fn link_takes_one_request_only_where_that_adds_no_participant() {
+    for (source, target, expected_counts) in [
+        ("/single/file", "/target/link", (1, 2)),
+        ("/single/file", "/single/link", (1, 1)),
+        ("/single/file", "/link", (1, 3)),
+        ("/single/moved", "/target/link", (2, 1)),
+        ("/single/moved", "/other/link", (2, 2)),
+        ("/striped/file", "/target/link", (2, 2)),
+        ("/file", "/target/link", (2, 2)),
+    ] {
+        let mut cluster = create_tree();
+        assert_eq!(
+            run_link(&mut cluster, source, target),
+            Ok(expected_counts),
+            "{source} {target}"
+        );
+        let tree = cluster.read_tree();
+        assert_eq!((tree[source].1, tree[target].1), (2, 2), "{source} {target}");
+        cluster.finish_scenario();
+    }
+}
+
+#[test]
+fn link_gives_the_errors_of_linux() {
+    let mut cluster = create_tree();
+    cluster.create_directory("/private", &[2]);
+    cluster.run_task(0, async |client| client.chmod("/private", 0o700).await).unwrap();
+    for (source, target, expected) in [
+        ("/single/missing", "/target/file", Errno::ENOENT),
+        ("/single/missing", "/file/link", Errno::ENOENT),
+        ("/single/missing", "/target/.", Errno::ENOENT),
+        ("/private/missing", "/missing/link", Errno::EACCES),
+        ("/private/missing", "/target/file", Errno::EACCES),
+        ("/single/file/", "/target/file", Errno::ENOTDIR),
+        ("/single/file", "/file/link", Errno::ENOTDIR),
+        ("/single/file", "/target/link/", Errno::ENOENT),
+        ("/single/file", "/target/file", Errno::EEXIST),
+        ("/single/file", "/single/file", Errno::EEXIST),
+        ("/single/file", "/target/link", Errno::EACCES),
+        ("/single/moved", "/target/file", Errno::EEXIST),
+        ("/single/directory", "/target/file", Errno::EEXIST),
+        ("/single/directory", "/link", Errno::EPERM),
+    ] {
+        let result = cluster.run_task(0, async move |client| {
+            client.with_credentials(Credentials::new(5, 5, Vec::new())).link(source, target).await
+        });
+        assert_eq!(result, Err(expected.into()), "{source} {target}");
+    }
+}
+
+#[test]
+fn link_from_the_root_needs_only_one_replica() {
+    let mut cluster = create_tree();
+    cluster.run_task(0, async |client| client.rename("/single/file", "/moved").await).unwrap();
+    cluster.wait_until_settled();
+    cluster.apply_fault(Fault::KillServer(ServerId(0)));
+    cluster.run_task(0, async |client| client.link("/moved", "/target/link").await).unwrap();
+}
