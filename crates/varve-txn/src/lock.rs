@@ -88,8 +88,9 @@ pub struct Conflict {
 
 struct Lock {
     mode: LockMode,
-    /// In the order of acquisition, and never empty.
-    holders: SmallVec<[LockHolder; 1]>,
+    first_holder: LockHolder,
+    /// In the order of acquisition. A busy directory has thousands, which leave near the front.
+    later_holders: VecDeque<LockHolder>,
     waiters: Vec<WaiterId>,
     /// Until then no holder is added, so that a waiter for another mode is not starved.
     reserved_until: MonotonicTime,
@@ -115,7 +116,7 @@ impl LockTable {
                 key,
                 requested_mode,
                 held_mode: lock.mode,
-                first_holder: lock.holders[0],
+                first_holder: lock.first_holder,
                 reserved_until: (!is_held).then_some(lock.reserved_until),
             })
         })
@@ -123,27 +124,31 @@ impl LockTable {
 
     /// Returns the holder that has held `key` longest.
     pub fn get_first_holder(&self, key: LockKey) -> Option<LockHolder> {
-        self.locks.get(&key).map(|lock| lock.holders[0])
+        self.locks.get(&key).map(|lock| lock.first_holder)
     }
 
     /// The wait-die test: returns whether `priority` is older than that of every holder of `key`.
     pub fn is_older_than_holders(&self, key: LockKey, priority: Timestamp) -> bool {
-        self.locks
-            .get(&key)
-            .is_none_or(|lock| lock.holders.iter().all(|holder| priority < holder.priority))
+        let is_older = |holder: &LockHolder| priority < holder.priority;
+        self.locks.get(&key).is_none_or(|lock| {
+            is_older(&lock.first_holder) && lock.later_holders.iter().all(is_older)
+        })
     }
 
     /// Takes `locks`, for which `find_conflict` has found no conflict.
     #[inline]
     pub fn acquire_locks(&mut self, locks: &LockSet, holder: LockHolder) {
         for (key, mode) in locks.iterate_held() {
-            let lock = self.locks.entry(key).or_insert_with(|| Lock {
-                mode,
-                holders: SmallVec::new(),
-                waiters: Vec::new(),
-                reserved_until: MonotonicTime::default(),
-            });
-            lock.holders.push(holder);
+            self.locks
+                .entry(key)
+                .and_modify(|lock| lock.later_holders.push_back(holder))
+                .or_insert_with(|| Lock {
+                    mode,
+                    first_holder: holder,
+                    later_holders: VecDeque::new(),
+                    waiters: Vec::new(),
+                    reserved_until: MonotonicTime::default(),
+                });
         }
     }
 
@@ -159,10 +164,13 @@ impl LockTable {
             let Entry::Occupied(mut entry) = self.locks.entry(key) else {
                 panic!("transaction {id} releases {key:?}, which is not locked");
             };
-            let holders = &mut entry.get_mut().holders;
-            let index = holders.iter().position(|holder| holder.id == id);
-            holders.remove(index.expect("a lock is released by one of its holders"));
-            if holders.is_empty() {
+            let lock = entry.get_mut();
+            if lock.first_holder.id != id {
+                let index = lock.later_holders.iter().position(|holder| holder.id == id);
+                lock.later_holders.remove(index.expect("a lock is released by one of its holders"));
+            } else if let Some(next_holder) = lock.later_holders.pop_front() {
+                lock.first_holder = next_holder;
+            } else {
                 woken.extend(entry.remove().waiters);
             }
         }
@@ -199,6 +207,20 @@ mod tests {
 
     fn is_blocked(table: &LockTable, mode: LockMode, now: u64) -> bool {
         table.find_conflict(&[(KEY, mode)].into(), MonotonicTime(now)).is_some()
+    }
+
+    #[test]
+    fn holders_keep_their_order_when_others_leave() {
+        let (mut table, mut woken) = (LockTable::default(), VecDeque::new());
+        let locks = LockSet::from([(KEY, LockMode::Commute)]);
+        for sequence in [4, 3, 2, 1] {
+            table.acquire_locks(&locks, create_holder(sequence));
+        }
+        assert!(!table.is_older_than_holders(KEY, Timestamp(1)));
+        for (released, expected_first) in [(3, Some(4)), (4, Some(2)), (1, Some(2)), (2, None)] {
+            table.release_locks(&locks, create_holder(released).id, &mut woken);
+            assert_eq!(table.get_first_holder(KEY).map(|first| first.id.sequence), expected_first);
+        }
     }
 
     #[test]
