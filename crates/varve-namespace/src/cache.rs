@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::Serialize;
 use varve_proto::codec::decode_value;
 use varve_proto::{FileLock, InodeId, Name, Node, QueueReason};
@@ -18,6 +18,8 @@ use crate::{Inode, StoreKey, Stripe, WriteBatch, create_decode_error};
 
 /// Estimated memory of a slot, with its share of the hash table and its name.
 const SLOT_BYTES: usize = 160;
+/// A directory with this many slots gets its table in the next generation in advance.
+const LARGE_TABLE_SLOT_COUNT: usize = 4096;
 
 #[derive(Debug, Clone, Copy)]
 pub struct CacheLimits {
@@ -74,6 +76,20 @@ impl Generation {
         encode_table(&self.inodes, |&inode| StoreKey::Inode(inode), batch);
         encode_table(&self.queue, |&inode| StoreKey::Queue(inode), batch);
         encode_table(&self.stripes, |&inode| StoreKey::Stripe(inode), batch);
+    }
+
+    /// Returns an empty generation with the capacity for a quarter more keys than this one has.
+    /// Growing a large table would stall the server for milliseconds.
+    fn create_successor(&self) -> Self {
+        fn create_table<K, V>(table: &FxHashMap<K, V>) -> FxHashMap<K, V> {
+            FxHashMap::with_capacity_and_hasher(table.len() + table.len() / 4, FxBuildHasher)
+        }
+        let mut entries = create_table(&self.entries);
+        let large_tables =
+            self.entries.iter().filter(|(_, table)| table.len() >= LARGE_TABLE_SLOT_COUNT);
+        entries.extend(large_tables.map(|(&directory, table)| (directory, create_table(table))));
+        let (inodes, stripes) = (create_table(&self.inodes), create_table(&self.stripes));
+        Self { entries, inodes, stripes, ..Self::default() }
     }
 
     fn iterate_dirty_entries(
@@ -343,10 +359,7 @@ impl Cache {
         limits: CacheLimits,
     ) -> (Arc<Generation>, Vec<Arc<Generation>>) {
         assert!(!self.has_unwritten_generation, "one checkpoint is written at a time");
-        let mut next = Generation::default();
-        // Growing a large table would stall the server for milliseconds.
-        next.inodes.reserve(self.active.inodes.len());
-        next.stripes.reserve(self.active.stripes.len());
+        let next = self.active.create_successor();
         let generation = Arc::new(std::mem::replace(&mut self.active, next));
         self.frozen.push_front(generation.clone());
         self.has_unwritten_generation = true;
