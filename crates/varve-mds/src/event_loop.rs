@@ -168,6 +168,10 @@ impl EventLoop {
         if self.server.get_next_deadline() <= now.monotonic {
             self.server.handle_tick();
         }
+        self.submit_store_requests();
+        for result in self.store.take_cached_results()? {
+            self.server.handle_store_result(result);
+        }
         if let Some(error) = self.server.get_fatal_error() {
             bail!("{error}");
         }
@@ -190,13 +194,17 @@ impl EventLoop {
                 self.server.request_checkpoint();
             }
         }
+        self.submit_store_requests();
+        self.store.flush_reads();
+    }
+
+    fn submit_store_requests(&mut self) {
         while let Some(request) = self.server.pop_store_request() {
             if matches!(request, StoreRequest::Checkpoint(_)) {
                 self.padded_log_bytes = 0;
             }
             self.store.submit_request(request);
         }
-        self.store.flush_reads();
     }
 
     fn handle_event(&mut self, event: Event, now: MonotonicTime) -> Result<()> {

@@ -1,10 +1,10 @@
 //! The thread that appends to the update log, one batch at a time.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use flume::{Receiver, RecvTimeoutError, Sender, unbounded};
 use varve_log::{DirectoryStorage, LogError, LogWriter, Segment, SegmentPlan};
 use varve_net::Faults;
 use varve_proto::LogPosition;
@@ -12,7 +12,7 @@ use varve_proto::LogPosition;
 use crate::directory::SEGMENT_BYTES;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
-use crate::system::ThreadGroup;
+use crate::system::{ThreadGroup, request_short_time_slice};
 
 /// Below this much free log space, another segment is prepared in the background.
 const SPARE_BYTES: usize = SEGMENT_BYTES as usize;
@@ -38,9 +38,9 @@ impl LogThread {
         inbox: Arc<Inbox>,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
-        let (commands, command_receiver) = channel();
-        let (plans, plan_receiver) = channel::<SegmentPlan<DirectoryStorage>>();
-        let (segment_sender, segments) = channel();
+        let (commands, command_receiver) = unbounded();
+        let (plans, plan_receiver) = unbounded::<SegmentPlan<DirectoryStorage>>();
+        let (segment_sender, segments) = unbounded();
         let mut threads = ThreadGroup::default();
         threads.spawn_thread("log-prepare", move || {
             for plan in plan_receiver {
@@ -62,6 +62,7 @@ impl LogThread {
             metrics,
         };
         threads.spawn_thread("log", move || {
+            request_short_time_slice();
             if let Err(error) = appender.run_commands() {
                 appender.inbox.push_event(Event::Failed(error.context("the update log failed")));
             }
@@ -92,8 +93,11 @@ impl Appender {
         let mut pending_batch = None;
         let mut is_full = false;
         loop {
-            let timeout = if is_full { FULL_DISK_RETRY_INTERVAL } else { Duration::MAX };
-            match self.commands.recv_timeout(timeout) {
+            let command = match is_full {
+                true => self.commands.recv_timeout(FULL_DISK_RETRY_INTERVAL),
+                false => self.commands.recv().map_err(RecvTimeoutError::from),
+            };
+            match command {
                 Ok(LogCommand::Append(batch)) => pending_batch = Some(batch),
                 Ok(LogCommand::Release(position)) => self.log.release_segments(position),
                 Ok(LogCommand::SetFaults(faults)) => self.faults = faults,

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use rocksdb::properties::{TOTAL_SST_FILES_SIZE, num_files_at_level};
 use rocksdb::{
     DB, DBPinnableSlice, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options,
-    ReadOptions, SstFileWriter,
+    ReadOptions, ReadTier, SstFileWriter,
 };
 use rustix::fs::{FallocateFlags, fallocate};
 use varve_core::{ScanVisitor, StoreReader};
@@ -30,6 +30,7 @@ const RESERVE_STEP_COUNT: u64 = 16;
 pub(crate) struct Store {
     database: DB,
     options: Options,
+    cache_only_options: ReadOptions,
     staging_path: PathBuf,
 }
 
@@ -79,7 +80,10 @@ impl Store {
         let families = [(DEFAULT_COLUMN_FAMILY_NAME, options.clone())];
         let database = DB::open_cf_with_opts(&options, directory, families)
             .with_context(|| format!("cannot open the store {directory:?}"))?;
-        Ok(Self { database, options, staging_path: directory.join(STAGING_FILE_NAME) })
+        let mut cache_only_options = ReadOptions::default();
+        cache_only_options.set_read_tier(ReadTier::BlockCache);
+        let staging_path = directory.join(STAGING_FILE_NAME);
+        Ok(Self { database, options, cache_only_options, staging_path })
     }
 
     /// Applies `writes`, which have sorted and unique keys, atomically and durably.
@@ -128,6 +132,13 @@ impl Store {
         let family = self.database.cf_handle(DEFAULT_COLUMN_FAMILY_NAME).expect("opened with it");
         let values = self.database.batched_multi_get_cf(family, keys, false);
         values.into_iter().map(|value| value.map_err(convert_error)).collect()
+    }
+
+    /// Looks up `key` without I/O. Returns `None` if that does not show its value or its absence.
+    pub(crate) fn find_cached_value(&self, key: &[u8]) -> Option<Option<DBPinnableSlice<'_>>> {
+        let result = self.database.get_pinned_opt(key, &self.cache_only_options);
+        // RocksDB may report an uncached block as an empty value. A full read repeats any error.
+        result.ok().filter(|value| value.as_ref().is_none_or(|bytes| !bytes.is_empty()))
     }
 
     /// Returns the count of checkpoint files that compaction has not merged yet.
@@ -270,6 +281,27 @@ mod tests {
         let values: Vec<_> =
             values.iter().map(|value| value.as_ref().unwrap().as_deref()).collect();
         assert_eq!(values, [Some(&b"5"[..]), None, Some(b"4")]);
+    }
+
+    #[test]
+    fn cache_only_lookup_has_no_answer_for_an_uncached_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::create(directory.path()).unwrap();
+        write_pairs(&store, &[("a", Some("1")), ("c", Some("2")), ("e", Some("3"))]);
+        write_pairs(&store, &[("a", Some("4")), ("e", None)]);
+        store.database.compact_range(None::<&[u8]>, None::<&[u8]>);
+        write_pairs(&store, &[("a", Some("5")), ("c", None)]);
+        drop(store);
+        let store = Store::open(directory.path(), 1 << 20).unwrap();
+        let find_value = |key: &str| {
+            store.find_cached_value(key.as_bytes()).map(|value| value.map(|bytes| bytes.to_vec()))
+        };
+        assert_eq!([find_value("a"), find_value("c")], [None, None]);
+        store.get_value(b"a").unwrap();
+        assert_eq!(find_value("a"), Some(Some(b"5".to_vec())));
+        assert_eq!([find_value("c"), find_value("z")], [Some(None), Some(None)]);
+        write_pairs(&store, &[("a", Some("6")), ("c", Some("7"))]);
+        assert_eq!([find_value("a"), find_value("c")], [None, None], "older blocks are cached");
     }
 
     /// Returns the path of the table file that has `key` as its first key.

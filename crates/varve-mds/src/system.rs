@@ -34,6 +34,22 @@ pub(crate) fn spawn_thread<T: Send + 'static>(
     std::thread::Builder::new().name(name.to_owned()).spawn(body)
 }
 
+/// Lets this thread, which runs briefly between waits, preempt others when it wakes. Its share of
+/// the CPU stays the same. Linux before 6.12 ignores the request, and a failure costs only latency.
+pub(crate) fn request_short_time_slice() {
+    /// The shortest that the kernel accepts.
+    const SLICE_NANOSECONDS: u64 = 100_000;
+    let size = size_of::<libc::sched_attr>();
+    // SAFETY: `sched_attr` consists of integers, and both calls access at most `size` bytes of it.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0 {
+            attributes.sched_runtime = SLICE_NANOSECONDS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
 /// Threads that are joined on drop. Declare it after the channels whose closing ends them.
 #[derive(Default)]
 pub(crate) struct ThreadGroup(Vec<JoinHandle<()>>);

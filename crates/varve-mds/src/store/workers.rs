@@ -5,20 +5,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, unbounded};
+use flume::{Receiver, RecvTimeoutError, Sender, unbounded};
 use rustc_hash::FxHashMap;
-use varve_core::{Checkpoint, KeyRead, PageRead, SnapshotId, StoreRequest};
+use varve_core::{Checkpoint, KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 
 use super::{Snapshot, Store};
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
-use crate::system::ThreadGroup;
+use crate::system::{ThreadGroup, request_short_time_slice};
 
 /// Enough to keep a flash disk's queue filled when reads miss the page cache.
 const READ_THREAD_COUNT: usize = 8;
 const PAGE_THREAD_COUNT: usize = 4;
 /// Keys per hand-over. A reader fetches their blocks one after another.
 const READ_BATCH_SIZE: usize = 64;
+/// Up to this many reads of one iteration try the store's cache on the event loop. More of them
+/// share the cost of a hand-over, and would delay other requests.
+const MAX_INLINE_READ_COUNT: usize = 24;
 /// Each unmerged file costs every read a filter probe. Above this count a checkpoint waits, and
 /// the state machine in turn slows its clients.
 const MAX_UNMERGED_FILE_COUNT: u64 = 24;
@@ -90,6 +93,22 @@ impl StoreWorkers {
         }
     }
 
+    /// Removes a few pending reads that the store's cache can answer, and returns their results.
+    /// A hand-over would cost two wake-ups and delay them by an iteration.
+    pub(crate) fn take_cached_results(&mut self) -> Result<Vec<StoreResult>> {
+        let mut results = Vec::new();
+        if self.pending_reads.len() <= MAX_INLINE_READ_COUNT {
+            for read in std::mem::take(&mut self.pending_reads) {
+                match self.store.find_cached_value(read.get_key()) {
+                    Some(value) => results
+                        .push(read.complete(value.as_deref()).context("cannot read the store")?),
+                    None => self.pending_reads.push(read),
+                }
+            }
+        }
+        Ok(results)
+    }
+
     pub(crate) fn flush_reads(&mut self) {
         if !self.pending_reads.is_empty() {
             drop(self.reads.send(std::mem::take(&mut self.pending_reads)));
@@ -118,6 +137,7 @@ impl Worker {
     }
 
     fn read_keys(&self, batches: &Receiver<Vec<KeyRead>>) -> Result<()> {
+        request_short_time_slice();
         for reads in batches {
             let values = self.store.get_values(reads.iter().map(KeyRead::get_key));
             let results = (reads.into_iter().zip(values))
