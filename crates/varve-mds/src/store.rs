@@ -300,7 +300,9 @@ mod tests {
         store.get_value(b"a").unwrap();
         assert_eq!(find_value("a"), Some(Some(b"5".to_vec())));
         assert_eq!([find_value("c"), find_value("z")], [Some(None), Some(None)]);
-        write_pairs(&store, &[("a", Some("6")), ("c", Some("7"))]);
+        // Ingestion caches a file's first and last block, so these keys go into another.
+        let (padding, new) = (Some(&*"x".repeat(8192)), Some("6"));
+        write_pairs(&store, &[("0", padding), ("a", new), ("c", new), ("d", padding), ("e", new)]);
         assert_eq!([find_value("a"), find_value("c")], [None, None], "older blocks are cached");
     }
 
