@@ -8,8 +8,8 @@ use varve_namespace::{
 };
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    ChangeBody, ChangeOutput, ChangeReply, Errno, MonotonicTime, Refusal, RequestId, ServerId,
-    ServerMessage, ServerSet, Timestamp, TransactionId,
+    ChangeBody, ChangeOutput, ChangeReply, Errno, MonotonicTime, Node, Permissions, Refusal,
+    RequestId, ServerId, ServerMessage, ServerSet, Timestamp, TransactionId,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Header, LockSet, Outcome, Release};
@@ -44,6 +44,8 @@ pub(crate) struct RunningRequest {
     /// A copy arrived after the ID expired. It gets `Expired`, but only once the attempt has ended,
     /// because that answer promises that nothing takes effect later.
     pub(crate) is_expired: bool,
+    /// The request has one copy, which came as `ChangeWithLease`.
+    pub(crate) requests_lease: bool,
     pub(crate) digest: u64,
     /// The connection and tag of each copy.
     pub(crate) copies: SmallVec<[(ConnectionId, u64); 1]>,
@@ -67,6 +69,7 @@ impl Server {
         tag: u64,
         id: RequestId,
         bytes: &[u8],
+        requests_lease: bool,
     ) -> Result<(), ProtocolError> {
         let mut body: ChangeBody = decode_value(bytes)?;
         check_request_id(id)?;
@@ -89,6 +92,7 @@ impl Server {
                     running.copies.remove(0);
                 }
                 running.copies.push((connection, tag));
+                running.requests_lease = false;
                 running.is_expired = self.sessions.find_answer(id, digest, self.now.monotonic)
                     == Some(Err(Refusal::Expired));
                 return Ok(());
@@ -108,7 +112,13 @@ impl Server {
         let timer = Some(RequestTimer::from_change(&body.change, self.now.monotonic));
         self.running_requests.insert(
             id,
-            RunningRequest { is_expired: false, digest, copies: [(connection, tag)].into(), timer },
+            RunningRequest {
+                is_expired: false,
+                requests_lease,
+                digest,
+                copies: [(connection, tag)].into(),
+                timer,
+            },
         );
         let (first_time, deadline) =
             (self.now.wall, self.now.monotonic + self.settings.request_timeout);
@@ -129,6 +139,25 @@ impl Server {
     /// Answers every copy of the running request `id`.
     #[inline]
     pub(crate) fn answer_request(&mut self, id: RequestId, answer: Answer, release: Release) {
+        self.send_change_answer(id, answer, release, None);
+    }
+
+    /// Answers the request of `record`, if any. Call in the step that applies `record`.
+    #[inline]
+    pub(crate) fn answer_commit(&mut self, record: &TransactionRecord, release: Release) {
+        if let Some((request, reply)) = record.get_reply() {
+            self.send_change_answer(request.id, Ok(reply), release, Some(record));
+        }
+    }
+
+    #[inline]
+    fn send_change_answer(
+        &mut self,
+        id: RequestId,
+        answer: Answer,
+        release: Release,
+        applied_record: Option<&TransactionRecord>,
+    ) {
         if let Ok(reply) = answer {
             self.counters.change_count += 1;
             self.counters.cross_server_change_count +=
@@ -143,8 +172,46 @@ impl Server {
             false => (answer, release),
         };
         for (connection, tag) in running.copies {
-            self.outbox.send_to_client(connection, &create_response(tag, answer), release);
+            let response = if running.requests_lease
+                && let (Ok(reply), Some(record)) = (answer, applied_record)
+                && let Some(parent_permissions) = self.grant_new_entry(connection, record)
+            {
+                ServerMessage::ChangedWithLease { tag, reply, parent_permissions }
+            } else {
+                create_response(tag, answer)
+            };
+            self.outbox.send_to_client(connection, &response, release);
         }
+    }
+
+    /// Grants the entry that `record` has made, if it is a mkdir. Returns the parent's permissions.
+    ///
+    /// Nothing has run since `record` was applied, so no other transaction holds the entry or the
+    /// parent's permissions. A stored reply has no such guarantee, and never carries a grant.
+    fn grant_new_entry(
+        &mut self,
+        connection: ConnectionId,
+        record: &TransactionRecord,
+    ) -> Option<Permissions> {
+        let mut updates = record.iterate_updates(self.id);
+        let Some(Action::SetEntry {
+            directory,
+            name,
+            old: None,
+            new: Some(Node::Directory(_)),
+            ..
+        }) = updates.next()
+        else {
+            return None;
+        };
+        let permissions = self.namespace.get_stripe(directory).ok()?.permissions;
+        let is_granted = self.leases.grant_entry(
+            connection,
+            directory.inode,
+            name.get_hash(),
+            self.now.monotonic,
+        );
+        is_granted.then_some(permissions).inspect(|_| record_mark("granted_with_mkdir"))
     }
 
     pub(crate) fn refuse_change(&mut self, task: &ChangeTask, server: ServerId) {

@@ -53,9 +53,7 @@ impl Server {
             self.recent_writes.record_write(locks, self.outbox.get_end_position());
             self.watches.record_write(locks);
         }
-        if let Some((request, reply)) = record.get_reply() {
-            self.answer_request(request.id, Ok(reply), Release::Durable);
-        }
+        self.answer_commit(record, Release::Durable);
     }
 
     /// Applies a committed transaction to the namespace and the reply table.
@@ -85,9 +83,9 @@ impl Server {
             Outcome::Commit => {
                 self.apply_transaction(record);
                 self.watches.record_write(&prepared.locks);
-                if is_coordinator && let Some((request, reply)) = record.get_reply() {
+                if is_coordinator {
                     // The record is durable on every participant, and that is the commit.
-                    self.answer_request(request.id, Ok(reply), Release::Now);
+                    self.answer_commit(record, Release::Now);
                 }
             }
             Outcome::Abort if is_coordinator => {

@@ -152,6 +152,7 @@ impl Replay {
                 server.running_requests.insert(
                     request.id,
                     RunningRequest {
+                        requests_lease: false,
                         is_expired: false,
                         digest: request.digest,
                         copies: Default::default(),

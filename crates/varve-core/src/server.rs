@@ -206,7 +206,10 @@ impl Server {
     ) -> Result<(), ProtocolError> {
         match message {
             ClientMessage::Change { tag, id, body } => {
-                self.receive_change(connection, tag, id, body)?
+                self.receive_change(connection, tag, id, body, false)?
+            }
+            ClientMessage::ChangeWithLease { tag, id, body } => {
+                self.receive_change(connection, tag, id, body, true)?
             }
             ClientMessage::Query { tag, mut credentials, query } => {
                 self.activity.count_query(&credentials, &query);

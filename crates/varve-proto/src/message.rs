@@ -6,8 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, ChangeReply, Credentials, Errno, InodeId, ListingId, Query, QueryOutput, RequestId,
-    ServerId, SessionId,
+    Change, ChangeReply, Credentials, Errno, InodeId, ListingId, Permissions, Query, QueryOutput,
+    RequestId, ServerId, SessionId,
 };
 
 /// The arguments of a change. Retries must send identical bytes.
@@ -59,6 +59,14 @@ pub enum ClientMessage<'a> {
     CloseListing {
         listing: ListingId,
     },
+    /// A `Change` that also requests a lease on the entry of a new directory. It may be answered by
+    /// `ChangedWithLease`.
+    ChangeWithLease {
+        tag: u64,
+        id: RequestId,
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+    },
 }
 
 /// Why a request has no final result.
@@ -100,12 +108,18 @@ pub enum ServerMessage {
         tag: u64,
     },
     /// The client drops the cached entries of `directory` (those with `name_hash`, if set), ignores
-    /// grants for them from lookups that it has already sent, and sends `ConfirmRevocation`.
+    /// grants for them from requests that it has already sent, and sends `ConfirmRevocation`.
     Revoke {
         directory: InodeId,
         name_hash: Option<u64>,
     },
     Acknowledged {
         tag: u64,
+    },
+    /// `Changed` for a mkdir, with a grant of the new entry as in the reply to a lookup.
+    ChangedWithLease {
+        tag: u64,
+        reply: ChangeReply,
+        parent_permissions: Permissions,
     },
 }

@@ -25,6 +25,13 @@ pub(crate) struct CacheAudit {
 }
 
 impl CacheAudit {
+    /// Call before `change` is sent, because its grant may be cached before its caller resumes.
+    fn add_new_entry(&self, change: &Change) {
+        if let Change::Mkdir { parent, name, .. } = change {
+            self.found_entries.borrow_mut().insert((*parent, name.clone()));
+        }
+    }
+
     fn observe_change(&self, change: &Change, outcome: Outcome) -> Outcome {
         let is_affected = |(directory, entry_name): &&Entry| match change {
             Change::Rename { target_parent, target_name, .. }
@@ -32,6 +39,8 @@ impl CacheAudit {
             {
                 true
             }
+            // The reply may have carried a grant that a revocation had overtaken.
+            Change::Mkdir { parent, name, .. } => (parent, name) == (directory, entry_name),
             Change::SetAttributes { node, .. } => *node == Node::Directory(*directory),
             _ => change.get_released_entry() == Some((directory, entry_name)),
         };
@@ -87,6 +96,7 @@ impl Namespace for AuditedClient {
     type Request = Request;
 
     async fn run_change(&self, caller: &Credentials, change: &Change) -> Outcome {
+        self.audit.add_new_entry(change);
         self.audit.observe_change(change, self.client.run_change(caller, change).await)
     }
 
@@ -95,6 +105,7 @@ impl Namespace for AuditedClient {
     }
 
     async fn submit_request(&self, request: &Request) -> Outcome {
+        self.audit.add_new_entry(&request.change);
         self.audit
             .observe_change(&request.change, Namespace::submit_request(&self.client, request).await)
     }

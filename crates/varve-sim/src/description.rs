@@ -52,7 +52,8 @@ pub(crate) fn describe_frame(source: Machine, destination: Machine, frame: &[u8]
             .collect(),
         (Machine::Client(_), _) => decode_all(frame)
             .map(|message| match message {
-                ClientMessage::Change { tag, id, body } => {
+                ClientMessage::Change { tag, id, body }
+                | ClientMessage::ChangeWithLease { tag, id, body } => {
                     format!(
                         "Change {}",
                         describe_value((tag, id, decode_value::<ChangeBody>(body)))

@@ -8,15 +8,17 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use varve_proto::limits::{GRANT_LIFETIME, LEASE_TERM};
 use varve_proto::{
-    DirectoryHandle, InodeId, MonotonicTime, Name, Permissions, Query, ServerId, hash_name,
+    DirectoryHandle, InodeId, MonotonicTime, Name, Permissions, ServerId, hash_name,
 };
 
-use super::{Engine, State, Work};
+use super::{Engine, State};
 
 /// With less than this left of a lease in use, the next frame to its server renews it.
 pub(super) const PIGGYBACK_MARGIN: Duration = LEASE_TERM.checked_div(2).unwrap();
 /// With less than this left, the renewal gets a frame of its own.
 const RENEWAL_MARGIN: Duration = LEASE_TERM.checked_div(4).unwrap();
+/// After this many grants in a row without a first hit on any entry, mkdir requests no lease.
+const MAX_UNUSED_GRANT_COUNT: usize = 256;
 
 struct Entry {
     name: Name,
@@ -32,11 +34,18 @@ pub(super) struct Cache {
     /// Keyed by parent and name hash. The hasher has no random state.
     entries: FxHashMap<(InodeId, u64), Entry>,
     capacity: usize,
+    /// Grants since the last first hit on an entry.
+    unused_grant_count: usize,
 }
 
 impl Cache {
     pub(super) fn new(capacity: usize) -> Self {
-        Self { entries: FxHashMap::default(), capacity }
+        Self { entries: FxHashMap::default(), capacity, unused_grant_count: 0 }
+    }
+
+    /// A client that enters none of its new directories would only fill the servers' grant tables.
+    pub(super) fn is_mkdir_grant_useful(&self) -> bool {
+        self.capacity > 0 && self.unused_grant_count < MAX_UNUSED_GRANT_COUNT
     }
 
     pub(super) fn remove_server_entries(&mut self, server: ServerId) {
@@ -88,7 +97,9 @@ impl CacheReader<'_> {
         if now >= entry.expiry.min(server.lease_expiry) || entry.name.as_bytes() != name {
             return None;
         }
-        entry.is_used = true;
+        if !std::mem::replace(&mut entry.is_used, true) {
+            state.cache.unused_grant_count = 0;
+        }
         state.counters.cache_hit_count += 1;
         let found = (entry.directory, entry.parent_permissions);
         if now + PIGGYBACK_MARGIN > server.lease_expiry && server.renewal_time.is_none() {
@@ -103,7 +114,7 @@ impl CacheReader<'_> {
 }
 
 impl State {
-    /// Caches the grant in the reply to the lookup `index`, unless it was voided.
+    /// Caches the grant in the reply to the call `index`, unless it was voided.
     pub(super) fn accept_grant(
         &mut self,
         index: usize,
@@ -112,8 +123,8 @@ impl State {
         now: MonotonicTime,
     ) {
         let call = &self.calls[index];
-        let (Work::Query(Query::Lookup { parent, name, .. }), Some(grant_time)) =
-            (&call.work, call.grant_time)
+        let (Some((parent, name)), Some(grant_time)) =
+            (call.work.get_grantable_entry(), call.grant_time)
         else {
             return;
         };
@@ -121,13 +132,14 @@ impl State {
             self.cache.evict_entries(now);
         }
         let (name, expiry) = (name.clone(), grant_time + GRANT_LIFETIME);
-        let key = (parent.inode, name.get_hash());
+        let key = (parent, name.get_hash());
         let entry = Entry { name, directory, parent_permissions, server, expiry, is_used: false };
         self.cache.entries.insert(key, entry);
+        self.cache.unused_grant_count += 1;
     }
 
     /// Drops the entries of `directory` (those with `name_hash`, if set), and voids the grants of
-    /// the lookups for them that were already sent.
+    /// the calls for them that were already sent.
     #[inline]
     pub(super) fn revoke_entries(&mut self, directory: InodeId, name_hash: Option<u64>) {
         match name_hash {
@@ -136,7 +148,7 @@ impl State {
         }
         let first = (directory, name_hash.unwrap_or(0), 0);
         let last = (directory, name_hash.unwrap_or(u64::MAX), usize::MAX);
-        for &(.., index) in self.lease_lookups.range(first..=last) {
+        for &(.., index) in self.lease_calls.range(first..=last) {
             self.calls[index].grant_time = None;
         }
     }

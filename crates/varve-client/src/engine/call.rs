@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use varve_proto::limits::{MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_XATTR_VALUE_BYTES};
 use varve_proto::{
-    Change, ChangeReply, ClientMessage, Credentials, Errno, InodeId, MonotonicTime, NewFile, Query,
-    QueryOutput, RequestId, ServerId, ServerSet, XattrChange,
+    Change, ChangeReply, ClientMessage, Credentials, Errno, InodeId, MonotonicTime, Name, NewFile,
+    Query, QueryOutput, RequestId, ServerId, ServerSet, XattrChange,
 };
 
 use super::{Engine, Phase, State};
@@ -74,7 +74,9 @@ pub(super) struct Call {
     pub(super) has_lost_copy: bool,
     /// When to send a copy to each server that has none.
     pub(super) retry_time: MonotonicTime,
-    /// For a lookup: the send time of the oldest unanswered copy, unless its grant is void.
+    /// The call is in `State::lease_calls`.
+    pub(super) requests_lease: bool,
+    /// With `requests_lease`: the send time of the oldest unanswered copy, unless its grant is void.
     pub(super) grant_time: Option<MonotonicTime>,
     pub(super) refusals: Option<Refusals>,
 }
@@ -133,12 +135,14 @@ impl Work {
         }
     }
 
-    /// Returns the directory and the name hash of a lookup that requests a lease.
+    /// Returns the directory and the name of the entry that the reply can grant.
     #[inline]
-    pub(super) fn get_lease_key(&self) -> Option<(InodeId, u64)> {
+    pub(super) fn get_grantable_entry(&self) -> Option<(InodeId, &Name)> {
         match self {
-            Self::Query(Query::Lookup { parent, name, requests_lease: true, .. }) => {
-                Some((parent.inode, name.get_hash()))
+            Self::Query(Query::Lookup { parent, name, requests_lease: true, .. })
+            | Self::Change { change: Change::Mkdir { parent, name, .. }, .. }
+            | Self::Submit { change: Change::Mkdir { parent, name, .. }, .. } => {
+                Some((parent.inode, name))
             }
             _ => None,
         }
@@ -199,6 +203,7 @@ impl<E: Deref<Target = Engine>> PendingCall<E> {
             reply_deadline: MonotonicTime::NEVER,
             has_lost_copy: false,
             retry_time: MonotonicTime::NEVER,
+            requests_lease: false,
             grant_time: None,
             refusals: None,
         };
@@ -247,11 +252,14 @@ impl State {
     /// `get_time` is lazy because a call to a connected server needs no clock reading.
     #[inline]
     fn insert_call(&mut self, call: Call, get_time: impl Fn() -> MonotonicTime) -> usize {
-        let (servers, deadline, lease_key) =
-            (call.servers, call.deadline, call.work.get_lease_key());
+        let (servers, deadline) = (call.servers, call.deadline);
         let index = self.calls.insert(call);
-        if let Some((directory, name_hash)) = lease_key {
-            self.lease_lookups.insert((directory, name_hash, index));
+        let call = &mut self.calls[index];
+        if let Some((directory, name)) = call.work.get_grantable_entry()
+            && (matches!(call.work, Work::Query(_)) || self.cache.is_mkdir_grant_useful())
+        {
+            self.lease_calls.insert((directory, name.get_hash(), index));
+            call.requests_lease = true;
         }
         if self.phase != Phase::Running || self.failed_servers.contains_all(servers) {
             self.fail_call(index);
@@ -375,8 +383,11 @@ impl State {
             (&call.work, call.servers.get_first())
         {
             self.servers[server.to_index()].sessions.release_id(*id);
-        } else if let Some((directory, name_hash)) = call.work.get_lease_key() {
-            self.lease_lookups.remove(&(directory, name_hash, index));
+        }
+        if call.requests_lease
+            && let Some((directory, name)) = call.work.get_grantable_entry()
+        {
+            self.lease_calls.remove(&(directory, name.get_hash(), index));
         }
         self.calls.remove(index);
     }

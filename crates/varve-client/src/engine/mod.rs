@@ -133,8 +133,8 @@ struct State {
     servers: Vec<Server>,
     calls: Slab<Call>,
     cache: Cache,
-    /// (Directory, name hash, call index) of each lookup that requests a lease.
-    lease_lookups: BTreeSet<(InodeId, u64, usize)>,
+    /// (Directory, name hash, call index) of each call that requests a lease.
+    lease_calls: BTreeSet<(InodeId, u64, usize)>,
     /// (Time, call index). An element counts only if the call's `retry_time` equals its time.
     retry_timers: BinaryHeap<Reverse<(MonotonicTime, usize)>>,
     /// A lower bound on the deadlines of all calls, so that no call needs a timer.
@@ -173,7 +173,7 @@ impl Engine {
             servers: Vec::new(),
             calls: Slab::new(),
             cache: Cache::new(config.options.cache_capacity),
-            lease_lookups: BTreeSet::new(),
+            lease_calls: BTreeSet::new(),
             retry_timers: BinaryHeap::new(),
             next_call_deadline: MonotonicTime::NEVER,
             next_deadline: MonotonicTime::NEVER,

@@ -3,7 +3,8 @@
 use varve_proto::codec::{DecodeError, decode_next};
 use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
-    ClientMessage, MonotonicTime, Node, QueryOutput, Refusal, ServerId, ServerMessage, SessionId,
+    ChangeOutput, ClientMessage, MonotonicTime, Node, QueryOutput, Refusal, ServerId,
+    ServerMessage, SessionId,
 };
 
 use super::connection::Link;
@@ -59,10 +60,17 @@ impl State {
         now: MonotonicTime,
     ) -> Result<(), ProtocolError> {
         match message {
-            ServerMessage::Changed { tag, reply } => {
+            ServerMessage::Changed { tag, reply }
+            | ServerMessage::ChangedWithLease { tag, reply, .. } => {
                 let is_change =
                     |work: &_| matches!(work, Work::Change { .. } | Work::Submit { .. });
                 let index = self.accept_reply(id, tag, is_change)?;
+                if let ServerMessage::ChangedWithLease { parent_permissions, .. } = message
+                    && let Ok(ChangeOutput::Created { node: Node::Directory(created), .. }) =
+                        reply.result
+                {
+                    self.accept_grant(index, id, (created, parent_permissions), now);
+                }
                 self.finish_call(index, Ok(Answer::Changed(reply)), now);
             }
             ServerMessage::Acknowledged { tag } => {

@@ -77,7 +77,7 @@ impl State {
         if !call.is_waiting() {
             return self.remove_if_unreferenced(index);
         }
-        if call.work.get_lease_key().is_some() {
+        if call.requests_lease {
             if call.sent_on.is_empty() {
                 call.grant_time = Some(now);
             }
@@ -98,7 +98,11 @@ impl State {
                 self.body_buffer.clear();
                 // The encoding of `ChangeBody`.
                 append_encoded(&(&*call.credentials, change), &mut self.body_buffer);
-                let message = ClientMessage::Change { tag, id: *id, body: &self.body_buffer };
+                let (id, body) = (*id, &self.body_buffer[..]);
+                let message = match call.requests_lease {
+                    true => ClientMessage::ChangeWithLease { tag, id, body },
+                    false => ClientMessage::Change { tag, id, body },
+                };
                 append_encoded(&message, output);
                 released_entry = change
                     .get_released_entry()

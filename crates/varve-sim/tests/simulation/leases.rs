@@ -113,3 +113,46 @@ fn rename_over_a_directory_revokes_both_cached_entries_in_every_placement() {
     }
     cluster.finish_scenario();
 }
+
+#[test]
+fn mkdir_caches_its_entry_until_another_client_renames_it() {
+    for servers in [&[2][..], &[0, 1]] {
+        let mut cluster = start_cluster(3);
+        let parent = cluster.create_directory("/parent", &[2]);
+        let mkdir = build_mkdir(parent, "old", servers);
+        cluster.run_task(HOLDER, async move |client| client.change(mkdir).await).unwrap();
+        assert!(is_cached(&mut cluster, parent));
+        cluster.run_change(build_rename((parent, "old"), (parent, "new"))).unwrap();
+        assert!(!is_cached(&mut cluster, parent));
+    }
+}
+
+#[test]
+fn stored_reply_of_a_mkdir_carries_no_grant() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[2]);
+    let mkdir = build_mkdir(parent, "old", &[2]);
+    let request = cluster.run_task(0, async move |client| {
+        let request = client.prepare_request(mkdir).await.unwrap();
+        client.submit_request(&request).await.unwrap();
+        request
+    });
+    cluster.run_change(build_rename((parent, "old"), (parent, "new"))).unwrap();
+    cluster.run_task(HOLDER, async move |client| client.submit_request(&request).await).unwrap();
+    assert!(!is_cached(&mut cluster, parent));
+}
+
+#[test]
+fn mkdir_requests_no_lease_while_new_directories_stay_unused() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[2]);
+    cluster.run_task(HOLDER, async move |client| {
+        let is_cached = |name| client.find_cached_directory(parent, &create_name(name)).is_some();
+        for index in 0..300 {
+            client.change(build_mkdir(parent, &index.to_string(), &[2])).await.unwrap();
+        }
+        assert!(!is_cached("299") && is_cached("0"));
+        client.change(build_mkdir(parent, "next", &[2])).await.unwrap();
+        assert!(is_cached("next"));
+    });
+}

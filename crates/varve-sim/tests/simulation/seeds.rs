@@ -23,6 +23,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "freeze_avoided_for_slow_stripe",
     "freeze_failed",
     "fsck_saw_half_applied_transaction",
+    "granted_with_mkdir",
     "in_doubt_after_restart",
     "late_prepare_ignored",
     "listing_evicted",
