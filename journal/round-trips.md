@@ -5,7 +5,7 @@
 [Sockets and cache misses](server-speed.md) cost about the same for every request, whatever it does. A hard link by path took two
 requests in sequence: a lookup of the source, then `Change::Link` on the target entry's server.
 
-All counts below are the sums of the servers' counters after one run on 16 servers with
+The counts for links are the sums of the servers' counters after one run on 16 servers with
 `varve bench WORKLOAD --processes 64 --clients 8 --threads 2 --warm-up 0 --duration 6 --seed 1`. They include set-up and verification.
 The machine was shared, so only ratios count, and no run here is a timing.
 
@@ -37,3 +37,29 @@ What it costs:
   seed 8,830 catches the seeded bug `link_source_entry_not_locked`.
 
 Seeds 0 to 39,999 pass with `LinkEntry` in the workload, from sources of every layout.
+
+## A lease in the reply to mkdir
+
+A job looks up its run directory after the mkdir, and again after the rename into the archive.
+
+| Option | Verdict |
+|---|---|
+| mkdir grants its entry | Chosen. The coordinator holds the entry, and grants it in the step that applies the transaction. A stored reply, or one to a request with several copies, has no grant |
+| Every mkdir does | Not built. `striped-mkdir` never enters its directories, and would fill the table of 250,000 grants per server, after which lookups get none. So a client stops asking after 256 grants in a row without a first cache hit |
+| A directory's rename grants its target | Not built. The target entry is usually on a participant, which does not know the client's connection. Sent with the outcome, its grant would arrive after the reply, too late for the next call. Sent with the vote, it would need a client identity across servers, and would give up the order of grants and revocations on one connection. That is a large change for 1 of a job's 107 requests |
+
+These counts are from the servers' `operation_seconds` histograms after one run each of `climate`, with 4 servers, 32 processes, 2 clients
+and 10 s. Each job has one listing, and each link has one lookup.
+
+| `climate` | Jobs | Lookups | Links | Other lookups per job, with set-up | Revocations |
+|---|---|---|---|---|---|
+| Before | 1,440 | 17,034 | 10,324 | 4.7 | 0 |
+| After | 1,593 | 16,621 | 11,391 | 3.3 | 0 |
+
+The design saves one lookup per job, about 1% of its requests. The rest of the difference is probably set-up, which also makes directories.
+
+The cost is that of a lookup: another client's rename or rmdir of a new directory, or chmod of its parent, now needs a revocation, which
+takes up to 1.1 s if the creator has just died.
+
+Seeds 0 to 99,999 pass, and 97,320 of them reach such a grant. Seeds 2 and 7 catch the two seeded bugs: a grant that the server does not
+record, and one that the client accepts after a revocation has overtaken it.
