@@ -1,6 +1,7 @@
 //! RocksDB's settings. `journal/store.md` has the measurements behind them.
 
 use anyhow::{Result, anyhow};
+use rocksdb::properties::BLOCK_CACHE_USAGE;
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options};
 
 use crate::system::spawn_thread;
@@ -55,4 +56,11 @@ fn start_compaction_threads() -> Result<()> {
         Ok(())
     })?;
     thread.join().map_err(|_| anyhow!("cannot start the compaction threads"))?
+}
+
+impl super::Store {
+    /// Returns the bytes of the blocks, indexes and filters in the block cache.
+    pub(crate) fn get_cache_bytes(&self) -> u64 {
+        self.database.property_int_value(BLOCK_CACHE_USAGE).ok().flatten().unwrap_or(0)
+    }
 }
