@@ -114,7 +114,11 @@ fn register_gauges(registry: &mut Registry, report: &Report, store: Option<&Stor
         ("sessions", "Client sessions", status.session_count),
         ("client_connections", "Open client connections", report.client_connection_count as u64),
         ("store_bytes", "Size of the store's files", store.map_or(0, Store::get_file_bytes)),
-        ("store_cache_bytes", "Memory of the store's cache", store.map_or(0, Store::get_cache_bytes)),
+        (
+            "store_cache_bytes",
+            "Memory of the store's cache",
+            store.map_or(0, Store::get_cache_bytes),
+        ),
         (
             "store_unmerged_files",
             "Checkpoint files that await compaction",

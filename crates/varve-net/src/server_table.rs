@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -104,14 +105,17 @@ impl ServerTable {
         }
     }
 
-    /// Connects to `server`, within [`HANDSHAKE_TIMEOUT`] once its address is known.
+    /// Connects to `server`. Fails if its machine does not respond for `silence_timeout`.
     pub async fn connect_server(
         &self,
         server: ServerAddress,
         purpose: Purpose,
+        silence_timeout: Duration,
     ) -> Result<Connection, ConnectError> {
         let hello = Hello { expected: ServerIdentity::new(&self.file, server), purpose };
-        Connection::connect_server(&self.find_address(server).await?, &self.credentials, hello)
+        let connect_socket = async { TcpStream::connect(self.find_address(server).await?).await };
+        let socket = timeout(silence_timeout, connect_socket).await.map_err(io::Error::from)??;
+        Connection::start_monitored_connection(socket, &self.credentials, hello, silence_timeout)
             .await
     }
 

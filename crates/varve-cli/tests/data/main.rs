@@ -1,6 +1,7 @@
 //! File data, end to end: real server processes, and clients in this process.
 
 mod commands;
+mod connections;
 mod crashes;
 mod disk_faults;
 mod fsck;

@@ -1,6 +1,7 @@
 //! A client's connections to all data servers: reconnection, retries and placement.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use varve_net::{ConnectError, Purpose, ServerAddress};
+use varve_net::{ConnectError, Connection, Purpose, ServerAddress, TlsStream};
 use varve_proto::{
     DataLayout, DataRefusal, DataRequest, DataServerStatus, DataStripe, Errno, HolderId,
     MAX_DATA_STRIPE_COUNT, STRIPE_UNIT_BYTES,
@@ -260,30 +261,43 @@ impl LinkKeeper {
     async fn maintain_link(self) {
         let (mut since, mut delay) = (Instant::now(), MIN_RECONNECT_DELAY);
         for generation in 1.. {
-            let error = self.run_connection(generation).await;
+            let error = match self.connect_server(since).await {
+                Ok(connection) => self.run_connection(connection.stream, generation).await,
+                Err(error) => error,
+            };
             if matches!(*self.link.borrow(), Link::Up(_)) {
                 (since, delay) = (Instant::now(), MIN_RECONNECT_DELAY);
             }
-            let config = self.connector.get_server_table().get_config();
-            let entry = config.get_server(ServerAddress::from_data_index(self.server));
-            let address = entry.map_or("unknown address", |entry| &entry.address);
-            let reason = format!("{address}: {error}").into();
-            tracing::debug!(server = self.server, %reason, "data connection ended");
-            let is_misconfigured = error.is_misconfiguration();
-            self.link.send_replace(Link::Down { since, reason, is_misconfigured });
+            self.report_link_down(since, &error);
             tokio::time::sleep(delay).await;
             delay = (2 * delay).min(MAX_RECONNECT_DELAY);
         }
     }
 
-    async fn run_connection(&self, generation: u64) -> ConnectError {
+    fn report_link_down(&self, since: Instant, error: &ConnectError) {
+        let config = self.connector.get_server_table().get_config();
+        let entry = config.get_server(ServerAddress::from_data_index(self.server));
+        let address = entry.map_or("unknown address", |entry| &entry.address);
+        let reason = format!("{address}: {error}").into();
+        tracing::debug!(server = self.server, %reason, "data connection is down");
+        let is_misconfigured = error.is_misconfiguration();
+        self.link.send_replace(Link::Down { since, reason, is_misconfigured });
+    }
+
+    /// After `silence_timeout`, calls see the link as down from `since`, but the handshake
+    /// continues: a new one would add to the load that delays it.
+    async fn connect_server(&self, since: Instant) -> Result<Connection, ConnectError> {
+        let (table, timeout) = (self.connector.get_server_table(), self.silence_timeout);
         let server = ServerAddress::from_data_index(self.server);
-        let handshake = self.connector.get_server_table().connect_server(server, Purpose::Data);
-        let stream = match tokio::time::timeout(self.silence_timeout, handshake).await {
-            Ok(Ok(connection)) => connection.stream,
-            Ok(Err(error)) => return error,
-            Err(_) => return io::Error::from(io::ErrorKind::TimedOut).into(),
-        };
+        let mut handshake = pin!(table.connect_server(server, Purpose::Data, timeout));
+        if let Ok(result) = tokio::time::timeout(timeout, &mut handshake).await {
+            return result;
+        }
+        self.report_link_down(since, &io::Error::from(io::ErrorKind::TimedOut).into());
+        handshake.await
+    }
+
+    async fn run_connection(&self, stream: TlsStream, generation: u64) -> ConnectError {
         let (connection, transfer_frames) = DataConnection::new(stream, self.silence_timeout);
         let attach_connection = async {
             let request = DataRequest::Attach { holder: self.holder, generation };
