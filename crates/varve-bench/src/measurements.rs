@@ -73,6 +73,7 @@ pub(crate) struct OfferedOperations {
     pub(crate) count: u64,
     pub(crate) isolated_count: u64,
     /// Mkdirs whose path is isolated, but for which the file system selected a faulty server.
+    /// They count in the interval in which they were sent.
     pub(crate) misplaced_count: u64,
     pub(crate) isolated_latencies: Latencies<1>,
 }

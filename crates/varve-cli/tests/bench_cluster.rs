@@ -134,6 +134,16 @@ fn chaos_finds_no_broken_promise() {
 }
 
 #[test]
+fn mkdir_after_the_end_of_a_pause_does_not_count_as_misplaced() {
+    // The measured window is rounded to 0.1 s, so it ends about 45 ms after this duration.
+    let options = "--metadata-servers 4 --rate 2000 --processes 256 --clients 4 --duration 2.052";
+    let report = run_with_own_cluster(&format!("fault-run pause {options}"));
+    let figures = &report["figures"];
+    assert!(figures["job_starts_per_second"]["value"].as_f64().unwrap() > 0.0, "{figures}");
+    assert_eq!(figures["directories_placed_on_faulty_server"]["value"], 0.0, "{figures}");
+}
+
+#[test]
 fn every_fault_scenario_ends_with_correct_answers() {
     let scenarios = [
         ("crashes --count 3", "servers_killed"),

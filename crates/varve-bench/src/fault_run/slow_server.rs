@@ -15,6 +15,9 @@ use crate::threads::{Cancellation, ThreadGroup};
 use crate::workloads::list_project_directories;
 
 const FSYNC_DELAY: Duration = Duration::from_millis(200);
+/// The fault outlasts the measured window by this, so that the operations of the window end under
+/// it. A mkdir that ended after the fault could rightly select the recovered server.
+const COMPLETION_SECONDS: f64 = 2.0;
 /// Load after the fault, in which the waiting operations complete.
 const RECOVERY_SECONDS: f64 = 2.0;
 /// Projects, from the busiest down, whose striped directories are read during the fault.
@@ -49,6 +52,7 @@ fn measure_isolation(
     let readers = start_directory_readers(experiment.testbed.connector.clone())?;
     load.wait_for(experiment.args.duration.as_secs_f64())?;
     let end = load.get_time();
+    load.wait_for(COMPLETION_SECONDS)?;
     drop(readers);
     set_fault(false)?;
     load.wait_for(RECOVERY_SECONDS)?;

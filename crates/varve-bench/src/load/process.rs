@@ -262,14 +262,17 @@ impl Process {
         if is_isolated {
             // A mkdir waits even if the file system selects a faulty server. Starting another job
             // instead would turn every operation of the process into a mkdir.
+            let send_time = read_clock();
             let result = backend.execute_request(request).await;
             let answer = result.map_err(|error| self.fail_run(error))?;
             let reply = self.executor.check_answer(request, expected, answer)?;
             let is_isolated = !matches!(reply.node, Some(Node::Directory(new)) if !avoids_faulty_servers(new.servers));
-            worker.update_offered(timing.1, |offered| {
-                offered.isolated_count += u64::from(is_isolated);
-                offered.misplaced_count += u64::from(!is_isolated);
-            });
+            if is_isolated {
+                worker.update_offered(timing.1, |offered| offered.isolated_count += 1);
+            } else {
+                // A mkdir that was due during the fault may have been sent after it.
+                worker.update_offered(send_time, |offered| offered.misplaced_count += 1);
+            }
             worker.update_cross_server_fraction(reply.participant_count >= 2);
             self.executor.record_reply(timing, &reply, is_isolated);
             return Ok(reply);
