@@ -27,7 +27,7 @@ struct ResourceUse {
     memory_mib: f64,
     log_mib: f64,
     unsettled_count: f64,
-    /// It grows, because a job that waits for the dead server never purges its run.
+    /// It grows until the first operations that wait for the dead server time out.
     file_count: f64,
 }
 

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 use super::population::Population;
 use super::projects::{Project, Projects, choose_result_count};
+use crate::backend::Target;
+use crate::clock::{Nanoseconds, SECOND, read_clock, to_nanoseconds};
 use crate::load::{Interruption, Process, Workload};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, ListingDigest, Operation, OperationKind, Request};
@@ -12,6 +14,8 @@ use crate::operation::{Expected, Layout, ListingDigest, Operation, OperationKind
 const RETAINED_RUN_COUNT: usize = 2;
 /// The changes of two average jobs.
 const MAX_LEAD_IN_COUNT: u32 = 86;
+/// From the timeout of a job's background operation to the purge of its run.
+const PURGE_MARGIN: Nanoseconds = SECOND;
 const RUN_LAYOUT: Layout = Layout::ParentDefault(-1);
 
 #[derive(Default)]
@@ -42,6 +46,7 @@ impl Workload for Climate {
             climate: self,
             process,
             archived_runs: VecDeque::new(),
+            abandoned_jobs: VecDeque::new(),
             paths: Default::default(),
             read_credit: 0.0,
             old_read_credit: 0.0,
@@ -112,6 +117,8 @@ struct JobRunner<'a> {
     climate: &'a Climate,
     process: &'a mut Process,
     archived_runs: VecDeque<Run<'a>>,
+    /// Jobs that have left an operation in the background, each with the time of its purge.
+    abandoned_jobs: VecDeque<(Nanoseconds, Job<'a>)>,
     paths: [PathBuffer; 2],
     /// Set-up has reads only in its last operations, so that processes do not start the load by
     /// alternating between changes and reads in step.
@@ -123,6 +130,12 @@ struct JobRunner<'a> {
 
 impl<'a> JobRunner<'a> {
     async fn run_job(&mut self, job_index: u64) -> Result<(), Interruption> {
+        while let Some((_, job)) =
+            self.abandoned_jobs.pop_front_if(|(time, _)| *time <= read_clock())
+        {
+            // Boxed, because it is rare and would enlarge the future of every process.
+            Box::pin(self.purge_abandoned_run(&job)).await?;
+        }
         let run = Run {
             project: self.climate.projects.choose_project(&mut self.process.random),
             key: derive_key(self.process.key, job_index),
@@ -134,16 +147,27 @@ impl<'a> JobRunner<'a> {
 
         run.write_directory_path(&mut self.paths[0]);
         self.issue_change(|path, _| Operation::Mkdir(path, RUN_LAYOUT)).await?;
-        let digest = self.write_results(&mut job).await?;
-        self.archive_run(&mut job).await?;
-        self.link_results(&mut job).await?;
+        let result = self.complete_job(&mut job).await;
+        if result == Err(Interruption::Detached)
+            && let Target::Cluster { timeout, .. } = self.process.get_plan().target
+        {
+            let purge_time = read_clock() + to_nanoseconds(timeout) + PURGE_MARGIN;
+            self.abandoned_jobs.push_back((purge_time, job));
+        }
+        result
+    }
+
+    async fn complete_job(&mut self, job: &mut Job<'a>) -> Result<(), Interruption> {
+        let digest = self.write_results(job).await?;
+        self.archive_run(job).await?;
+        self.link_results(job).await?;
         job.run.write_directory_path(&mut self.paths[0]);
         self.process.issue(Operation::Readdir(&self.paths[0]), Expected::Listing(digest)).await?;
 
         if self.archived_runs.len() == RETAINED_RUN_COUNT
             && let Some(oldest_run) = self.archived_runs.pop_front()
         {
-            self.purge_run(oldest_run, &mut job).await?;
+            self.purge_run(oldest_run, job).await?;
         }
         // Last, so that a run is never purged while a stat of it continues in the background.
         self.archived_runs.push_back(job.run);
@@ -171,10 +195,10 @@ impl<'a> JobRunner<'a> {
 
     async fn archive_run(&mut self, job: &mut Job<'a>) -> Result<(), Interruption> {
         job.run.write_directory_path(&mut self.paths[0]);
-        job.run.is_archived = true;
-        job.run.write_directory_path(&mut self.paths[1]);
+        Run { is_archived: true, ..job.run }.write_directory_path(&mut self.paths[1]);
         let request = Operation::Rename(&self.paths[0][..], &self.paths[1][..]);
         self.process.issue_as(OperationKind::RenameDirectory, request, Expected::Success).await?;
+        job.run.is_archived = true;
         self.add_read_credit();
         self.issue_reads(job).await
     }
@@ -204,6 +228,23 @@ impl<'a> JobRunner<'a> {
         run.write_directory_path(&mut self.paths[0]);
         self.issue_change(|path, _| Operation::Rmdir(path)).await?;
         self.issue_reads(job).await
+    }
+
+    /// Removes what `job` is known to have made, so that the namespace does not grow while a server
+    /// stays down. Any answer is correct, because its last operation may have been applied.
+    async fn purge_abandoned_run(&mut self, job: &Job<'a>) -> Result<(), Interruption> {
+        let path = &mut self.paths[0];
+        for index in 0..job.inodes.len() {
+            let is_renamed = index < job.renamed_count;
+            let name = if is_renamed { ResultName::Final } else { ResultName::Temporary };
+            let link = (index < job.linked_count).then_some(ResultName::Indexed);
+            for name in link.into_iter().chain([name]) {
+                job.run.write_result_path(path, index, name);
+                self.process.issue(Operation::Unlink(path), Expected::Any).await?;
+            }
+        }
+        job.run.write_directory_path(path);
+        self.process.issue(Operation::Rmdir(path), Expected::Any).await.map(drop)
     }
 
     /// Issues a change on `self.paths` that must succeed, and returns the inode that it made.
