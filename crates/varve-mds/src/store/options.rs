@@ -1,7 +1,6 @@
 //! RocksDB's settings. `journal/store.md` has the measurements behind them.
 
 use anyhow::{Result, anyhow};
-use rocksdb::properties::BLOCK_CACHE_USAGE;
 use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Options};
 
 use crate::system::spawn_thread;
@@ -21,8 +20,9 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
     // Otherwise the blocks of files that compaction has deleted stay until the cache is full, and
-    // memory grows with time although the namespace does not.
-    let mut options = Options::default().get_options_from_string("uncache_aggressiveness=300")?;
+    // memory grows with time although the namespace does not. A value such as 300 skips each file
+    // whose first blocks are not cached; 10,000 erases all.
+    let mut options = Options::default().get_options_from_string("uncache_aggressiveness=10000")?;
     options.set_block_based_table_factory(&table);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_level_compaction_dynamic_level_bytes(true);
@@ -56,11 +56,4 @@ fn start_compaction_threads() -> Result<()> {
         Ok(())
     })?;
     thread.join().map_err(|_| anyhow!("cannot start the compaction threads"))?
-}
-
-impl super::Store {
-    /// Returns the bytes of the blocks, indexes and filters in the block cache.
-    pub(crate) fn get_cache_bytes(&self) -> u64 {
-        self.database.property_int_value(BLOCK_CACHE_USAGE).ok().flatten().unwrap_or(0)
-    }
 }

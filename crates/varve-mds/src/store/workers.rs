@@ -195,6 +195,7 @@ impl Worker {
             let result = checkpoint.complete();
             self.inbox.push_event(Event::CheckpointWritten { position, result });
             self.metrics.checkpoint_seconds.observe(start_time.elapsed().as_secs_f64());
+            self.store.delete_obsolete_files().context("cannot delete obsolete table files")?;
         }
         Ok(())
     }
