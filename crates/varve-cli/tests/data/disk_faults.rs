@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use varve_client::OpenOptions;
 use varve_net::ServerAddress;
-use varve_proto::Errno;
+use varve_proto::{Errno, STRIPE_UNIT_BYTES};
 
 use crate::crashes::check_writes_across_crashes;
 use crate::loop_disk::{LoopDisk, Mount, has_loop_devices};
@@ -67,6 +68,30 @@ async fn full_disk_gives_enospc_until_a_truncation_frees_space() {
     file.truncate(0).await.unwrap();
     wait_until("the cut frees space", has_space).await;
     write_file(&client, "/next", &contents).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_server_whose_disk_was_emptied_gives_no_enospc() {
+    if !has_loop_devices() {
+        return;
+    }
+    let (cluster, server) = (create_cluster(1), get_data_server(0));
+    let directory = cluster.get_server_directory(server);
+    let _disk = LoopDisk::replace_directory(&directory, cluster.get_scratch_path("img"), 128 * MIB);
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    let padding_path = directory.join("padding");
+    let padding = vec![1; client.get_data_space().await.free_bytes as usize];
+    fs::write(&padding_path, padding).unwrap();
+    let is_full = async || client.get_data_space().await.free_bytes < STRIPE_UNIT_BYTES;
+    wait_until("the client has the status of the full disk", is_full).await;
+    assert_eq!(write_file(&client, "/refused", b"data").await.unwrap_err(), Errno::ENOSPC);
+
+    cluster.signal_server(server, Signal::STOP).unwrap();
+    fs::remove_file(padding_path).unwrap();
+    let error = write_file(&client.with_timeout(SHORT_TIMEOUT), "/new", b"data").await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+    cluster.signal_server(server, Signal::CONT).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

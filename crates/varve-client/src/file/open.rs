@@ -168,7 +168,8 @@ impl Client {
         }
     }
 
-    /// Returns each data server's current status, in index order.
+    /// Returns each data server's status, in index order. It is current unless the server takes
+    /// over 250 ms to answer.
     pub async fn get_data_server_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
         let Ok(service) = self.get_data_service() else { return Vec::new() };
         service.pool.fetch_statuses().await

@@ -182,23 +182,33 @@ impl DataPool {
     /// As [`Self::get_statuses`], but asks the connected servers first: a heartbeat may be a second
     /// old, and a disk can fill up or be emptied in less.
     pub(super) async fn fetch_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
-        let refresh_status = |server| async move {
-            let link = self.get_link(server).borrow().clone();
-            if let Link::Up(connection) = link {
-                let reply = connection.send_request(&DataRequest::GetStatus, Vec::new());
-                let _ = tokio::time::timeout(REFRESH_TIMEOUT, reply).await;
-            }
-        };
-        join_all((0..self.get_server_count()).map(refresh_status)).await;
+        self.refresh_statuses(REFRESH_TIMEOUT).await;
         self.get_statuses().await
     }
 
-    /// Chooses among the connected servers that have space, from a random first one.
+    /// Asks the connected servers for their status. Returns one that exceeded `timeout`, if any.
+    async fn refresh_statuses(&self, timeout: Duration) -> Option<u16> {
+        let refresh_status = |server| async move {
+            let Link::Up(connection) = self.get_link(server).borrow().clone() else { return None };
+            let reply = connection.send_request(&DataRequest::GetStatus, Vec::new());
+            tokio::time::timeout(timeout, reply).await.is_err().then_some(server)
+        };
+        join_all((0..self.get_server_count()).map(refresh_status))
+            .await
+            .into_iter()
+            .flatten()
+            .next()
+    }
+
+    /// Chooses among the connected servers that have space, from a random first one. Gives `ENOSPC`
+    /// only from current statuses.
     pub(super) async fn choose_layout(&self) -> Result<DataLayout, Error> {
-        match self.select_stripes(self.get_statuses().await) {
-            Err(_) => self.select_stripes(self.fetch_statuses().await),
-            layout => layout,
+        if let Ok(layout) = self.select_stripes(self.get_statuses().await) {
+            return Ok(layout);
         }
+        let silent_server = self.refresh_statuses(PROBE_TIMEOUT).await;
+        let result = self.select_stripes(self.get_statuses().await);
+        result.map_err(|error| silent_server.map_or(error, create_timeout))
     }
 
     fn select_stripes(
