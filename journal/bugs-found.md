@@ -46,3 +46,10 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A submission after the acknowledgement got the request's result instead of `Expired` if the transaction was still undecided, as after a restart. It was never applied twice. | Audit | The copy waits for the attempt, and then gets `Expired`. | `copy_that_joins_an_acknowledged_request_expires_when_the_attempt_ends` in `crates/varve-sim/tests/simulation/requests.rs` |
 | Stopping or freezing a process, as a job suspension does, made its call on a mount fail with EINTR or EIO after 3 s, although no handler ran. | Audit, with a frozen client machine | Only a pending signal that the process catches ends the call. | `suspending_a_waiting_process_does_not_fail_its_call` in `crates/varve-cli/tests/mount/failure.rs` |
 | A proposer whose own query still waited for its log promised a lower ballot of another server, and deferred to it. The others deferred to the higher one, so nobody continued for up to 12 s (P5). A proposer could also defer to its own earlier incarnation. | Seed 67223; the second case by review | A server defers only to a higher ballot of another server. | `proposer_does_not_defer_to_a_lower_ballot`, `proposer_does_not_defer_to_its_earlier_incarnation` in `crates/varve-txn/src/proposer.rs` |
+| A client used a data server's status from a heartbeat up to 1 s old. `df` showed free space on a full disk, and a new file got ENOSPC on an emptied one. | CI, when this test failed | The client asks for the current status. | `full_disk_gives_enospc_until_a_truncation_frees_space` in `crates/varve-cli/tests/data/disk_faults.rs`, which now asserts it; without the fix it failed in 3 of 6 runs |
+| A new file still got ENOSPC on an emptied disk if the data server took over 250 ms to answer that request. | Review of the above | The client waits for 2 s, and then gives a retryable error. | `slow_server_whose_disk_was_emptied_gives_no_enospc` in `crates/varve-cli/tests/data/disk_faults.rs` |
+| Clients abandoned a handshake with a data server after 5 s and started another, as they once had with metadata servers. | Review | The handshake continues while the server's kernel responds. | `slow_handshake_with_a_live_data_server_is_not_repeated` in `crates/varve-cli/tests/data/connections.rs` |
+| If a point read spanned the end of a compaction, the store kept the replaced files and their cached blocks until the next compaction. Each such doubling of the cache raised resident memory permanently ([fault-runs.md](fault-runs.md#memory-with-a-dead-server)). | Sampling the cache's size in `varve fault-run dead-server` | Each checkpoint deletes obsolete files. | `table_that_a_read_used_at_the_end_of_its_compaction_leaves_the_cache` in `crates/varve-mds/src/store/memory.rs` |
+| The store's cache still kept all blocks of a deleted file whose first 20 or so were not cached, up to the cache's limit. | Reading RocksDB | RocksDB examines every block. | `deleted_table_leaves_the_cache_although_its_first_blocks_were_never_read` in `crates/varve-mds/src/store/memory.rs` |
+| `varve fault-run pause` counted directories that were placed on the server after it had resumed ([fault-runs.md](fault-runs.md#directories-on-a-paused-server)). | One run that reported 9 | The fault outlasts the measured window, and a mkdir counts by its send time. | `mkdir_after_the_end_of_a_pause_does_not_count_as_misplaced` in `crates/varve-cli/tests/bench_cluster.rs` |
+| `varve fault-run dead-server` never purged the runs of abandoned jobs, so its memory target also measured a namespace that tripled. | That run | A run is purged once its background operation has timed out. | None in CI, because the timeout is 120 s; the file counts of `varve fault-run dead-server --duration 600` |

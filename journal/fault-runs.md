@@ -71,7 +71,8 @@ A timeout that doubles was considered. It has a threshold too, and would delay r
 first run's logs, this cause is likely but not proved. After the fix, 32 restart runs on overloaded
 8-core machines, and 200 crashes with 1,000 clients, ended without an unanswered call.
 
-Connections to data servers still have the fixed timeout.
+Connections to data servers had the same fixed timeout, of 5 s, and now have the same fix. Calls still see the server as down
+after those 5 s, so `unreachable_timeout` ends them as before.
 
 ## A paused server stopped every process
 
@@ -79,6 +80,17 @@ Until a paused server counted as down, after 600 to 700 ms, each new job waited 
 8,192 processes did: throughput fell to a tenth or less, and the backlog kept the p99 high into the second second. Placement
 now treats a peer as slow after 300 ms of silence. In a run at 6,000 per second with 820 processes, the rate no longer
 dipped, and only operations due in the first 300 ms waited.
+
+## Directories on a paused server
+
+One `pause` run reported 9 directories on the paused server. The suspects were placement and the detection of silence, but a
+mkdir cannot commit without the vote of each stripe, so none can succeed on a paused server. The generator was wrong. It resumed
+the server at the end of the measured window, and counted a mkdir by the time at which it was due. In six overloaded runs that
+printed their times, 135 to 2,793 were counted, and the earliest of them ended 87 ms after the server had resumed.
+
+**This changed the method, and needs an independent check.** The fault now lasts 2 s beyond the window, and a mkdir counts by the
+time at which it was sent. A mkdir of the window that waits for the server still counts, however long it waits, and so does one
+that selects a slow disk. The window's last operations now also have their latency measured under the fault.
 
 ## Replay of a full log
 
@@ -93,6 +105,10 @@ are from process start to serving, with a warm and a cold page cache, on a machi
 The rest is cache misses in hash tables, about 1 µs per update whatever the record's size. Halving `checkpoint_log_bytes`
 would have doubled the checkpoints of `climate` at peak load, whose records are large and whose keys often die before a
 checkpoint. A limit of 500,000 updates hits only the logs that are slow to replay.
+
+One later start took 1.16 s, so the replay was profiled again: 43 MB of creates, on an overloaded machine. With a cold cache it
+took 0.87, 1.13, 1.24 and 1.65 s, of which reading the log took 0.05, 0.08, 0.09 and 0.45 s. No function had more than 9% of the
+replaying thread's samples. Overlapping the read with the replay would usually gain under a tenth, and nothing was changed.
 
 ## Memory with a dead server
 
