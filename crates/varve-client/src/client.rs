@@ -28,7 +28,8 @@ pub struct ClientOptions {
     /// Maximum count of cached directory entries. 0 disables the cache and leases.
     pub cache_capacity: usize,
     /// How long a call may wait for others to share its frame while its server has many requests
-    /// from this client in progress. Zero sends every call at once, at a higher CPU cost.
+    /// from this client in progress. It waits over 2 ms only if all replies of that server are
+    /// slow. Zero sends every call at once, at a higher CPU cost.
     pub max_frame_delay: Duration,
 }
 
@@ -39,7 +40,7 @@ impl Default for ClientOptions {
             unreachable_timeout: None,
             silence_timeout: Duration::from_secs(3),
             cache_capacity: 1 << 16,
-            max_frame_delay: Duration::from_millis(2),
+            max_frame_delay: Duration::from_millis(32),
         }
     }
 }

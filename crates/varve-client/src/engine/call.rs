@@ -68,6 +68,8 @@ pub(super) struct Call {
     pub(super) queued_on: ServerSet,
     /// The servers whose current connection carries an unanswered copy.
     pub(super) sent_on: ServerSet,
+    /// When the latest copy was sent.
+    pub(super) send_time: MonotonicTime,
     /// While `sent_on` is not empty: when a responsive server is no longer expected to answer.
     pub(super) reply_deadline: MonotonicTime,
     /// A connection ended with an unanswered copy.
@@ -200,6 +202,7 @@ impl<E: Deref<Target = Engine>> PendingCall<E> {
             servers,
             queued_on: ServerSet::EMPTY,
             sent_on: ServerSet::EMPTY,
+            send_time: MonotonicTime::default(),
             reply_deadline: MonotonicTime::NEVER,
             has_lost_copy: false,
             retry_time: MonotonicTime::NEVER,

@@ -45,6 +45,7 @@ pub(super) struct Server {
     pub(super) send_time: MonotonicTime,
     /// When queued calls that wait for a fuller frame are sent regardless.
     pub(super) flush_time: Option<MonotonicTime>,
+    pub(super) reply_latency: super::pacing::ReplyLatency,
     /// Calls to transmit. They are encoded at transmission, so a queued call is surely not sent.
     pub(super) queue: VecDeque<usize>,
     /// Calls that wait for `SessionOpened`.

@@ -5,12 +5,46 @@
 //! The delay is therefore a fraction of the latency that those requests have anyway, and a
 //! connection with few requests in progress has none.
 
+use std::time::Duration;
+
 use varve_proto::{MonotonicTime, ServerId};
 
 use super::State;
 
 /// A frame is sent once it has one call for this many unanswered requests.
 const UNANSWERED_PER_QUEUED_CALL: usize = 2;
+
+/// Calls may wait this long, or for `LATENCY_FACTOR` times the server's reply latency if that is
+/// longer. A saturated server replies once per iteration, and more frames only slow it further.
+const BASE_FRAME_DELAY: Duration = Duration::from_millis(2);
+const LATENCY_FACTOR: u32 = 2;
+
+/// The latency of a server's fastest recent replies. It falls at once and rises by a quarter per
+/// frame, so that requests which wait for a lock or a faulty peer do not delay the others.
+#[derive(Default)]
+pub(super) struct ReplyLatency {
+    estimate: Duration,
+    /// Of the calls that the current frame answers.
+    latest_send_time: Option<MonotonicTime>,
+}
+
+impl ReplyLatency {
+    #[inline]
+    pub(super) fn record_reply(&mut self, send_time: MonotonicTime) {
+        self.latest_send_time = self.latest_send_time.max(Some(send_time));
+    }
+
+    pub(super) fn end_frame(&mut self, now: MonotonicTime) {
+        if let Some(send_time) = self.latest_send_time.take() {
+            let limit = self.estimate.max(BASE_FRAME_DELAY / LATENCY_FACTOR) * 5 / 4;
+            self.estimate = limit.min(now - send_time);
+        }
+    }
+
+    fn get_frame_delay(&self) -> Duration {
+        BASE_FRAME_DELAY.max(self.estimate * LATENCY_FACTOR)
+    }
+}
 
 impl State {
     /// Requests a frame for the queued calls of `id`, now or within `max_frame_delay`.
@@ -27,13 +61,34 @@ impl State {
             return self.request_output(id, get_time);
         }
         if server.flush_time.is_none() {
-            let (now, flush_time) =
-                (get_time(), server.send_time + self.config.options.max_frame_delay);
+            let delay =
+                server.reply_latency.get_frame_delay().min(self.config.options.max_frame_delay);
+            let (now, flush_time) = (get_time(), server.send_time + delay);
             if now >= flush_time {
                 return self.request_output(id, || now);
             }
             server.flush_time = Some(flush_time);
             self.schedule_tick(flush_time);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frame_delay_rises_only_while_every_reply_is_slow() {
+        let mut latency = ReplyLatency::default();
+        let mut receive_frame = |reply_milliseconds: &[u64]| {
+            let get_time = |milliseconds| MonotonicTime(0) + Duration::from_millis(milliseconds);
+            reply_milliseconds.iter().for_each(|age| latency.record_reply(get_time(5000 - age)));
+            latency.end_frame(get_time(5000));
+            latency.get_frame_delay().as_millis()
+        };
+        assert_eq!(receive_frame(&[2000]), 2);
+        assert_eq!((0..20).map(|_| receive_frame(&[10, 2000])).last(), Some(20));
+        assert_eq!(receive_frame(&[]), 20);
+        assert_eq!(receive_frame(&[2000, 0]), 2);
     }
 }

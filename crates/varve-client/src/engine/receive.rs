@@ -44,6 +44,7 @@ impl State {
             let server = &mut self.servers[id.to_index()];
             server.silence_start = (server.unanswered_count > 0).then_some(now);
             server.disconnect_time = None;
+            server.reply_latency.end_frame(now);
             if server.flush_time.is_some() {
                 self.request_paced_output(id, || now);
             }
@@ -123,7 +124,9 @@ impl State {
         match self.calls.get_mut(index) {
             Some(call) if call.sent_on.contains(id) && is_expected(&call.work) => {
                 call.sent_on.remove(id);
-                self.servers[id.to_index()].unanswered_count -= 1;
+                let server = &mut self.servers[id.to_index()];
+                server.unanswered_count -= 1;
+                server.reply_latency.record_reply(call.send_time);
                 Ok(index)
             }
             _ => Err(ProtocolError::UnexpectedReply(tag)),

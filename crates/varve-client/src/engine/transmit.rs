@@ -123,6 +123,7 @@ impl State {
             }
         }
         call.sent_on.insert(id);
+        call.send_time = now;
         server.unanswered_count += 1;
         self.counters.sent_request_count += 1;
         self.set_reply_deadline(index, now);
