@@ -19,6 +19,7 @@ use varve_net::Faults;
 use varve_proto::MonotonicTime;
 
 use self::connections::Connections;
+use self::pacing::Pacer;
 pub(crate) use self::socket::TlsSocket;
 use crate::directory::BLOCK_BYTES;
 use crate::inbox::{Event, Inbox, Report};
@@ -47,6 +48,7 @@ pub(crate) struct EventLoop {
     connections: Connections,
     server: Server,
     poll: mio::Poll,
+    pacer: Pacer,
     inbox: Arc<Inbox>,
     log: LogThread,
     /// The buffer for the next batch. `None` while the log thread is writing.
@@ -75,6 +77,7 @@ impl EventLoop {
             connections: Connections::new(poll.registry().try_clone()?),
             server,
             poll,
+            pacer: Pacer::default(),
             inbox,
             log,
             log_buffer: Some(Vec::new()),
@@ -107,14 +110,15 @@ impl EventLoop {
             {
                 return Ok(());
             }
-            let busy_time = end_time - start_time;
+            let (busy_time, pause) = self.pacer.end_iteration(
+                end_time - start_time,
+                self.connections.take_system_call_count(),
+                self.connections.get_peer_count(),
+            );
             self.metrics.iteration_seconds.observe(busy_time.as_secs_f64());
-            let system_call_count = self.connections.take_system_call_count();
-            let period =
-                pacing::get_minimum_period(system_call_count, self.connections.get_peer_count());
-            if period > busy_time {
+            if !pause.is_zero() {
                 // Unlike `poll`, a sleep costs the senders of packets no wake-up.
-                std::thread::sleep(period - busy_time);
+                std::thread::sleep(pause);
             }
         }
     }
@@ -172,13 +176,22 @@ impl EventLoop {
         for result in self.store.take_cached_results()? {
             self.server.handle_store_result(result);
         }
-        if let Some(error) = self.server.get_fatal_error() {
-            bail!("{error}");
-        }
+        self.check_fatal_error()?;
         self.submit_disk_requests();
+        while self.log_buffer.is_none() && self.pacer.wait_for_log(now.monotonic) {
+            self.inbox.take_events(events);
+            let now = read_clocks();
+            self.server.set_time(now);
+            events.drain(..).try_for_each(|event| self.handle_event(event, now.monotonic))?;
+            self.check_fatal_error()?;
+        }
         self.connections.write_sockets(&mut self.server, now.monotonic);
         self.submit_disk_requests();
         Ok(())
+    }
+
+    fn check_fatal_error(&self) -> Result<()> {
+        self.server.get_fatal_error().map_or(Ok(()), |error| bail!("{error}"))
     }
 
     fn submit_disk_requests(&mut self) {
