@@ -238,6 +238,7 @@ impl Server {
             placement: &mut Placer {
                 server: self.id,
                 membership: &self.membership,
+                window_usage: self.engine.get_window_usage(),
                 now: self.now.monotonic,
                 peer_timeout: self.settings.peer_timeout,
                 random: &mut self.random,

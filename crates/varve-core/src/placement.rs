@@ -10,20 +10,27 @@ use crate::membership::Membership;
 
 /// Request rates below this count as equal.
 const IDLE_REQUEST_RATE: u64 = 10_000;
+/// Added to a server's window usage, so that one waiting transaction decides no placement.
+const IDLE_WINDOW_USAGE: u64 = 2;
 
 pub(crate) struct Placer<'a> {
     pub(crate) server: ServerId,
     pub(crate) membership: &'a Membership,
+    /// By server index: this coordinator's transactions that wait for that server.
+    pub(crate) window_usage: &'a [u32],
     pub(crate) now: MonotonicTime,
     pub(crate) peer_timeout: Duration,
     pub(crate) random: &'a mut fastrand::Rng,
 }
 
 impl Placer<'_> {
-    /// Higher is better.
-    fn get_score(&self, server: ServerId) -> u64 {
+    /// Higher is better. Window usage shows a slow or hot server, which a request rate does not. It
+    /// applies only to stripes, because it would draw single directories to their coordinator.
+    fn get_score(&self, server: ServerId, is_striped: bool) -> u64 {
         let usage = self.membership.get_usage(server);
-        usage.free_bytes / usage.request_rate.saturating_add(IDLE_REQUEST_RATE)
+        let window_usage = if is_striped { self.window_usage[server.to_index()] } else { 0 };
+        usage.free_bytes / usage.request_rate.saturating_add(IDLE_REQUEST_RATE) * IDLE_WINDOW_USAGE
+            / (u64::from(window_usage) + IDLE_WINDOW_USAGE)
     }
 
     /// A directory with a stripe on a slow server makes its whole job wait. If many servers are slow,
@@ -51,9 +58,15 @@ impl Placer<'_> {
 
     /// Returns `preferred`, or another of `candidates` that is clearly better. Comparing with one
     /// random server, rather than taking the best, keeps coordinators from all choosing the same.
-    fn pick_server(&mut self, preferred: ServerId, candidates: ServerSet) -> ServerId {
+    fn pick_server(
+        &mut self,
+        preferred: ServerId,
+        candidates: ServerSet,
+        is_striped: bool,
+    ) -> ServerId {
         let other = self.pick_random_server(candidates);
-        if self.get_score(other) / 3 > self.get_score(preferred) / 2 { other } else { preferred }
+        let get_score = |server| self.get_score(server, is_striped);
+        if get_score(other) / 3 > get_score(preferred) / 2 { other } else { preferred }
     }
 }
 
@@ -95,13 +108,13 @@ impl Placement for Placer<'_> {
             if count > 1 {
                 servers.insert(self.server);
             } else if parent.get_layout_kind() == LayoutKind::Striped {
-                servers.insert(self.pick_server(self.server, candidates));
+                servers.insert(self.pick_server(self.server, candidates, false));
             }
         }
         while servers.len() < count {
             candidates = candidates - servers;
             let server = self.pick_random_server(candidates);
-            servers.insert(self.pick_server(server, candidates));
+            servers.insert(self.pick_server(server, candidates, count > 1));
         }
         Ok(servers)
     }

@@ -84,6 +84,11 @@ impl<P> Engine<P> {
         }
     }
 
+    /// Returns, by server index, the count of this coordinator's transactions that wait for a peer.
+    pub fn get_window_usage(&self) -> &[u32] {
+        &self.window_usage
+    }
+
     pub(crate) fn occupy_windows(&mut self, peers: ServerSet) {
         peers.iter().for_each(|peer| self.window_usage[peer.to_index()] += 1);
     }
