@@ -337,3 +337,27 @@ fn new_directories_avoid_a_silent_server_before_it_counts_as_down() {
     cluster.apply_fault(Fault::ResumeServer(ServerId(3)));
     cluster.finish_scenario();
 }
+
+#[test]
+fn new_stripes_avoid_a_server_for_which_many_transactions_wait() {
+    let (mut cluster, busy_server) = (start_cluster(6), ServerId(5));
+    cluster.create_directory("/parent", &[0]);
+    // Below the latency at which a server reports itself as slow.
+    cluster.apply_fault(Fault::SetDiskLatency(busy_server, MILLISECOND * 30));
+    let tasks: Vec<_> = (0..20)
+        .map(|task_index| {
+            cluster.spawn_task(0, async move |client| {
+                let mut busy_count = 0;
+                for index in 0..50 {
+                    let path = format!("/parent/{task_index}-{index}");
+                    let result = client.mkdir(path, 0o755, LayoutRequest::StripeCount(2)).await;
+                    busy_count += usize::from(result.unwrap().handle.servers.contains(busy_server));
+                }
+                busy_count
+            })
+        })
+        .collect();
+    let busy_count: usize = tasks.iter().map(|task| cluster.finish_task(task)).sum();
+    assert!(busy_count < 120, "server 5 has {busy_count} stripes; a uniform choice gives 200");
+    cluster.finish_scenario();
+}
