@@ -118,6 +118,48 @@ compaction had deleted. With `uncache_aggressiveness`, it was 165 MiB after 200 
 server never purges its run. At 15,000 per second, the files tripled over the same span, and memory went from 94 to 100 MiB.
 With the store's cache cut to 2 MiB, anonymous memory was constant from 210 s on (76 to 77 MiB).
 
+### What grew
+
+The full run on an idle machine still went from 157 to 177 MiB. To separate the causes, five healthy servers ran `climate` at
+14,000 per second with 3,072 processes, on a machine with much other load. A temporary patch logged the size of each structure.
+Each row is one run, with means per server.
+
+| Run | Memory at a fifth and at the end, MiB | Files, thousands | Log, MiB |
+|---|---|---|---|
+| One dead server, 600 s, before any change | **140, 159** | 74, 234 | 40, 40 |
+| No dead server, before any change | 129, 142 | 23, 33 | |
+| One dead server, with abandoned runs purged | 137, 149 | 76, 71 | **32, 37** |
+| The same, with `malloc_trim` at each checkpoint | **127, 141** | 76, 69 | 34, 35 |
+| One dead server, with the purge and both cache fixes | 136, 147 | 75, 68 | **32, 48** |
+| The same for 900 s | 143, 151 | 66, 70 | 48, 51 |
+| The same for 900 s, with `MIMALLOC_ALLOW_THP=0` | 96, 102 | 66, 72 | 48, 53 |
+| No dead server, with both cache fixes | 126, 142 | 22, 35 | |
+
+The first guess, that the namespace explains it all, was wrong: memory rose as much without a dead server.
+
+- **Constant from 2 minutes on:** grants (5,500), reply slots (1,300), sessions, waiting tasks, unsettled transactions and the
+  write-back cache (22 MiB). Without huge pages, the Rust heap stayed at 48 to 50 MiB from 100 s to 900 s.
+- **The namespace:** the store's cache follows the store's size. Its mean went from 9 to over 15 MiB while the files tripled, and
+  stayed at 11 to 13 MiB when they did not.
+- **Replaced table files:** the cache rises from 7 to 16 MiB between compactions. In occasional cycles it rose from 23 to 32 MiB,
+  because a point read had spanned the end of the compaction, and RocksDB then deletes the inputs only at the next one. Each
+  checkpoint now deletes them, which limits that peak to one checkpoint and 24 MiB. Also, `uncache_aggressiveness=300` gave up on a
+  file whose first blocks were not cached. These runs did not show that leak, but a unit test does.
+- **Allocators, not fixed:** both keep their peaks. glibc's arenas, which RocksDB uses, went from 25 to 31 MiB between 3 and 10 minutes,
+  half of it in the first 30 s. mimalloc with huge pages gained 2 to 5 MiB with a dead server and 4 to 9 MiB without, and 3 MiB
+  at once in two concurrent runs. `malloc_trim` saved 5 to 9 MiB, but then the figure follows the phase of the compactions.
+  `MALLOC_ARENA_MAX=1` lowered the level and not the slope. Neither was kept. Huge pages stay on, because their effect on speed was
+  not measured here.
+- **The log, not fixed:** it keeps the most segments that it has ever needed. Its two misses probably came from the load that
+  follows a stall: these runs had an isolated p99 of 1.6 and 4.7 s.
+
+**The workload changed, and needs an independent check.** A job that left an operation in the background never purged its run, so
+the target could not tell a leak from a larger namespace. Its process now purges the run 1 s after that operation's timeout of
+120 s. The metric, its limit, the timeout and the offered rate are the same, and scenarios under 120 s issue the same operations.
+The removals accept any answer, because the abandoned operation may have been applied. They take a share of the offered rate, so
+job starts fell from 773 to about 700 per second, and with them the rate at which operations begin to wait. The files at the end
+of 600 s are 7 to 9% fewer than at 120 s, where they peak.
+
 ## Lustre's bug classes
 
 The classes come from the commit log of Lustre's distributed namespace. Tests without a path are in `crates/varve-sim`.
