@@ -33,7 +33,7 @@ the count of peers. We changed the pacing during one run, for 8 s each. Not all 
 | 200 µs | 24 ms | 400,000 |
 
 Longer pauses hurt small clusters: on 16 servers at low load, 2 ms between iterations and 4 ms between client writes made a
-stat take 7.8 ms on a 1.5 ms network. So the limit is now 1 ms per 16 servers, and the period per call is unchanged.
+stat take 7.8 ms on a 1.5 ms network. So the limit became 1 ms per 16 servers, and the period per call is unchanged.
 
 | Servers | 4 | 16 | 32 | 64 |
 |---|---|---|---|---|
@@ -42,6 +42,101 @@ stat take 7.8 ms on a 1.5 ms network. So the limit is now 1 ms per 16 servers, a
 
 The change does not affect 4 and 16 servers, so those columns show the noise: 10 to 15%. The second 64-server run also replaced one
 machine with 9% steal time, so the sweep is the better evidence. 50 µs per call may gain 10% more; it was not tried on small clusters.
+
+## From 1.95 to 2.7 times
+
+**On paper.** Stripe count -1 stops at 16, so mkdir, rmdir and readdir cost the same on 64 servers, and heartbeats and announcements
+add under 2,500 messages per second and server. We therefore left the directory reads alone. Two things do grow. A server has 127
+connections instead of 31, in runs with one client per server. And the 32 striped projects cover only a quarter of the servers each, so
+a server's share of their entries has a standard deviation of 35%, against 9% with 16 servers.
+
+**Sweeps.** Servers had 2 cores. Settings changed every 8 s within one run, and rates are from the servers' counters, in thousands
+of cross-server operations per second. Each cell is one sample unless it lists more. "Waits" means that a paced iteration writes its
+packets after its fsync, as in `54645de`. With 1,536 processes per server:
+
+| Server's period | Client's frame delay | 64 servers | The same, waits | 16 servers, mean of four | The same, waits |
+|---|---|---|---|---|---|
+| Up to 1 ms per 16 servers | 2 ms | 239 | 228 | 120, 125 | 131 |
+| The same | 16 ms | | | 162 | |
+| 4 ms | 4 ms | | | 161 | 160 |
+| 8 ms | 2 ms | 256 | 253 | | |
+| 8 ms | 8 ms | | 290 | | 179 |
+| 16 ms | 16 ms | | 392 (with a 1 : 1 share) | | 149 |
+| 24 ms | 2 ms | | 263 | | |
+| 24 ms | 24 ms | 329 | 385, 395 (1 : 1) | | |
+
+The 24 ms rows include the placement below, and the 329 also has the 1 : 1 share. We had blamed peer packets, but **the clients' packets cost
+more**: the 2 ms limit on a client's delay made it send up to a dozen frames per iteration of the server. With twice the processes, a client delay of
+32 ms, and one machine with 45% of a core stolen replaced:
+
+| 64 servers | Placement as before | Stripes avoid a full window |
+|---|---|---|
+| Up to 4 ms | 430 | |
+| 24 ms, waits | 542 | 543, 514, 576, 570, in this order |
+| Twice the busy time, up to 32 ms, waits | 501 | 539 |
+| The same, without waiting | | 469 |
+| Twice the busy time, up to 24 ms, waits (chosen) | | 525, 560 |
+| The same, with a client delay of 16 ms | | 394 |
+
+**Kept.**
+
+| Change | Gain by itself | Why in this form |
+|---|---|---|
+| A client's delay is twice the latency of the server's fastest replies, from 2 to 32 ms | As a fixed delay: 32% on 16 servers, 46% on 64 | A fixed long delay would also hold calls behind those that wait for a faulty server |
+| Beyond 16 servers, the period is twice the busy time | With the next, 17%; a fixed 24 ms gave 26% | A fixed long period would add its latency at moderate load too |
+| Such an iteration waits for its fsync | 15 to 20% at 24 ms or more; at most 9% at 12 ms or less | It saves a period twice per transaction |
+| The score of a server for a stripe is divided by the coordinator's window usage | About 6%, close to the noise | Needs no message, and shows both hot and slow servers. Not for single directories, since a server's own usage is 0 |
+
+| Final runs, built without link-time optimization | Before | After |
+|---|---|---|
+| 16 servers, four sets of machines, in alternating order | 139, 135, 137, 141 | 209, 181, 198, 170 |
+| 64 servers | Not run | 504, 532, 501 |
+
+The first and last "before" runs lacked one of their eight generators, whose set-up ended late. On 16 servers of 4 cores with 64 clients,
+the client's change gave 225 against 205 in a closed loop, and at an offered 100,000 a p99 of 88 ms against 94 and 160. On one machine
+under a load average of 50, three pairs at that rate gave 1,245, 987 and 737 ms against 1,262, 950 and 233; that needs repeating on an idle one.
+
+**Why not 3 times.** The client's change helps 16 servers too, so the bar rose from 410,000 to 570,000. In the first 64-server run the
+median event loop was busy 75% of the time, and seven were above 90%. Four of those coordinated 12,000 to 17,000 changes per second against
+a typical 9,000, as holders of hot project directories would; one had 60% of a core stolen. Their prepares were already up
+to 45% below the median, but placement cannot move a project. An 8 ms period would gain 16 servers about 10% more on this network, and lower the ratio. We did not
+apply it there, because 2 ms already lost 12% on one machine (`server-speed.md`).
+
+Not tried: more than 16 stripes for the busiest projects, and choosing a job's stripes from a fixed group of servers.
+
+## What limits 16 servers of 4 cores
+
+All CPUs of one server for 6 s, at 250,000 per second with 20 million files:
+
+| Thread | Cores |
+|---|---|
+| Idle | 1.75 |
+| Event loop: 0.64 in user code, 0.23 in the kernel | 0.87 |
+| The network's tunnel | 0.47 |
+| RocksDB compaction | 0.40 |
+| Kernel workers | About 0.25 |
+| Store reads, checkpoints and the log | 0.18 |
+
+So the peak is set by **the event loop, not the tunnel**. It takes 20 µs per client request, peers' work included, and 1,000,000 per second
+would allow 5.7. No function exceeds 6% of it; the largest are `memmove`, the allocator and `get_stripe`, the cache misses of `server-speed.md`.
+Reaching the target needs several event loops per server.
+
+No rate kept a p99 of 20 ms: 2,500 per second had 25 ms and 5,000 had 30 ms. At those rates one server had 0.9 cores stolen and seven
+more had 0.1 to 0.35, and a rename's four network hops and two fsyncs already took 6 ms. From 20,000 per second, a server sent 60,000 to 72,000
+packets per second, which is the tunnel's limit, and the median rose with the rate. The 406 ms at 60,000 is unexplained. At an offered 200,000,
+16,384 processes were too few, and completed 171,000.
+
+An earlier run on other machines, with 8 generator machines, had a peak of 275,000 and a p99 of 52 ms at 100,000. We did not repeat it with the earlier
+code on these, so the difference may be the machines, the count of clients or the code.
+
+## Power loss with a second server dead
+
+The first attempt never reached 90%, because it was not a fault run and every process ended up waiting for the dead server. As a fault run it did,
+but the criterion is weak: with 40,000 mostly idle processes, the rate stayed above 83% while an ordinary server was down. Only the loss of both
+copies of the root stopped it.
+
+Two of three starts missed 1 s. With cold caches on 4 cores, recovery took 0.46 to 0.82 s, of which reading the log took 0.17 to 0.26 s. About 0.2 s came
+before it, and the wait for the dead peer added 0.25 s after it. That wait could overlap recovery, but it is part of the check against an old disk, and was left alone.
 
 ## Wrong guesses and mistakes
 
