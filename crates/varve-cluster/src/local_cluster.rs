@@ -162,6 +162,7 @@ impl LocalCluster {
         arguments.extend(["--server".into(), server.index.to_string().into()]);
         arguments.extend(["--config".into(), self.get_config_path().into()]);
         if server.kind == ServerKind::Metadata {
+            arguments.push("--pin-event-loop".into());
             arguments.extend_from_slice(&self.metadata_server_arguments);
         }
         arguments

@@ -26,6 +26,9 @@ pub struct MdsArgs {
     #[arg(long, value_name = "MIB", default_value_t = DEFAULT_STORE_CACHE_MIB)]
     #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     store_cache_mib: u32,
+    /// Give the event loop a CPU of its own; for machines that run several servers
+    #[arg(long)]
+    pin_event_loop: bool,
     /// Let holders of the server credentials inject disk and network faults; for tests only
     #[arg(long, env = "VARVE_ENABLE_FAULT_INJECTION")]
     enable_fault_injection: bool,
@@ -36,6 +39,7 @@ pub fn run_server(args: MdsArgs) -> Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
     let options = ServerOptions {
         store_cache_bytes: (args.store_cache_mib as usize) << 20,
+        pins_event_loop: args.pin_event_loop,
         is_fault_injection_enabled: args.enable_fault_injection,
         ..ServerOptions::new(config, ServerId(args.server), args.directory)
     };

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
 use varve_core::Settings;
-use varve_net::ClusterConfig;
+use varve_net::{ClusterConfig, CpuClaim};
 use varve_proto::ServerId;
 
 use crate::control::ControlThreads;
@@ -32,6 +32,10 @@ pub struct ServerOptions {
     pub settings: Settings,
     /// Bound on RocksDB's cache of blocks, indexes and Bloom filters.
     pub store_cache_bytes: usize,
+    /// Whether the event loop takes a [`CpuClaim`]. With many servers on a machine, that cuts the p99
+    /// to a quarter (`journal/server-speed.md`). It is off because servers in separate containers
+    /// do not see each other's claims, and would all take the first CPU.
+    pub pins_event_loop: bool,
     /// Whether administrators may send `AdminRequest::SetFaults`.
     pub is_fault_injection_enabled: bool,
 }
@@ -48,6 +52,7 @@ impl ServerOptions {
             directory: directory.into(),
             settings: Settings { hold_term, checkpoint_interval, ..defaults },
             store_cache_bytes: (DEFAULT_STORE_CACHE_MIB as usize) << 20,
+            pins_event_loop: false,
             is_fault_injection_enabled: false,
         }
     }
@@ -119,6 +124,8 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let mut event_loop = EventLoop::new(server, poll, inbox.clone(), log, store, metrics)?;
     on_started(inbox.clone());
 
+    // Last, because threads inherit the affinity.
+    let _claim = options.pins_event_loop.then(CpuClaim::pin_current_thread);
     let result = event_loop.run_until_stopped();
     inbox.close_queue();
     // Closes the listener before the slower teardown of the store and the cache.

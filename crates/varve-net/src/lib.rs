@@ -8,6 +8,7 @@
 mod admin;
 mod bulk;
 mod cluster_file;
+mod cpu_claim;
 mod credentials;
 mod frame;
 mod hello;
@@ -18,6 +19,7 @@ mod stream;
 pub use admin::*;
 pub use bulk::*;
 pub use cluster_file::*;
+pub use cpu_claim::*;
 pub use credentials::*;
 pub use frame::*;
 pub use hello::*;

@@ -7,8 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::task::{JoinSet, spawn_local};
+use varve_net::CpuClaim;
 
 use super::{Process, SharedState, Workload};
+use crate::backend::Target;
 use crate::clock::{Nanoseconds, SECOND, Timer, read_clock};
 use crate::measurements::{INTERVAL, Interval, OfferedOperations, get_or_extend};
 use crate::progress::ProgressBatch;
@@ -46,6 +48,7 @@ pub(super) async fn run_worker<W: Workload>(
     thread_index: usize,
 ) -> anyhow::Result<()> {
     let plan = &shared.plan;
+    let _claim = matches!(plan.target, Target::Cluster { .. }).then(CpuClaim::pin_current_thread);
     // A system call blocks its thread, so on a mount each process is its own client and thread.
     let backend_count = plan.client_count.max(plan.thread_count);
     let is_local = |index: &usize| index % backend_count % plan.thread_count == thread_index;
