@@ -20,7 +20,7 @@ const BASE_FRAME_DELAY: Duration = Duration::from_millis(2);
 const LATENCY_FACTOR: u32 = 2;
 
 /// The latency of a server's fastest recent replies. It falls at once and rises by a quarter per
-/// frame, so that requests which wait for a lock or a faulty peer do not delay the others.
+/// frame, so that requests which wait for a lock do not delay the others.
 #[derive(Default)]
 pub(super) struct ReplyLatency {
     estimate: Duration,
@@ -30,7 +30,7 @@ pub(super) struct ReplyLatency {
 
 impl ReplyLatency {
     #[inline]
-    pub(super) fn record_reply(&mut self, send_time: MonotonicTime) {
+    fn record_reply(&mut self, send_time: MonotonicTime) {
         self.latest_send_time = self.latest_send_time.max(Some(send_time));
     }
 
@@ -47,6 +47,13 @@ impl ReplyLatency {
 }
 
 impl State {
+    /// Call it only for replies that needed no other server: a slow peer must not delay the calls
+    /// that avoid it.
+    #[inline]
+    pub(super) fn record_reply_latency(&mut self, id: ServerId, index: usize) {
+        self.servers[id.to_index()].reply_latency.record_reply(self.calls[index].send_time);
+    }
+
     /// Requests a frame for the queued calls of `id`, now or within `max_frame_delay`.
     #[inline]
     pub(super) fn request_paced_output(

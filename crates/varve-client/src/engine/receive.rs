@@ -3,7 +3,7 @@
 use varve_proto::codec::{DecodeError, decode_next};
 use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
-    ChangeOutput, ClientMessage, MonotonicTime, Node, QueryOutput, Refusal, ServerId,
+    ChangeOutput, ClientMessage, Errno, MonotonicTime, Node, QueryOutput, Refusal, ServerId,
     ServerMessage, SessionId,
 };
 
@@ -72,6 +72,9 @@ impl State {
                 {
                     self.accept_grant(index, id, (created, parent_permissions), now);
                 }
+                if reply.participant_count == 1 {
+                    self.record_reply_latency(id, index);
+                }
                 self.finish_call(index, Ok(Answer::Changed(reply)), now);
             }
             ServerMessage::Acknowledged { tag } => {
@@ -92,6 +95,9 @@ impl State {
                 }
                 if self.calls[index].servers.len() > 1 && self.calls[index].is_waiting() {
                     self.preferred_replica = id;
+                }
+                if matches!(result, Ok(QueryOutput::Entry { .. }) | Err(Errno::ENOENT)) {
+                    self.record_reply_latency(id, index);
                 }
                 self.finish_call(index, result.map(Answer::Output).map_err(Error::Errno), now);
             }
@@ -124,9 +130,7 @@ impl State {
         match self.calls.get_mut(index) {
             Some(call) if call.sent_on.contains(id) && is_expected(&call.work) => {
                 call.sent_on.remove(id);
-                let server = &mut self.servers[id.to_index()];
-                server.unanswered_count -= 1;
-                server.reply_latency.record_reply(call.send_time);
+                self.servers[id.to_index()].unanswered_count -= 1;
                 Ok(index)
             }
             _ => Err(ProtocolError::UnexpectedReply(tag)),

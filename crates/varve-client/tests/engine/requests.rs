@@ -264,3 +264,21 @@ fn calls_to_a_busy_server_wait_for_a_fuller_frame_or_replies_or_the_maximum_dela
     }
     harness.expect_change(2);
 }
+
+#[test]
+fn replies_that_waited_for_a_slow_peer_do_not_lengthen_the_frame_delay() {
+    let mut harness = Harness::new();
+    let _tasks: Vec<_> = (0..40).map(|_| harness.start_change(create_unlink(2))).collect();
+    let sent = harness.take_messages(2);
+    harness.advance_milliseconds(200);
+    for message in &sent[..20] {
+        let Received::Change { tag, .. } = message else { panic!() };
+        harness.send_done(2, *tag);
+    }
+    let _first = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    let _second = harness.start_change(create_unlink(2));
+    assert_eq!(harness.take_messages(2), []);
+    harness.advance_milliseconds(2);
+    harness.expect_change(2);
+}
