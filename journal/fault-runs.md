@@ -88,7 +88,7 @@ mkdir cannot commit without the vote of each stripe, so none can succeed on a pa
 the server at the end of the measured window, and counted a mkdir by the time at which it was due. In six overloaded runs that
 printed their times, 135 to 2,793 were counted, and the earliest of them ended 87 ms after the server had resumed.
 
-**This changed the method, and needs an independent check.** The fault now lasts 2 s beyond the window, and a mkdir counts by the
+**This changed the method;** an independent review found it as strict. The fault now lasts 2 s beyond the window, and a mkdir counts by the
 time at which it was sent. A mkdir of the window that waits for the server still counts, however long it waits, and so does one
 that selects a slow disk. The window's last operations now also have their latency measured under the fault.
 
@@ -153,10 +153,11 @@ The first guess, that the namespace explains it all, was wrong: memory rose as m
 - **The log, not fixed:** it keeps the most segments that it has ever needed. Its two misses probably came from the load that
   follows a stall: these runs had an isolated p99 of 1.6 and 4.7 s.
 
-**The workload changed, and needs an independent check.** A job that left an operation in the background never purged its run, so
+**The workload changed.** A job that left an operation in the background never purged its run, so
 the target could not tell a leak from a larger namespace. Its process now purges the run 1 s after that operation's timeout of
 120 s. The metric, its limit, the timeout and the offered rate are the same, and scenarios under 120 s issue the same operations.
-The removals accept any answer, because the abandoned operation may have been applied. They take a share of the offered rate, so
+An independent review accepted this on two conditions, both now met: a removal may fail only where the abandoned operation explains it,
+and the files at the end must be at least 85% of those at the first sample. The removals take a share of the offered rate, so
 job starts fell from 773 to about 700 per second, and with them the rate at which operations begin to wait. The files at the end
 of 600 s are 7 to 9% fewer than at 120 s, where they peak.
 

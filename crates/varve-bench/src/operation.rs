@@ -185,8 +185,8 @@ pub(crate) type Answer = Result<Reply, Errno>;
 pub(crate) enum Expected {
     Any,
     Success,
-    /// Success, or `EEXIST` because another process made the directory.
-    SuccessOrExisting,
+    /// Success, or the errno that another operation may have caused.
+    SuccessOr(Errno),
     Error(Errno),
     File {
         inode: Option<u64>,
@@ -210,9 +210,8 @@ impl Expected {
     pub(crate) fn is_satisfied_by(&self, answer: &Answer) -> bool {
         let is_same = |expected: Option<u64>, actual| expected.is_none_or(|inode| inode == actual);
         match (*self, answer) {
-            (Self::Any, _) | (Self::Success | Self::SuccessOrExisting, Ok(_)) => true,
-            (Self::SuccessOrExisting, Err(errno)) => *errno == Errno::EEXIST,
-            (Self::Error(expected), Err(errno)) => expected == *errno,
+            (Self::Any, _) | (Self::Success | Self::SuccessOr(_), Ok(_)) => true,
+            (Self::Error(expected) | Self::SuccessOr(expected), Err(errno)) => expected == *errno,
             (Self::Error(_), Ok(_)) | (_, Err(_)) => false,
             (Self::File { inode, link_count }, Ok(reply)) => {
                 !reply.is_directory && is_same(inode, reply.inode) && reply.link_count == link_count
@@ -238,7 +237,7 @@ impl Expected {
         };
         let expected = match *self {
             Self::Any | Self::Success => "success".to_owned(),
-            Self::SuccessOrExisting => "success or EEXIST".to_owned(),
+            Self::SuccessOr(errno) => format!("success or {errno:?}"),
             Self::Error(errno) => format!("{errno:?}"),
             Self::File { inode, link_count } => {
                 format!("a file{}, link count {link_count}", describe_inode(inode))

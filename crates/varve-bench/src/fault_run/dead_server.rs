@@ -21,6 +21,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_CONCURRENCY: usize = 16;
 /// Memory and log size vary with the phase of the checkpoints. Only more than this is growth.
 const NOISE_FACTOR: f64 = 1.1;
+/// A namespace that shrinks further could hide a leak.
+const MIN_FILE_COUNT_FACTOR: f64 = 0.85;
 
 /// Means over the healthy servers.
 struct ResourceUse {
@@ -47,7 +49,8 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
         load.wait_until(start + fraction * (end - start))?;
         measure_resources(testbed, healthy_servers)
     };
-    let (early_use, final_use) = (measure_at_fraction(0.2)?, measure_at_fraction(1.0)?);
+    let (early_use, middle_use) = (measure_at_fraction(0.2)?, measure_at_fraction(0.6)?);
+    let final_use = measure_at_fraction(1.0)?;
 
     load.end_timed_window();
     // Under load some key is always locked, so this count needs the load to have stopped.
@@ -67,6 +70,7 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
         Figure::from_count("healthy_directories_blocked", blocked_count).with_maximum(0.0),
         Figure::from_count("locked_keys_after_the_load", locked_count).with_maximum(0.0),
         Figure::new("memory_mib_per_server_after_a_fifth", early_use.memory_mib),
+        Figure::new("memory_mib_per_server_after_three_fifths", middle_use.memory_mib),
         Figure::new("memory_mib_per_server_at_end", final_use.memory_mib)
             .with_maximum(NOISE_FACTOR * early_use.memory_mib),
         Figure::new("log_mib_per_server_after_a_fifth", early_use.log_mib),
@@ -75,7 +79,8 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
         Figure::new("unsettled_per_server_after_a_fifth", early_use.unsettled_count),
         Figure::new("unsettled_per_server_at_end", final_use.unsettled_count),
         Figure::new("files_per_server_after_a_fifth", early_use.file_count),
-        Figure::new("files_per_server_at_end", final_use.file_count),
+        Figure::new("files_per_server_at_end", final_use.file_count)
+            .with_minimum(MIN_FILE_COUNT_FACTOR * early_use.file_count),
     ]);
     Ok((measurements, figures))
 }

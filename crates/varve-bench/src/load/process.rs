@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
 use tokio::task::spawn_local;
-use varve_proto::{Node, ServerSet};
+use varve_proto::{Errno, Node, ServerSet};
 
 use super::footprint::EntryTable;
 use super::worker::Worker;
@@ -161,7 +161,8 @@ impl Process {
         layout: Layout,
         default_stripe_count: i16,
     ) -> Result<(), Interruption> {
-        let reply = self.issue(Operation::Mkdir(path, layout), Expected::SuccessOrExisting).await?;
+        let reply =
+            self.issue(Operation::Mkdir(path, layout), Expected::SuccessOr(Errno::EEXIST)).await?;
         if reply.node.is_none() && self.executor.worker.shared.entries.is_some() {
             self.issue(Operation::Stat(path), Expected::Directory { inode: None }).await?;
         }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use varve_proto::Errno;
+
 use super::population::Population;
 use super::projects::{Project, Projects, choose_result_count};
 use crate::backend::Target;
@@ -231,20 +233,32 @@ impl<'a> JobRunner<'a> {
     }
 
     /// Removes what `job` is known to have made, so that the namespace does not grow while a server
-    /// stays down. Any answer is correct, because its last operation may have been applied.
+    /// stays down. Its last operation may have been applied: a create, or a rename of a result or
+    /// of the run.
     async fn purge_abandoned_run(&mut self, job: &Job<'a>) -> Result<(), Interruption> {
         let path = &mut self.paths[0];
+        let is_writing = job.renamed_count < job.run.result_count;
+        let is_archiving = !is_writing && !job.run.is_archived;
+        let expect_removal = |may_have_moved| match may_have_moved {
+            true => Expected::SuccessOr(Errno::ENOENT),
+            false => Expected::Success,
+        };
         for index in 0..job.inodes.len() {
             let is_renamed = index < job.renamed_count;
+            let expected = expect_removal(is_archiving || !is_renamed);
             let name = if is_renamed { ResultName::Final } else { ResultName::Temporary };
             let link = (index < job.linked_count).then_some(ResultName::Indexed);
             for name in link.into_iter().chain([name]) {
                 job.run.write_result_path(path, index, name);
-                self.process.issue(Operation::Unlink(path), Expected::Any).await?;
+                self.process.issue(Operation::Unlink(path), expected).await?;
             }
         }
         job.run.write_directory_path(path);
-        self.process.issue(Operation::Rmdir(path), Expected::Any).await.map(drop)
+        let expected = match is_writing {
+            true => Expected::SuccessOr(Errno::ENOTEMPTY),
+            false => expect_removal(is_archiving),
+        };
+        self.process.issue(Operation::Rmdir(path), expected).await.map(drop)
     }
 
     /// Issues a change on `self.paths` that must succeed, and returns the inode that it made.

@@ -81,7 +81,9 @@ async fn make_leaf(
         // All processes work below the same first-level directory at any time.
         let is_striped = level == 0 || (is_large && level + 1 == leaf.keys.len());
         let layout = if is_striped { Layout::STRIPED } else { Layout::ParentDefault(1) };
-        process.issue(Operation::Mkdir(&path, layout), Expected::SuccessOrExisting).await?;
+        process
+            .issue(Operation::Mkdir(&path, layout), Expected::SuccessOr(varve_proto::Errno::EEXIST))
+            .await?;
     }
     Ok(path)
 }
