@@ -26,3 +26,16 @@ with about 200 unknown take 0.9 to 5.1 s.
 **Inode numbers of unknown creations.** Branching over the unexplained numbers in the history would defer
 the discovery of a wrong guess. The model instead gives the inode a placeholder, and the first read that
 returns it assigns the number.
+
+## A stalled search
+
+Simulator seed 283433 exhausted the 2 million states. The log shows `user.a` set, removed, set, removed and set, and the
+final listxattr has it, so the servers were right. The two removals have equal arguments, so narrowing gave both the later
+commit time. The search ordered the first removal late and used the last set between the two. Only the final query refutes
+that, and every order of about 15 concurrent changes in between had a higher priority than the alternative.
+
+After 1,000 expansions without progress, every second state now comes from a cyclic sweep over the last 256 due positions.
+The seed's history takes 13,770 states. Only the order of expansion changed, so an unlimited search gives the same verdicts.
+
+Not built: a footprint for each extended attribute, because the limit on their total size makes them conflict; and the
+commit order as a hint, because histories of real clusters have none.

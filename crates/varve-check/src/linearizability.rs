@@ -1,6 +1,7 @@
 //! Checks that a history has a sequential order that respects real time and the model.
 
 mod description;
+mod frontier;
 mod operation;
 mod partition;
 mod search;

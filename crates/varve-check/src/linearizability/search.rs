@@ -7,13 +7,12 @@
 //! - A read-only operation whose result matches is ordered at once, without alternatives.
 //! - A state is skipped if an equal one was reached with a subset of its unknown changes.
 
-use std::collections::BinaryHeap;
-
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::CheckError;
 use super::description::describe_operation;
+use super::frontier::Frontier;
 use super::operation::Operation;
 use crate::model::{InitialState, Model, Update};
 
@@ -55,8 +54,7 @@ struct Search<'a> {
     current_state: usize,
     model: Model,
     is_ordered: Vec<bool>,
-    /// Priority and state. Among equals, the newest state comes first.
-    queue: BinaryHeap<(i64, usize)>,
+    frontier: Frontier,
     states_by_digest: FxHashMap<u128, Vec<usize>>,
 }
 
@@ -69,7 +67,7 @@ pub(super) fn find_order(
     let state_limit = max_state_count.saturating_add(operations.len());
     let mut search = Search::new(initial_state, operations);
     let mut furthest_state = 0;
-    while let Some((_, index)) = search.queue.pop() {
+    while let Some(index) = search.frontier.pop_state() {
         let state = &search.states[index];
         if state.due_position == search.by_end_time.len() {
             let applied_unknown_count = state.applied_unknowns.len();
@@ -116,6 +114,8 @@ impl<'a> Search<'a> {
             applied_unknowns: Vec::new(),
             penalty: 0,
         };
+        let mut frontier = Frontier::default();
+        frontier.push_state(0, 0, 0);
         Self {
             is_ordered: vec![false; operations.len()],
             operations,
@@ -124,7 +124,7 @@ impl<'a> Search<'a> {
             states: vec![root],
             current_state: 0,
             model: Model::new(initial_state),
-            queue: BinaryHeap::from([(0, 0)]),
+            frontier,
             states_by_digest: FxHashMap::default(),
         }
     }
@@ -234,7 +234,8 @@ impl<'a> Search<'a> {
             .filter(|index| is_ordered(index) && !self.operations[**index].is_read_only())
             .count();
         let penalty = early_change_count as i64 + state.penalty;
-        self.queue.push((state.due_position as i64 - penalty, self.states.len()));
+        let priority = state.due_position as i64 - penalty;
+        self.frontier.push_state(self.states.len(), state.due_position, priority);
         self.states.push(state);
     }
 

@@ -234,3 +234,26 @@ fn requested_layout_must_be_honoured() {
     let mkdir = Change::Mkdir { parent: get_root(), name: to_name("a"), mode: 0o755, layout };
     Builder::new().add_change((1, 2), mkdir, build_created(1)).assert_violation();
 }
+
+/// Reduced from simulator seed 283433. The first removal must precede the second `Set`, but only
+/// the final query shows that, after 24 concurrent changes that can be ordered in 2^24 subsets.
+#[test]
+fn search_revises_an_early_choice_that_precedes_many_concurrent_changes() {
+    let node = Node::Directory(get_root());
+    let build_change =
+        |name: &str, change| Change::ChangeXattr { node, name: name.as_bytes().to_vec(), change };
+    let build_set = |name: &str| build_change(name, XattrChange::Set(b"value".to_vec()));
+    let build_removal = || build_change("user.a", XattrChange::Remove);
+    let mut builder = Builder::new()
+        .add_change((1, 2), build_set("user.a"), DONE)
+        .add_change((3, 100), build_removal(), DONE)
+        .add_change((4, 5), build_set("user.a"), DONE)
+        .add_change((6, 101), build_removal(), DONE)
+        .add_change((7, 200), build_set("user.a"), DONE);
+    for index in 0..24 {
+        let change = build_set(&format!("user.{index}"));
+        builder = builder.add_change((10 + index, 110 + index), change, DONE);
+    }
+    let query = Query::GetXattr { node, name: b"user.a".to_vec() };
+    builder.add_query((300, 301), query, Ok(QueryOutput::Bytes(b"value".to_vec()))).assert_pass();
+}
