@@ -55,3 +55,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | `varve fault-run dead-server` never purged the runs of abandoned jobs, so its memory target also measured a namespace that tripled. | That run | A run is purged once its background operation has timed out. | None in CI, because the timeout is 120 s; the file counts of `varve fault-run dead-server --duration 600` |
 | Replies that had waited for a slow peer raised the client's frame delay to 32 ms, also for calls that avoid that peer (P5). | Review of the change that made the delay adaptive | Only replies that involve no other server count. | `replies_that_waited_for_a_slow_peer_do_not_lengthen_the_frame_delay` in `crates/varve-client/tests/engine/requests.rs` |
 | The history checker reached its state limit on a linearizable history. After one wrong choice, it tried the orders of about 15 later concurrent changes before the alternative ([history-checker.md](history-checker.md#a-stalled-search)). | Seed 283433 | A stalled search also expands the best state of each earlier due position. | `search_revises_an_early_choice_that_precedes_many_concurrent_changes` in `crates/varve-check/tests/model/known_histories.rs` |
+| The history checker reached its state limit on the subsets of concurrent changes that were equal or renamed an entry to itself. | Seed 412383 | Such a rename is ordered like a read. Of equal changes, only the one that ends first is tried. | `renames_of_an_entry_to_itself_do_not_multiply_search_states`, `equal_concurrent_changes_do_not_multiply_search_states` in `crates/varve-check/tests/model/known_histories.rs` |

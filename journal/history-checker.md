@@ -39,3 +39,13 @@ The seed's history takes 13,770 states. Only the order of expansion changed, so 
 
 Not built: a footprint for each extended attribute, because the limit on their total size makes them conflict; and the
 commit order as a hint, because histories of real clusters have none.
+
+The sweep alone did not suffice. Seed 412383 still exhausted the limit, with over a dozen long renames of an entry to
+itself and five equal creates with unknown outcomes: each position had too many states. Two reductions went in together.
+Such a rename changes no state, so it is ordered like a read, and of equal changes only the one that ends first is tried.
+
+| Seed | States with the sweep | With the reductions too |
+|---|---|---|
+| 283433 | 13,770 | 11,895 |
+| 378454 | 209,855 | 2,448 |
+| 412383 | over 2 million | 1,357 |

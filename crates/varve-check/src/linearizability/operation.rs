@@ -36,7 +36,27 @@ impl Operation<'_> {
 
     /// Returns whether the operation changes the namespace in no state.
     pub(super) fn is_read_only(&self) -> bool {
-        matches!(self.call, Call::Query { .. } | Call::Change { result: Some(Err(_)), .. })
+        match self.call {
+            Call::Query { .. } | Call::Change { result: Some(Err(_)), .. } => true,
+            Call::Change {
+                change:
+                    Change::Rename { source_parent, source_name, target_parent, target_name, .. },
+                result: Some(Ok(_)),
+                ..
+            } => source_parent == target_parent && source_name == target_name,
+            Call::Change { .. } => false,
+        }
+    }
+
+    /// Returns whether both are changes with equal callers, arguments and results.
+    pub(super) fn is_interchangeable_with(&self, other: &Self) -> bool {
+        match (&self.call, &other.call) {
+            (
+                Call::Change { change, result, .. },
+                Call::Change { change: other_change, result: other_result, .. },
+            ) => change == other_change && result == other_result && self.caller == other.caller,
+            _ => false,
+        }
     }
 
     /// An operation with an unknown outcome is allowed only where it succeeds.

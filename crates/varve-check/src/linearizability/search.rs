@@ -1,10 +1,12 @@
 //! Best-first search for a valid order.
 //!
 //! In each state, the *due* operation is the unordered one that ended first; only operations that
-//! overlap its end can precede it. Three reductions keep the search complete and small:
+//! overlap its end can precede it. Four reductions keep the search complete and small:
 //!
 //! - Operations that do not conflict with the due one, directly or transitively, are postponed.
 //! - A read-only operation whose result matches is ordered at once, without alternatives.
+//! - Of interchangeable changes, only the one that ends first is tried. Both have started, so
+//!   swapping them in a valid order gives a valid order.
 //! - A state is skipped if an equal one was reached with a subset of its unknown changes.
 
 use rustc_hash::FxHashMap;
@@ -177,7 +179,16 @@ impl<'a> Search<'a> {
             return vec![(due, Vec::new())];
         }
         let mut steps = Vec::new();
-        for index in self.list_candidates() {
+        let candidates = self.list_candidates();
+        let get_rank = |index: usize| (self.operations[index].end_time, index);
+        for &index in &candidates {
+            let has_earlier_equivalent = candidates.iter().any(|&other| {
+                get_rank(other) < get_rank(index)
+                    && self.operations[other].is_interchangeable_with(&self.operations[index])
+            });
+            if has_earlier_equivalent {
+                continue;
+            }
             let Some(updates) = judge_operation(index) else { continue };
             if self.operations[index].is_read_only() && updates.is_empty() {
                 return vec![(index, updates)];

@@ -236,7 +236,7 @@ fn requested_layout_must_be_honoured() {
 }
 
 /// Reduced from simulator seed 283433. The first removal must precede the second `Set`, but only
-/// the final query shows that, after 24 concurrent changes that can be ordered in 2^24 subsets.
+/// the final query shows that, after 48 concurrent changes.
 #[test]
 fn search_revises_an_early_choice_that_precedes_many_concurrent_changes() {
     let node = Node::Directory(get_root());
@@ -250,10 +250,40 @@ fn search_revises_an_early_choice_that_precedes_many_concurrent_changes() {
         .add_change((4, 5), build_set("user.a"), DONE)
         .add_change((6, 101), build_removal(), DONE)
         .add_change((7, 200), build_set("user.a"), DONE);
-    for index in 0..24 {
+    for index in 0..48 {
         let change = build_set(&format!("user.{index}"));
         builder = builder.add_change((10 + index, 110 + index), change, DONE);
     }
     let query = Query::GetXattr { node, name: b"user.a".to_vec() };
     builder.add_query((300, 301), query, Ok(QueryOutput::Bytes(b"value".to_vec()))).assert_pass();
+}
+
+/// Returns a history with 40 concurrent successful changes, and then an impossible lookup. The
+/// search reports the violation only if it does not enumerate the subsets of those changes.
+fn build_violation_after_changes(build_change: impl Fn(u64) -> Change) -> Builder {
+    let mut builder = Builder::new();
+    for index in 0..40 {
+        builder = builder
+            .add_change((1, 2), build_mkdir(&format!("d{index}")), build_created(1 + index))
+            .add_change((10 + index, 100 + index), build_change(index), DONE);
+    }
+    builder.add_listing((50, 99), &[])
+}
+
+/// Simulator seed 412383 had many renames of an entry to itself.
+#[test]
+fn renames_of_an_entry_to_itself_do_not_multiply_search_states() {
+    build_violation_after_changes(|index| {
+        let name = format!("d{index}");
+        build_rename(&name, get_root(), &name)
+    })
+    .assert_violation();
+}
+
+/// Simulator seed 412383 had several groups of equal changes.
+#[test]
+fn equal_concurrent_changes_do_not_multiply_search_states() {
+    let changes = AttributeChanges { mode: Some(0o755), ..AttributeChanges::default() };
+    let node = Node::Directory(get_root());
+    build_violation_after_changes(|_| Change::SetAttributes { node, changes }).assert_violation();
 }
