@@ -5,6 +5,7 @@
 //! | `event-loop` | The state machine and all established peer and client sockets |
 //! | `log` | Group commit of the update log; `log-prepare` pre-writes its segments |
 //! | `checkpoint`, `read`, `page` | Store writes, point reads and directory scans |
+//! | `release` | Frees evicted cache generations |
 //! | `control` | Peers' handshakes, reconnection, metrics and free space |
 //! | `handshake` | Clients' handshakes, and administration |
 //!

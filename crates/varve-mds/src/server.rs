@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
 use varve_core::Settings;
-use varve_net::{ClusterConfig, CpuClaim};
+use varve_net::{ClusterConfig, CpuClaim, avoid_claimable_cpus};
 use varve_proto::ServerId;
 
 use crate::control::ControlThreads;
@@ -17,7 +17,7 @@ use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::reclaim::ReclaimThread;
 use crate::recovery::recover_state;
-use crate::store::{Store, StoreWorkers};
+use crate::store::{Store, StoreWorkers, start_compaction_threads};
 use crate::system::spawn_thread;
 
 pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
@@ -32,9 +32,9 @@ pub struct ServerOptions {
     pub settings: Settings,
     /// Bound on RocksDB's cache of blocks, indexes and Bloom filters.
     pub store_cache_bytes: usize,
-    /// Whether the event loop takes a [`CpuClaim`]. With many servers on a machine, that cuts the p99
-    /// to a quarter (`journal/server-speed.md`). It is off because servers in separate containers
-    /// do not see each other's claims, and would all take the first CPU.
+    /// Whether the event loop takes a [`CpuClaim`], which checkpoints and compaction avoid. With many
+    /// servers on a machine, that cuts the p99 to a quarter (`journal/server-speed.md`). It is off
+    /// because servers in separate containers do not see each other's claims, and would share a CPU.
     pub pins_event_loop: bool,
     /// Whether administrators may send `AdminRequest::SetFaults`.
     pub is_fault_injection_enabled: bool,
@@ -115,12 +115,16 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let metrics = Arc::new(Metrics::new(options.server));
     let control = ControlThreads::start(options, &directory, inbox.clone(), metrics.clone())?;
 
+    let prepare_background_thread =
+        if options.pins_event_loop { avoid_claimable_cpus } else { || () };
+    start_compaction_threads(prepare_background_thread)?;
     let store = Arc::new(Store::open(&directory.store_directory, options.store_cache_bytes)?);
     control.set_store(&store);
     let (server, log) = recover_state(options, &directory, &store)?;
     let log = LogThread::start(log, inbox.clone(), metrics.clone())?;
     let _reclaim = ReclaimThread::start(&options.config, store.clone())?;
-    let store = StoreWorkers::start(store, inbox.clone(), metrics.clone())?;
+    let store =
+        StoreWorkers::start(store, inbox.clone(), metrics.clone(), prepare_background_thread)?;
     let mut event_loop = EventLoop::new(server, poll, inbox.clone(), log, store, metrics)?;
     on_started(inbox.clone());
 

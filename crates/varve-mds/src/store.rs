@@ -19,6 +19,7 @@ use rocksdb::{
 use rustix::fs::{FallocateFlags, fallocate};
 use varve_core::{ScanVisitor, StoreReader};
 
+pub(crate) use options::start_compaction_threads;
 pub(crate) use workers::StoreWorkers;
 
 /// The file that a checkpoint is written to. RocksDB ignores this name.

@@ -27,15 +27,30 @@ impl CpuClaim {
 
     fn pin_with_name_prefix(prefix: &str) -> Option<Self> {
         let cpus = list_allowed_cpus();
-        let shared_count = (cpus.len() / CPUS_PER_SHARED_CPU).max(MIN_SHARED_CPU_COUNT);
-        cpus[..cpus.len().saturating_sub(shared_count)].iter().find_map(|&cpu| {
+        split_cpus(&cpus).0.iter().find_map(|&cpu| {
             let address = SocketAddr::from_abstract_name(format!("{prefix}{cpu}")).ok()?;
             let claim = Self { _socket: UnixDatagram::bind_addr(&address).ok()? };
-            let mut selected = CpuSet::new();
-            selected.set(cpu);
-            sched_setaffinity(None, &selected).ok().map(|()| claim)
+            set_allowed_cpus(&[cpu]).ok().map(|()| claim)
         })
     }
+}
+
+/// Keeps the calling thread, and those that it starts, off the CPUs that can be claimed. A pinned
+/// thread cannot move away from a long computation. A failure costs only latency.
+pub fn avoid_claimable_cpus() {
+    let _ = set_allowed_cpus(split_cpus(&list_allowed_cpus()).1);
+}
+
+/// Returns the CPUs that can be claimed, and the shared ones.
+fn split_cpus(cpus: &[usize]) -> (&[usize], &[usize]) {
+    let shared_count = (cpus.len() / CPUS_PER_SHARED_CPU).max(MIN_SHARED_CPU_COUNT);
+    cpus.split_at(cpus.len().saturating_sub(shared_count))
+}
+
+fn set_allowed_cpus(cpus: &[usize]) -> rustix::io::Result<()> {
+    let mut allowed = CpuSet::new();
+    cpus.iter().for_each(|&cpu| allowed.set(cpu));
+    sched_setaffinity(None, &allowed)
 }
 
 fn list_allowed_cpus() -> Vec<usize> {
@@ -66,6 +81,11 @@ mod tests {
             }
         };
         assert_eq!(unpinned_cpus, allowed);
+        let background_thread = std::thread::spawn(|| {
+            avoid_claimable_cpus();
+            list_allowed_cpus()
+        });
+        assert_eq!(background_thread.join().unwrap(), allowed[claims.len()..]);
         assert_eq!(claims.is_empty(), allowed.len() <= MIN_SHARED_CPU_COUNT);
         assert!(claims.len() <= allowed.len().saturating_sub(MIN_SHARED_CPU_COUNT));
         if claims.pop().is_some() {

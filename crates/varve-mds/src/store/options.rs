@@ -10,7 +10,6 @@ const COMPACTION_THREAD_COUNT: i32 = 2;
 const COMPACTION_NICE_VALUE: i32 = 5;
 
 pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
-    start_compaction_threads()?;
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
     table.set_bloom_filter(10.0, false);
@@ -49,8 +48,9 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
 
 /// Fills the process-wide pool from a thread with a raised nice value, which its threads inherit.
 /// RocksDB's own switch selects `SCHED_IDLE`, under which compaction starves at full load.
-fn start_compaction_threads() -> Result<()> {
-    let thread = spawn_thread("compaction", || {
+pub(crate) fn start_compaction_threads(prepare_thread: fn()) -> Result<()> {
+    let thread = spawn_thread("compaction", move || {
+        prepare_thread();
         rustix::process::nice(COMPACTION_NICE_VALUE)?;
         Env::new()?.set_low_priority_background_threads(COMPACTION_THREAD_COUNT);
         Ok(())

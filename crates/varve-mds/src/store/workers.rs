@@ -29,10 +29,7 @@ const MAX_UNMERGED_FILE_COUNT: u64 = 24;
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-enum PageJob {
-    Read(PageRead, Arc<Snapshot>),
-    Drop(Box<dyn Send>),
-}
+type PageJob = (PageRead, Arc<Snapshot>);
 
 /// Dropping it ends the threads.
 pub(crate) struct StoreWorkers {
@@ -42,6 +39,7 @@ pub(crate) struct StoreWorkers {
     reads: Sender<Vec<KeyRead>>,
     pages: Sender<PageJob>,
     checkpoints: Sender<Checkpoint>,
+    releases: Sender<Box<dyn Send>>,
     _threads: ThreadGroup,
 }
 
@@ -57,17 +55,49 @@ impl StoreWorkers {
         store: Arc<Store>,
         inbox: Arc<Inbox>,
         metrics: Arc<Metrics>,
+        prepare_background_thread: fn(),
     ) -> Result<Self> {
         let worker = Worker { store: store.clone(), inbox, metrics };
         let mut threads = ThreadGroup::default();
-        let reads =
-            worker.start_pool(&mut threads, "read", READ_THREAD_COUNT, Worker::read_keys)?;
-        let pages =
-            worker.start_pool(&mut threads, "page", PAGE_THREAD_COUNT, Worker::read_pages)?;
-        let checkpoints =
-            worker.start_pool(&mut threads, "checkpoint", 1, Worker::write_checkpoints)?;
+        let reads = worker.start_pool(
+            &mut threads,
+            "read",
+            READ_THREAD_COUNT,
+            request_short_time_slice,
+            Worker::read_keys,
+        )?;
+        let pages = worker.start_pool(
+            &mut threads,
+            "page",
+            PAGE_THREAD_COUNT,
+            || (),
+            Worker::read_pages,
+        )?;
+        let checkpoints = worker.start_pool(
+            &mut threads,
+            "checkpoint",
+            1,
+            prepare_background_thread,
+            Worker::write_checkpoints,
+        )?;
+        let releases = worker.start_pool(
+            &mut threads,
+            "release",
+            1,
+            prepare_background_thread,
+            Worker::release_memory,
+        )?;
         let (snapshots, pending_reads) = Default::default();
-        Ok(Self { store, snapshots, pending_reads, reads, pages, checkpoints, _threads: threads })
+        Ok(Self {
+            store,
+            snapshots,
+            pending_reads,
+            reads,
+            pages,
+            checkpoints,
+            releases,
+            _threads: threads,
+        })
     }
 
     /// Point reads start at the next [`Self::flush_reads`]. A send fails only after a worker has
@@ -86,10 +116,10 @@ impl StoreWorkers {
             }
             StoreRequest::ReadPage(page) => {
                 let snapshot = self.snapshots[&page.get_snapshot()].clone();
-                drop(self.pages.send(PageJob::Read(page, snapshot)));
+                drop(self.pages.send((page, snapshot)));
             }
             StoreRequest::CloseSnapshot(id) => drop(self.snapshots.remove(&id)),
-            StoreRequest::Release(memory) => drop(self.pages.send(PageJob::Drop(memory))),
+            StoreRequest::Release(memory) => drop(self.releases.send(memory)),
         }
     }
 
@@ -122,12 +152,14 @@ impl Worker {
         threads: &mut ThreadGroup,
         name: &str,
         thread_count: usize,
+        prepare_thread: fn(),
         run_jobs: fn(&Self, &Receiver<Job>) -> Result<()>,
     ) -> io::Result<Sender<Job>> {
         let (sender, receiver) = unbounded();
         for _ in 0..thread_count {
             let (worker, receiver) = (self.clone(), receiver.clone());
             threads.spawn_thread(name, move || {
+                prepare_thread();
                 if let Err(error) = run_jobs(&worker, &receiver) {
                     worker.inbox.push_event(Event::Failed(error));
                 }
@@ -137,7 +169,6 @@ impl Worker {
     }
 
     fn read_keys(&self, batches: &Receiver<Vec<KeyRead>>) -> Result<()> {
-        request_short_time_slice();
         for reads in batches {
             let values = self.store.get_values(reads.iter().map(KeyRead::get_key));
             let results = (reads.into_iter().zip(values))
@@ -149,15 +180,15 @@ impl Worker {
     }
 
     fn read_pages(&self, jobs: &Receiver<PageJob>) -> Result<()> {
-        for job in jobs {
-            match job {
-                PageJob::Read(page, snapshot) => {
-                    let result = page.execute(&*snapshot).context("cannot scan the store")?;
-                    self.inbox.push_event(Event::StoreResults(vec![result]));
-                }
-                PageJob::Drop(memory) => drop(memory),
-            }
+        for (page, snapshot) in jobs {
+            let result = page.execute(&*snapshot).context("cannot scan the store")?;
+            self.inbox.push_event(Event::StoreResults(vec![result]));
         }
+        Ok(())
+    }
+
+    fn release_memory(&self, releases: &Receiver<Box<dyn Send>>) -> Result<()> {
+        releases.iter().for_each(drop);
         Ok(())
     }
 
