@@ -60,3 +60,5 @@ nearly every change loads its key first, so no operation of the workload can cha
 | 1 | Stopped at seed 67223, a deferral to a lower ballot ([bugs-found.md](bugs-found.md)) |
 | 2 | Only seed 529175 failed, in the set-up of the old-disk check. Its sessions expire after 1 s, and a mkdir that was resent after a power loss got `Expired`, as the protocol requires. The set-up now uses a new client. A review apart from the author found the check equally strict |
 | 3 | All passed, in 395 s on 32 cores |
+| 4 | On later source, the checker reached its state limit at seed 283433, and after a first fix at seed 412383. Both histories are linearizable ([history-checker.md](history-checker.md#a-stalled-search)) |
+| 5 | All passed at commit 9dbe2b7, in 459 s on 32 cores shared with builds: 234,551,806 operations and 48,996,910 multi-server transactions. Only 15 of the 36 seeded bugs were run again on that commit, and all 15 were caught |
