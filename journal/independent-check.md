@@ -81,6 +81,45 @@ fails alone when its half of the new condition is removed. One case is reasoned 
 has no proposer yet can still defer to a ballot below one that only its peers recorded. That can delay a decision, but
 not change it.
 
+## Repeat on the final code
+
+The check ran again on commit d042a2e. No run had a violation, fsck was clean after each, and `climate` had no wrong
+answer. The first two runs of each setup have the lengths, faulty servers, machine sizes and offered rates of the last
+repeat. The third is new, with `--store-cache-mib 16`, and on separate machines also with `climate` in a closed loop of
+6,144 processes, which kept the busiest servers at over 90% of their CPUs.
+
+Each run was made once, except that the third runs were first started with a cache of 4 MiB. The server refuses less
+than 16, so those attempts had no servers to check and gave no record.
+
+| | One machine, shared with other work | Separate machines |
+|---|---|---|
+| Runs | 150 s on all hosts; 150 s on 0 and 5; 150 s on all | 150 s on all servers; 100 s on 1 and 3; 90 s on all |
+| Power losses | 50, and a last one in each run | 15 (7 of one machine, 3 of two, 5 of all six) |
+| Kills; pauses; partitions | 29; 53 (23 of a mount); 48 | 6; 7 (1 of a client machine); 11 |
+| P1, P2: namespace histories | 985 | 1,562 |
+| P3: library calls; operations of system calls | 217,512; 160,362 | 338,618; 254,077 |
+| Of those, `LinkEntry` calls; those that made a link | 14,615; 1,491 | 21,929; 2,265 |
+| Refused cycles; listings of 600 files | 949; 1,898 | 1,613; 1,250 |
+| P4: further submissions | 64,263 | 99,582 |
+| "Not applied" and EAGAIN; unknown outcomes | 1,255; 20,862 | 3,019; 34,661 |
+| P5: calls on healthy servers, all successful; the longest | 70,597; 1,590 ms | 127,180; 1,164 ms |
+| Region writes; reads | 19,547; 49,901 | 24,705; 69,475 |
+| Appends; reads | 16,540; 16,600 | 21,793; 21,849 |
+| Writes and truncations; reads | 27,147; 12,257 | 35,611; 15,970 |
+| Critical sections | 21,163 | 26,968 |
+
+| New since the last repeat | Coverage | Not covered |
+|---|---|---|
+| A link from an entry in one request (10cf537) | The contending library callers linked only by inode. They now also send `LinkEntry`, in addition to their other calls and with resubmissions. The model treats it as atomic | The client's second request after `SourceFound` runs only in `climate` and the P5 jobs, where no other caller changes the source |
+| A lease in the reply to mkdir (87a2dd6) | The same callers make directories and look them up through the cache, while others rename and remove them | Hits on such a lease were not counted |
+| Store reads on the event loop (39aa176) | Every restart empties the block cache, and the third runs have the smallest one | Such reads were not counted. The stores were small (13 MiB each before the last run), so evictions may have been rare |
+| Adaptive frame delay (661bfa9) | The closed loop, with 512 processes per client | The delay was not measured. The recorder's clients have few calls in progress, so this rests mostly on `climate`'s own checks |
+
+The promises outside the audit are those listed under [Final runs](#final-runs). In the two rate-limited runs on separate
+machines, `climate` fell behind its offered rate during the faults: it completed 6,600 and 4,400 cross-server operations
+per second of 7,500. In the closed loop, its timed window ended about 50 s after the recorder's load, so the earlier
+faults met its set-up.
+
 ## Violations
 
 [bugs-found.md](bugs-found.md) names each test. None lost an acknowledged change or file data, or applied a request twice.

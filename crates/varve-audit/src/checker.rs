@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 
-use crate::record::{History, IsolatedCall, NamespaceHistory, Reply};
+use crate::record::{Call, History, IsolatedCall, NamespaceHistory, Reply};
 
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
@@ -93,6 +93,10 @@ impl Checker {
             let source = if operation.is_system_call { "mount" } else { "library" };
             self.add_count(&format!("{source} {}", get_variant_name(&operation.call)), 1);
             self.add_count("resubmissions", operation.attempts.len().saturating_sub(1));
+            let has_succeeded = operation.attempts.iter().any(|it| it.reply == Reply::Done);
+            if matches!(operation.call, Call::LinkEntry { .. }) && has_succeeded {
+                self.add_count("links made from an entry", 1);
+            }
             for attempt in &operation.attempts {
                 match &attempt.reply {
                     Reply::Errno(libc::EINVAL) => self.add_count("refused cycles", 1),

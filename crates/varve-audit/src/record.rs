@@ -67,11 +67,26 @@ pub struct Target {
 pub enum Call {
     Create(Location),
     Mkdir(Location),
-    Link { inode: u64, location: Location },
+    Link {
+        inode: u64,
+        location: Location,
+    },
+    /// Links the file at `source`, or changes nothing and replies `Found` with the source.
+    LinkEntry {
+        source: Location,
+        target: Location,
+    },
     Unlink(Location),
     Rmdir(Location),
-    Rename { source: Location, target: Location, no_replace: bool },
-    Chmod { inode: u64, mode: u16 },
+    Rename {
+        source: Location,
+        target: Location,
+        no_replace: bool,
+    },
+    Chmod {
+        inode: u64,
+        mode: u16,
+    },
     Lookup(Location),
     Stat(Location),
     GetAttributes(u64),

@@ -61,6 +61,37 @@ fn create_rename(source: Location, target: Location) -> Call {
 }
 
 #[test]
+fn wrong_links_from_an_entry_are_rejected() {
+    let link = Call::LinkEntry { source: A, target: B };
+    let correct = create_sequence([
+        (link, ENOENT),
+        (Call::Create(A), Reply::OutcomeUnknown),
+        (link, Reply::Done),
+        (Call::List(ROOT), Reply::Entries(vec![('a', FILE), ('b', FILE)])),
+        (Call::Stat(B), create_attributes(2)),
+        (link, Reply::Errno(libc::EEXIST)),
+        (link, Reply::Found(FILE)),
+    ]);
+    const OTHER_FILE: Target = Target { inode: 11, ..FILE };
+    let doctors: &[Doctor<Vec<Operation>>] = &[
+        ("not linearizable", |it| it[0].attempts[0].reply = Reply::Done),
+        ("not linearizable", |it| it[2].attempts[0].reply = Reply::Found(FILE)),
+        ("not linearizable", |it| {
+            it[3].attempts[0].reply = Reply::Entries(vec![('a', FILE), ('b', OTHER_FILE)]);
+            it.truncate(4);
+        }),
+        ("not linearizable", |it| {
+            it[1].call = Call::Mkdir(A);
+            it.truncate(3);
+        }),
+        ("not linearizable", |it| it[4].attempts[0].reply = create_attributes(1)),
+        ("not linearizable", |it| it[5].attempts[0].reply = ENOENT),
+        ("not linearizable", |it| it[6].attempts[0].reply = Reply::Found(OTHER_FILE)),
+    ];
+    assert_doctors_are_caught(correct, wrap_operations, doctors);
+}
+
+#[test]
 fn lost_and_partial_changes_are_rejected() {
     let correct = create_sequence([
         (Call::Create(A), Reply::Created(FILE.inode)),

@@ -9,6 +9,9 @@ use libc::{EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, ENOTEMPTY};
 
 use crate::record::{Call, INITIAL_MODE, Location, Reply, Target, UNKNOWN_INODE};
 
+/// Numbers from here on stand for an unknown inode that has had several links.
+const FIRST_PLACEHOLDER_INODE: u64 = u64::MAX - u16::MAX as u64;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 struct Entry {
     target: Target,
@@ -79,6 +82,9 @@ impl<'a> Model<'a> {
         let errnos = self.list_errnos(state, call);
         match (call, reply) {
             (_, Some(Reply::Errno(errno))) => errnos.contains(errno).then(|| state.clone()),
+            (Call::LinkEntry { source, .. }, Some(found @ Reply::Found(_))) => {
+                self.apply_read(state.clone(), Call::Lookup(source), found)
+            }
             // A file without links can exist until it is reclaimed.
             (Call::GetAttributes(_), Some(Reply::Attributes { link_count: 0, .. }))
             | (Call::Chmod { .. }, Some(Reply::Done))
@@ -105,6 +111,10 @@ impl<'a> Model<'a> {
             Call::Link { inode, location } => vec![
                 (is_missing(inode) || is_missing(location.directory), ENOENT),
                 (is_occupied(location), EEXIST),
+            ],
+            Call::LinkEntry { source, target } => vec![
+                (!is_occupied(source) || is_missing(target.directory), ENOENT),
+                (is_occupied(source) && is_occupied(target), EEXIST),
             ],
             Call::Unlink(location) => match state.0.get(&location) {
                 None => vec![(true, ENOENT)],
@@ -156,6 +166,14 @@ impl<'a> Model<'a> {
             Call::Link { inode, location } => {
                 state.0.insert(location, self.find_inode(&state, inode)?);
             }
+            Call::LinkEntry { source, target } => {
+                let mut entry = Some(state.0[&source]).filter(|it| !it.target.is_directory)?;
+                if entry.target.inode == UNKNOWN_INODE {
+                    entry.target.inode = (FIRST_PLACEHOLDER_INODE..=u64::MAX)
+                        .find(|inode| state.list_links(*inode).next().is_none())?;
+                }
+                state.0.extend([(source, entry), (target, entry)]);
+            }
             Call::Unlink(location) | Call::Rmdir(location) => drop(state.0.remove(&location)),
             Call::Rename { source, target, .. } => {
                 let moved = state.0[&source];
@@ -204,9 +222,13 @@ impl<'a> Model<'a> {
         let is_unused = !self.claimed_inodes.contains(&observed.inode)
             && self.find_inode(state, observed.inode).is_none();
         let Some(entry) = state.0.get_mut(&location) else { return false };
-        if entry.target.inode == UNKNOWN_INODE && is_unused {
+        let inode = entry.target.inode;
+        if inode == UNKNOWN_INODE && is_unused {
             entry.target.inode = observed.inode;
+        } else if inode >= FIRST_PLACEHOLDER_INODE && is_unused {
+            let links = state.0.values_mut().filter(|entry| entry.target.inode == inode);
+            links.for_each(|entry| entry.target.inode = observed.inode);
         }
-        entry.target == observed
+        state.0[&location].target == observed
     }
 }

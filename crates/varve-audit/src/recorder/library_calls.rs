@@ -85,6 +85,11 @@ impl HandleTable {
                 let (parent, name) = self.resolve_location(location);
                 Change::Link { file: self.get_file(inode), parent, name }
             }
+            Call::LinkEntry { source, target } => {
+                let (source_parent, source_name) = self.resolve_location(source);
+                let (target_parent, target_name) = self.resolve_location(target);
+                Change::LinkEntry { source_parent, source_name, target_parent, target_name }
+            }
             Call::Unlink(location) => {
                 let (parent, name) = self.resolve_location(location);
                 Change::Unlink { parent, name }
@@ -117,6 +122,7 @@ impl HandleTable {
     pub(super) fn convert_change_result(&self, result: Result<Changed, Error>) -> Reply {
         match result.map(|changed| changed.output) {
             Ok(ChangeOutput::Created { node, .. }) => Reply::Created(self.add_node(node).inode),
+            Ok(ChangeOutput::SourceFound { node }) => Reply::Found(self.add_node(node)),
             Ok(_) => Reply::Done,
             Err(error) => convert_error(error),
         }

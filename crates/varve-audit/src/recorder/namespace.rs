@@ -99,7 +99,9 @@ impl<'a> Round<'a> {
     fn select_call(&self, is_root_only: bool) -> Call {
         let location = self.select_location(is_root_only);
         let is_directory = fastrand::u8(..100) < self.directory_percent;
-        match (fastrand::u8(..20), self.select_inode(is_directory)) {
+        // A mount links by inode only.
+        let choice_count = if is_root_only { 20 } else { 23 };
+        match (fastrand::u8(..choice_count), self.select_inode(is_directory)) {
             (0..3, _) if is_directory => Call::Mkdir(location),
             (0..3, _) => Call::Create(location),
             (3..5, _) if is_directory => Call::Rmdir(location),
@@ -113,6 +115,9 @@ impl<'a> Round<'a> {
             (12, Some(inode)) => Call::GetAttributes(inode),
             (13..15, _) => Call::List(location.directory),
             (15..17, _) if !is_root_only => Call::Stat(location),
+            (20.., _) if !is_directory => {
+                Call::LinkEntry { source: location, target: self.select_location(is_root_only) }
+            }
             _ => Call::Lookup(location),
         }
     }
