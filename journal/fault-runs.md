@@ -188,7 +188,8 @@ The classes come from the commit log of Lustre's distributed namespace. Tests wi
 
 ## Runs on a shared machine
 
-[fault-tolerance.md](../docs/fault-tolerance.md) has all runs of 20546c0 on an idle machine. On a machine with other load,
+[fault-tolerance.md](../docs/fault-tolerance.md) has the runs of d042a2e. Before [pinning](server-speed.md#pinning-after-all), the
+isolated p99 on an idle machine was 39 to 172 ms before the fault, and rose 2.1 times in one of seven runs. On a machine with other load,
 the same scenarios were worse and varied widely:
 
 | Commit and conditions | Result |
@@ -198,4 +199,4 @@ the same scenarios were worse and varied widely:
 | Shortly before it, 18 cores | 25,000 to 54,000 of the offered 60,000 per second. `pause` and `slow-disk` missed nearly every target, and `restart` reached 90% after 2.7 s or never |
 | Shortly before it, 18 cores, 10 minutes with a dead server | Isolated p99 197 ms before and 459 ms during |
 
-No run at 60,000 per second had a p99 of 20 ms before the fault. [server-speed.md](server-speed.md) examines that tail.
+None of these runs at 60,000 per second had a p99 of 20 ms before the fault. [server-speed.md](server-speed.md) examines that tail.

@@ -4,7 +4,8 @@
 
 The [roofline](roofline.md) promised 830,000 to 1,130,000 cross-server operations per second on 32 cores. A closed loop reaches
 290,000 with 12,288 processes, and 393,000 with twice as many. The p99 is above 20 ms at nearly every offered rate. None of the
-attempts below changed that: the final code is as fast as `baseline` (280, 288, 290 thousand against 253, 298, 310).
+first attempts changed that: they left the code as fast as `baseline` (280, 288, 290 thousand against 253, 298, 310). Pinning later
+removed most of the tail, but the peak is still far from the target.
 
 Unless stated, runs had 16 servers, 64 clients and an empty namespace on an otherwise idle virtual machine. A *window p99* is the
 median of the p99s of all 100 ms windows. It is lower than the p99 of the run.
@@ -77,15 +78,67 @@ such a machine takes all disk interrupts. Avoiding it, in six runs (three of the
 | Event loops and generator threads each pinned, the rest on the remaining five | 37, 17, 14, 17, 18, 33 |
 
 The worst window of a pinned run still had 51 to 111 ms. The guest kernel has a setting, `sched_vcpu_pack`, whose name suggests that it
-packs threads onto few CPUs; we did not change it. Pinning was not made a default, because a server cannot know what else runs on its
+packs threads onto few CPUs; we did not change it. Pinning was at first not made a default, because a server cannot know what else runs on its
 machine, and the gain needs the generator's cooperation.
+
+## Pinning after all
+
+With `climate` at 60,000 per second, the median was 2.6 ms and the best windows had a p99 of 9 ms, but the run had 33 to 61. Each cell
+has three runs on an idle machine.
+
+| Guess or change | p99, ms | Kept |
+|---|---|---|
+| Each server's session has its own scheduler group, which outweighs the generator; so use one session | 62, 106, 49 against 42, 40, 41 | No |
+| Delayed ACKs against a window of 10 packets, since many p99s were near 45 ms | Not tested: pinning removed them | |
+| Pin the event loops only | 15, 45, 11 against 55, 57, 40 | |
+| Pin the generator's threads too (`06533e0`) | 10.4, 9.6, 10.2; at 200,000/s 34, 40, 42 against 72, 115, 136 | Yes |
+| Keep checkpoints, compaction and freeing off the pinned CPUs (`d042a2e`), at 200,000/s | 39, 22, 20 against 86, 40, 49 | Yes |
+| The same, for `create` at 1,200,000/s | 29, 22, 13 against 606, 221, 240. Closed loop 1.54, 1.63, 1.76 million against 1.44, 1.43, 1.62 | |
+| With that, never return freed memory | `climate` 20, 22, 28; `create` 15, 22, 10 | No |
+
+The last three rows set the affinity from outside, for the listing threads too; the commit leaves those free. Threads find a free CPU
+by binding an abstract socket name, so servers, generators and concurrent clusters need no configuration. The cost: a pinned thread
+cannot leave a virtual CPU that the host has descheduled, and all background work shares four CPUs. We did not compare pinned and
+unpinned code on a busy host beyond the `baseline` row of the manual.
+
+## Further attempts on the costs
+
+Profiles of `link`, `create-shared` and `stat` on a loaded machine were as flat as that of `climate`. Sockets took about half of the
+event loops' time in `link`, and about 40% in the other two. Next came first touches of the generator's futures and of the entry
+tables, and for `create-shared` the read threads and the zeroing of new tables. `lab` was not profiled by itself; each of its requests
+has its own frame.
+
+Rows marked * switched a temporary setting every few seconds within a run, three times.
+
+| Attempt | Result by itself | Kept |
+|---|---|---|
+| Up to 24 store reads per iteration try the block cache on the event loop* | Closed-loop `climate`, all operations: 929, 936, 973 thousand against 933, 916, 840, and 1.1 more idle cores | Yes |
+| A 0.1 ms time slice for the log and read threads* | Window p99 30 and 37 ms against 47 and 43 on one machine; nothing on another | Yes, with that doubt |
+| Channels that do not call `sched_yield` | Not timed alone | Yes |
+| Size the tables of large directories in advance* | `create-shared` at 600,000/s: the same p99, and 0.8 to 1.2 more idle cores, but always the first setting of its run | Yes |
+| Lock holders in a deque | Not timed alone. `release_locks` and `memmove` had a tenth of the user time of `link` | Yes |
+| [Fewer requests](round-trips.md) for link and mkdir | Requests per link from 1.99 to 1.02; not timed alone | Yes |
+| Take finished fsyncs again just before the writes* | 929, 936, 973 thousand against 958, 922, 955 | No |
+| `sendmsg` instead of `writev`, which touches the socket's inode* | The same three against 963, 967, 948 | No |
+| Prefetch a generator task's whole future before its poll* | The same three against 939, 916, 915 | No |
+| Periods 1.6 and 2.5 times as long* | 938, 787, 900 and 869, 769, 855 thousand | No |
+| Fat link-time optimization | `climate` 357, 390, 386 thousand cross-server against 236, 335, 391; `stat` 2.78, 2.96, 2.97 million against 2.66, 2.78, 3.01. The build takes several times as long | No |
+| 16 generator threads for `stat` | 3.1 to 3.7 million in closed loops on a small namespace, so the generator is the limit. It cannot offer 3 million at a fixed rate | |
+
+The kept rows together (`ef72d88` against `dbd322c`, closed loops, thousands per second):
+
+| | Before | After |
+|---|---|---|
+| `climate` | 265, 316, 308 | 333, 345, 334 |
+| `link` | 529, 479, 560 | 568, 594, 630 |
+| `create-shared` | 811, 1,039, 1,106 | 1,004, 1,342, 1,307 |
+| `rename-tree` | 121, 145, 142 | 135, 158, 151 |
+| `striped-mkdir` | 134, 159, 174 | 165, 172, 172 |
 
 ## Not tried
 
-- A link by path in one request, coordinated by the source entry's server. It would remove 8 of a job's 107 requests, and the second
-  round trip of 23% of the cross-server operations.
-- A lease in the reply to mkdir and rename, which would save two lookups per job.
-- Prefetching: decode all frames of an iteration first, and touch their keys before the first is executed.
-- Relaying a client's requests through one server, which would replace 1,024 connections with 64.
-- Fat link-time optimization, and profile-guided optimization.
-- Anything specific to `link`, `create-shared` or `stat`, which were not profiled by themselves.
+- Prefetching in the server: decode all frames of an iteration first, and touch their keys before the first is executed.
+- Relaying a client's requests through one server, which would replace 1,024 connections with 64. A slow relay would delay
+  operations that do not need it.
+- Profile-guided optimization.
+- More than one state machine thread per server, which is [the limit on separate machines](scale.md).
