@@ -31,7 +31,7 @@ pub struct ServerState {
 }
 
 impl ServerState {
-    fn create_empty() -> Self {
+    pub(crate) fn create_empty() -> Self {
         Self {
             disk_version: DISK_VERSION,
             position: LogPosition::default(),

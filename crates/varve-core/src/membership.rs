@@ -66,6 +66,8 @@ pub(crate) struct Membership {
     pub(crate) total_bytes: u64,
     /// When a starting server stops waiting for silent peers.
     start_deadline: MonotonicTime,
+    /// Peers for which a starting server does not wait.
+    absent: ServerSet,
     next_heartbeat: MonotonicTime,
     /// The time and the request count of the last rate sample.
     rate_sample: (MonotonicTime, u64),
@@ -83,6 +85,7 @@ impl Membership {
             peers: vec![Peer::default(); MAX_SERVER_COUNT],
             total_bytes: 0,
             start_deadline: MonotonicTime::NEVER,
+            absent: ServerSet::EMPTY,
             next_heartbeat: MonotonicTime::default(),
             rate_sample: Default::default(),
             slow_sample_count: 0,
@@ -136,6 +139,12 @@ impl Server {
             self.membership.all_servers | ServerSet::from_count(server_count);
     }
 
+    /// Reports peers that were already silent for the start timeout while the log was replayed.
+    /// The start waits for such a peer only if it connects.
+    pub fn set_absent_peers(&mut self, peers: ServerSet) {
+        self.membership.absent = peers - self.membership.connected;
+    }
+
     /// Reports a new connection to `peer`, another server of the cluster, which may be new.
     pub fn connect_peer(&mut self, peer: ServerId) {
         assert!(
@@ -145,6 +154,7 @@ impl Server {
         self.raise_server_count(peer.to_index() + 1);
         self.disconnect_peer(peer);
         self.membership.connected.insert(peer);
+        self.membership.absent.remove(peer);
         self.outbox.set_connected(Destination::Peer(peer), true);
         self.send_heartbeats(peer.into());
         self.send_cut_marker(peer.into());
@@ -265,7 +275,8 @@ impl Server {
         }
         let membership = &mut self.membership;
         if self.now.monotonic >= membership.start_deadline
-            || (membership.verified | self.id.into()).contains_all(membership.all_servers)
+            || (membership.verified | membership.absent | self.id.into())
+                .contains_all(membership.all_servers)
         {
             membership.start_deadline = MonotonicTime::NEVER;
         }
@@ -309,5 +320,28 @@ impl Server {
         for peer in self.membership.serving.iter() {
             self.update_reachability(peer);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, ServerState, Settings};
+
+    #[test]
+    fn start_waits_for_every_peer_that_is_not_absent() {
+        let is_waiting = |absent: &[u8], connected: &[u8]| {
+            let config =
+                Config { server: ServerId(0), server_count: 3, settings: Settings::default() };
+            let mut server = Server::new(config, ServerState::create_empty());
+            server.begin_start_check();
+            server.set_absent_peers(absent.iter().copied().map(ServerId).collect());
+            connected.iter().for_each(|&peer| server.connect_peer(ServerId(peer)));
+            server.start_serving_when_ready();
+            server.membership.start_deadline != MonotonicTime::NEVER
+        };
+        assert!(!is_waiting(&[1, 2], &[]));
+        assert!(is_waiting(&[1], &[]));
+        assert!(is_waiting(&[1, 2], &[2]));
     }
 }

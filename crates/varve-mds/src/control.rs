@@ -20,8 +20,8 @@ use varve_net::{
     Connection, Purpose, Role, ServerIdentity, ServerTable, is_peer_handshake,
     set_connection_timeout,
 };
-use varve_proto::ServerId;
 use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{ServerId, ServerSet};
 
 use self::peers::PeerLink;
 use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
@@ -104,6 +104,10 @@ impl ControlThreads {
         tokio::spawn(control.clone().accept_connections(listener, Control::dispatch_connection));
         tokio::spawn(poll_disk_space(volumes, control.inbox.clone()));
         Ok(Self { _runtimes: [runtime, handshake_runtime], control })
+    }
+
+    pub(crate) fn list_absent_peers(&self, timeout: Duration) -> ServerSet {
+        self.control.list_absent_peers(timeout)
     }
 
     pub(crate) fn set_store(&self, store: &Arc<Store>) {

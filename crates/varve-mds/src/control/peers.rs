@@ -5,7 +5,9 @@
 //! upon which the first dials without waiting for its retry timer.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -16,7 +18,7 @@ use varve_net::{
     ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity,
     set_connection_timeout,
 };
-use varve_proto::ServerId;
+use varve_proto::{ServerId, ServerSet};
 
 use super::Control;
 use crate::event_loop::TlsSocket;
@@ -37,6 +39,17 @@ pub(super) struct PeerLink {
     request: Notify,
     /// Count of open connections from a peer with a higher index.
     connection_count: watch::Sender<usize>,
+    /// When the first TCP connection to the peer was attempted.
+    first_attempt_time: OnceLock<Instant>,
+    /// Whether there has been a TCP connection in either direction.
+    has_answered: AtomicBool,
+}
+
+impl PeerLink {
+    fn is_absent(&self, timeout: Duration) -> bool {
+        self.first_attempt_time.get().is_some_and(|time| time.elapsed() >= timeout)
+            && !self.has_answered.load(Relaxed)
+    }
 }
 
 impl Control {
@@ -59,8 +72,15 @@ impl Control {
         }
     }
 
+    /// Returns the peers that have never answered, although attempts began `timeout` ago.
+    pub(super) fn list_absent_peers(&self, timeout: Duration) -> ServerSet {
+        let is_absent = |peer: &ServerId| self.links[peer.to_index()].is_absent(timeout);
+        ServerSet::from_count(self.links.len()).iter().filter(is_absent).collect()
+    }
+
     pub(super) async fn accept_peer(&self, peer: ServerId, connection: Connection) -> Result<()> {
         let link = &self.links[peer.to_index()];
+        link.has_answered.store(true, Relaxed);
         if peer < self.server {
             link.request.notify_one();
         } else {
@@ -136,7 +156,10 @@ impl Control {
     async fn connect_socket(&self, peer: ServerId) -> io::Result<TcpStream> {
         let config = self.servers.get_config();
         let address = &config.metadata_servers[peer.to_index()].address;
+        let link = &self.links[peer.to_index()];
+        link.first_attempt_time.get_or_init(Instant::now);
         let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        link.has_answered.store(true, Relaxed);
         set_connection_timeout(&socket, PEER_TIMEOUT)?;
         Ok(socket)
     }
@@ -160,5 +183,21 @@ fn report_failure(peer: ServerId, error: &ConnectError, last_cause: &mut String)
     if error.is_misconfiguration() && cause != *last_cause {
         tracing::error!(%peer, %cause, "cannot connect to peer");
         *last_cause = cause;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_is_absent_only_after_a_whole_timeout_without_an_answer() {
+        let link = PeerLink::default();
+        assert!(!link.is_absent(Duration::ZERO));
+        link.first_attempt_time.get_or_init(Instant::now);
+        assert!(link.is_absent(Duration::ZERO));
+        assert!(!link.is_absent(Duration::MAX));
+        link.has_answered.store(true, Relaxed);
+        assert!(!link.is_absent(Duration::ZERO));
     }
 }
