@@ -157,15 +157,20 @@ impl LocalCluster {
         vec![subcommand.into(), "--dir".into(), self.get_server_directory(server).into()]
     }
 
-    pub(crate) fn create_server_arguments(&self, server: ServerAddress) -> Vec<OsString> {
+    pub(crate) fn create_server_arguments(
+        &self,
+        server: ServerAddress,
+    ) -> anyhow::Result<Vec<OsString>> {
         let mut arguments = self.create_identifying_arguments(server);
         arguments.extend(["--server".into(), server.index.to_string().into()]);
         arguments.extend(["--config".into(), self.get_config_path().into()]);
         if server.kind == ServerKind::Metadata {
-            arguments.push("--pin-event-loop".into());
+            let server_count = self.load_config()?.metadata_servers.len();
+            let core_count = (std::thread::available_parallelism()?.get() / server_count).max(1);
+            arguments.extend(["--pin-event-loop".into(), format!("--cores={core_count}").into()]);
             arguments.extend_from_slice(&self.metadata_server_arguments);
         }
-        arguments
+        Ok(arguments)
     }
 
     /// Returns a command that runs the `varve` binary with this cluster as its default.

@@ -104,7 +104,7 @@ impl LocalCluster {
         let log_offset = log_file.metadata()?.len();
 
         let mut command = self.create_command();
-        command.args(self.create_server_arguments(server)).current_dir("/");
+        command.args(self.create_server_arguments(server)?).current_dir("/");
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         detach_command(&mut command);
         let mut child =

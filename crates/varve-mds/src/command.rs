@@ -1,5 +1,6 @@
 //! `varve mds`: one metadata server in the foreground.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -26,6 +27,9 @@ pub struct MdsArgs {
     #[arg(long, value_name = "MIB", default_value_t = DEFAULT_STORE_CACHE_MIB)]
     #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     store_cache_mib: u32,
+    /// The cores that this server may use; by default all. For machines that run several servers
+    #[arg(long = "cores", value_name = "N")]
+    core_count: Option<NonZeroUsize>,
     /// Give the event loop a CPU of its own; for machines that run several servers
     #[arg(long)]
     pin_event_loop: bool,
@@ -37,11 +41,13 @@ pub struct MdsArgs {
 /// Runs a server until SIGTERM or SIGINT, or until an error stops it.
 pub fn run_server(args: MdsArgs) -> Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
+    let defaults = ServerOptions::new(config, ServerId(args.server), args.directory);
     let options = ServerOptions {
+        core_count: args.core_count.map_or(defaults.core_count, usize::from),
         store_cache_bytes: (args.store_cache_mib as usize) << 20,
         pins_event_loop: args.pin_event_loop,
         is_fault_injection_enabled: args.enable_fault_injection,
-        ..ServerOptions::new(config, ServerId(args.server), args.directory)
+        ..defaults
     };
     // The usual soft limit of 1,024 is below one descriptor per client node.
     let maximum = getrlimit(Resource::Nofile).maximum;

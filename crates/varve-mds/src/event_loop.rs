@@ -3,10 +3,12 @@
 //! One iteration reads all ready sockets, feeds the state machine, submits one log batch and
 //! writes one packet per destination, so its cost is shared by all operations in flight.
 
+mod connection;
 mod connections;
 mod delay_queue;
 mod pacing;
 mod socket;
+mod writers;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use varve_proto::MonotonicTime;
 use self::connections::Connections;
 use self::pacing::Pacer;
 pub(crate) use self::socket::TlsSocket;
+pub(crate) use self::writers::{SocketWrite, Writers};
 use crate::directory::BLOCK_BYTES;
 use crate::inbox::{Event, Inbox, Report};
 use crate::log_thread::{LogCommand, LogThread};
@@ -71,10 +74,11 @@ impl EventLoop {
         inbox: Arc<Inbox>,
         log: LogThread,
         store: StoreWorkers,
+        writers: Writers,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
         Ok(Self {
-            connections: Connections::new(poll.registry().try_clone()?),
+            connections: Connections::new(poll.registry().try_clone()?, writers),
             server,
             poll,
             pacer: Pacer::default(),
@@ -156,7 +160,12 @@ impl EventLoop {
     fn run_iteration(&mut self, events: &mut Vec<Event>) -> Result<()> {
         self.inbox.take_events(events);
         let is_accepting_clients = self.is_accepting_clients();
-        self.server.set_time(read_clocks());
+        let now = read_clocks();
+        self.server.set_time(now);
+        // These sockets can then be read in this iteration.
+        for event in events.extract_if(.., |event| matches!(event, Event::SocketsWritten(_))) {
+            self.handle_event(event, now.monotonic)?;
+        }
         self.connections.read_sockets(&mut self.server, is_accepting_clients);
         // Leases are timed from this reading, so it must follow the arrival of their requests.
         let now = read_clocks();
@@ -233,6 +242,11 @@ impl EventLoop {
                 self.log.send_command(LogCommand::Release(position));
                 self.server.handle_store_result(result);
                 self.advance_checkpoint_waiters();
+            }
+            Event::SocketsWritten(writes) => {
+                for write in writes {
+                    self.connections.finish_write(&mut self.server, write);
+                }
             }
             Event::ClientConnected(socket) => self.connections.add_client(&mut self.server, socket),
             Event::PeerConnected { peer, socket, lifetime } => {

@@ -8,7 +8,7 @@ use varve_core::{LatencyHistogram, StoreResult};
 use varve_net::Faults;
 use varve_proto::{LogPosition, ServerId, ServerStatus};
 
-use crate::event_loop::TlsSocket;
+use crate::event_loop::{SocketWrite, TlsSocket};
 
 pub(crate) enum Event {
     /// `buffer` is the written batch, returned for reuse.
@@ -21,6 +21,7 @@ pub(crate) enum Event {
         position: LogPosition,
         result: StoreResult,
     },
+    SocketsWritten(Vec<SocketWrite>),
     ClientConnected(Box<TlsSocket>),
     /// The event loop drops `lifetime` when the connection ends.
     PeerConnected {

@@ -3,6 +3,7 @@
 //! | Thread | Job |
 //! |---|---|
 //! | `event-loop` | The state machine and all established peer and client sockets |
+//! | `write` | Encryption and sending of replies, while many clients have one |
 //! | `log` | Group commit of the update log; `log-prepare` pre-writes its segments |
 //! | `checkpoint`, `read`, `page` | Store writes, point reads and directory scans |
 //! | `release` | Frees evicted cache generations |

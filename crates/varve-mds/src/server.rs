@@ -11,7 +11,7 @@ use varve_proto::ServerId;
 
 use crate::control::ControlThreads;
 use crate::directory::{ServerDirectory, get_server_address};
-use crate::event_loop::EventLoop;
+use crate::event_loop::{EventLoop, Writers};
 use crate::inbox::{Event, Inbox};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
@@ -32,6 +32,8 @@ pub struct ServerOptions {
     pub settings: Settings,
     /// Bound on RocksDB's cache of blocks, indexes and Bloom filters.
     pub store_cache_bytes: usize,
+    /// The cores that this server may use. With 4 or more, other threads send its replies.
+    pub core_count: usize,
     /// Whether the event loop takes a [`CpuClaim`], which checkpoints and compaction avoid. With many
     /// servers on a machine, that cuts the p99 to a quarter (`journal/server-speed.md`). It is off
     /// because servers in separate containers do not see each other's claims, and would share a CPU.
@@ -52,6 +54,7 @@ impl ServerOptions {
             directory: directory.into(),
             settings: Settings { hold_term, checkpoint_interval, ..defaults },
             store_cache_bytes: (DEFAULT_STORE_CACHE_MIB as usize) << 20,
+            core_count: std::thread::available_parallelism().map_or(1, usize::from),
             pins_event_loop: false,
             is_fault_injection_enabled: false,
         }
@@ -120,12 +123,14 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     start_compaction_threads(prepare_background_thread)?;
     let store = Arc::new(Store::open(&directory.store_directory, options.store_cache_bytes)?);
     control.set_store(&store);
-    let (server, log) = recover_state(options, &directory, &store)?;
+    let (mut server, log) = recover_state(options, &directory, &store)?;
+    server.set_absent_peers(control.list_absent_peers(options.settings.start_timeout));
     let log = LogThread::start(log, inbox.clone(), metrics.clone())?;
     let _reclaim = ReclaimThread::start(&options.config, store.clone())?;
     let store =
         StoreWorkers::start(store, inbox.clone(), metrics.clone(), prepare_background_thread)?;
-    let mut event_loop = EventLoop::new(server, poll, inbox.clone(), log, store, metrics)?;
+    let writers = Writers::start(options.core_count, options.pins_event_loop, &inbox)?;
+    let mut event_loop = EventLoop::new(server, poll, inbox.clone(), log, store, writers, metrics)?;
     on_started(inbox.clone());
 
     // Last, because threads inherit the affinity.

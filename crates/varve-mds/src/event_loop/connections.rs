@@ -11,50 +11,22 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
 use varve_core::{Destination, Server};
-use varve_net::{Faults, append_frame_with};
+use varve_net::Faults;
 use varve_proto::{MonotonicTime, ServerId};
 
 use super::TlsSocket;
+use super::connection::{Connection, take_frames};
 use super::delay_queue::DelayQueue;
+use super::writers::{SocketWrite, Writers};
 
 /// Bytes read per connection and iteration. They bound how long one sender can delay the others.
 const CLIENT_READ_BYTES: usize = 64 << 10;
 const PEER_READ_BYTES: usize = 512 << 10;
-/// Once this many bytes are encoded for a socket, they are written before more are taken.
-const WRITE_BYTES: usize = 256 << 10;
-
-struct Connection {
-    socket: Box<TlsSocket>,
-    destination: Destination,
-    /// The kernel may hold input. Events are edge-triggered, so only a read clears this.
-    is_readable: bool,
-    /// A short read does not prove that no end of stream follows.
-    is_hung_up: bool,
-    is_input_queued: bool,
-    is_output_blocked: bool,
-    incoming_frames: DelayQueue,
-    outgoing_frames: DelayQueue,
-    _lifetime: Option<oneshot::Sender<()>>,
-}
-
-impl Connection {
-    fn apply_faults(&mut self, faults: &Faults) {
-        self.incoming_frames.set_delay(faults.incoming_delay, self.destination);
-        self.outgoing_frames.set_delay(faults.outgoing_delay, self.destination);
-    }
-
-    fn has_frame(&self) -> bool {
-        self.socket.decoder.has_frame() != Ok(false)
-    }
-
-    fn is_peer(&self) -> bool {
-        matches!(self.destination, Destination::Peer(_))
-    }
-}
 
 /// The queues hold keys of `slots`. A key may be stale, which at worst costs a needless check.
 pub(super) struct Connections {
     registry: Registry,
+    writers: Writers,
     slots: Slab<Connection>,
     keys: FxHashMap<Destination, usize>,
     peer_count: usize,
@@ -71,9 +43,10 @@ pub(super) struct Connections {
 }
 
 impl Connections {
-    pub(super) fn new(registry: Registry) -> Self {
+    pub(super) fn new(registry: Registry, writers: Writers) -> Self {
         Self {
             registry,
+            writers,
             slots: Slab::new(),
             keys: FxHashMap::default(),
             peer_count: 0,
@@ -119,21 +92,11 @@ impl Connections {
         socket: Box<TlsSocket>,
         lifetime: Option<oneshot::Sender<()>>,
     ) {
-        let key = self.slots.insert(Connection {
-            socket,
-            destination,
-            is_readable: true,
-            is_hung_up: false,
-            is_input_queued: false,
-            is_output_blocked: false,
-            incoming_frames: DelayQueue::default(),
-            outgoing_frames: DelayQueue::default(),
-            _lifetime: lifetime,
-        });
+        let key = self.slots.insert(Connection::new(destination, socket, lifetime));
         self.keys.insert(destination, key);
         self.peer_count += usize::from(matches!(destination, Destination::Peer(_)));
         self.queue_input(key);
-        let stream = &mut self.slots[key].socket.stream;
+        let stream = &mut self.slots[key].get_socket().stream;
         let interests = Interest::READABLE | Interest::WRITABLE;
         if let Err(error) = self.registry.register(stream, Token(key), interests) {
             self.close_connection(server, key, &error);
@@ -158,7 +121,8 @@ impl Connections {
             }
             Destination::Client(connection) => {
                 if cause.kind() == ErrorKind::InvalidData {
-                    let address = socket.stream.peer_addr().ok().map(tracing::field::display);
+                    let address = socket.and_then(|socket| socket.stream.peer_addr().ok());
+                    let address = address.map(tracing::field::display);
                     tracing::warn!(address, %cause, "client connection closed");
                 }
                 self.client_input_queue.retain(|&queued| queued != key);
@@ -225,7 +189,10 @@ impl Connections {
     /// Queues the connection if it has input that may be processed.
     fn queue_input(&mut self, key: usize) {
         let Some(connection) = self.slots.get_mut(key) else { return };
-        if connection.is_input_queued || !(connection.is_readable || connection.has_frame()) {
+        if connection.is_input_queued
+            || connection.socket.is_none()
+            || !(connection.is_readable || connection.has_frame())
+        {
             return;
         }
         // Peers are always read: two servers that both wait for output would deadlock.
@@ -252,7 +219,7 @@ impl Connections {
             }
             let limit = if connection.is_peer() { PEER_READ_BYTES } else { CLIENT_READ_BYTES };
             self.system_call_count += 1;
-            match connection.socket.read_once(&mut self.read_buffer[..limit]) {
+            match connection.get_socket().read_once(&mut self.read_buffer[..limit]) {
                 Ok(byte_count) => {
                     connection.is_readable =
                         byte_count == limit || byte_count > 0 && connection.is_hung_up;
@@ -291,7 +258,7 @@ impl Connections {
     }
 
     fn deliver_frames(&mut self, server: &mut Server, key: usize, now: MonotonicTime) {
-        match pass_frames(&mut self.slots[key], server, now) {
+        match self.slots[key].pass_frames(server, now) {
             Ok(()) => self.queue_input(key),
             Err(error) => self.close_connection(server, key, &error),
         }
@@ -303,85 +270,70 @@ impl Connections {
             server.take_ready_destinations(&mut self.destinations);
             self.destinations
                 .sort_by_key(|destination| matches!(destination, Destination::Client(_)));
+            let peer_count =
+                self.destinations.partition_point(|ready| matches!(ready, Destination::Peer(_)));
             let ready_keys = self.destinations.drain(..).filter_map(|ready| self.keys.get(&ready));
             // A blocked socket is queued when it becomes writable.
             self.output_queue.extend(ready_keys.filter(|&&key| !self.slots[key].is_output_blocked));
             if self.output_queue.is_empty() {
                 return;
             }
+            let client_count = self.output_queue.len().saturating_sub(peer_count);
+            let batch_size = self.writers.choose_batch_size(client_count);
             for index in 0..self.output_queue.len() {
                 let key = self.output_queue[index];
-                match self.write_socket(server, key, now) {
+                match self.write_socket(server, key, batch_size, now) {
                     Ok(()) => self.queue_input(key),
                     // Closing a connection can make other destinations ready.
                     Err(error) => self.close_connection(server, key, &error),
                 }
             }
             self.output_queue.clear();
+            self.writers.submit_batch();
         }
     }
 
+    /// Takes a client's socket back from a writer thread.
+    pub(super) fn finish_write(&mut self, server: &mut Server, write: SocketWrite) {
+        let SocketWrite { key, socket, result, .. } = write;
+        let connection = &mut self.slots[key];
+        connection.socket = Some(socket);
+        match result {
+            Ok(is_flushed) => connection.is_output_blocked = !is_flushed,
+            Err(error) => return self.close_connection(server, key, &error),
+        }
+        // A blocked socket may have become writable before it was returned.
+        if std::mem::take(&mut connection.has_deferred_output) || connection.is_output_blocked {
+            self.output_queue.push(key);
+        }
+        if connection.is_readable {
+            self.queue_input(key);
+        }
+    }
+
+    /// With a `batch_size`, a writer thread takes the write if the connection has no other work.
     fn write_socket(
         &mut self,
         server: &mut Server,
         key: usize,
+        batch_size: Option<usize>,
         now: MonotonicTime,
     ) -> io::Result<()> {
         let Some(connection) = self.slots.get_mut(key) else { return Ok(()) };
         let frames = &mut self.write_buffer;
-        let mut has_more_frames = true;
-        connection.is_output_blocked = !connection.socket.flush_output()?;
-        while has_more_frames && !connection.is_output_blocked {
-            frames.clear();
-            while has_more_frames && frames.len() < WRITE_BYTES {
-                append_frame_with(frames, |payload| {
-                    has_more_frames = server.take_frame(connection.destination, payload);
-                });
-            }
-            if connection.outgoing_frames.is_active() && !frames.is_empty() {
-                connection.outgoing_frames.push_frame(now, frames);
-            } else if !frames.is_empty() {
-                connection.socket.queue_output(frames)?;
+        if connection.socket.is_none() {
+            connection.has_deferred_output = true;
+        } else if let Some(batch_size) = batch_size
+            && !(connection.is_peer() || connection.is_input_queued || connection.is_output_blocked)
+        {
+            connection.has_deferred_output = take_frames(server, connection.destination, frames);
+            if let Some(socket) = connection.socket.take_if(|_| !frames.is_empty()) {
                 self.system_call_count += 1;
+                self.writers.add_write((key, socket), frames, batch_size);
             }
-            connection.is_output_blocked = !connection.socket.flush_output()?;
-        }
-        while let Some(frames) = connection.outgoing_frames.pop_due_frame(now) {
-            connection.socket.queue_output(&frames)?;
-            connection.is_output_blocked = !connection.socket.flush_output()?;
+        } else {
+            self.system_call_count += connection.write_frames(server, frames, now)?;
         }
         Ok(())
     }
-}
-
-/// Hands the connection's complete frames to the state machine, for as long as it accepts them.
-fn pass_frames(
-    connection: &mut Connection,
-    server: &mut Server,
-    now: MonotonicTime,
-) -> io::Result<()> {
-    let convert_error = |error| io::Error::new(ErrorKind::InvalidData, error);
-    let decoder = &mut connection.socket.decoder;
-    match connection.destination {
-        Destination::Client(client) => {
-            while server.is_accepting_client_frames()
-                && let Some(frame) = decoder.pop_frame()?
-            {
-                server.handle_client_frame(client, frame).map_err(convert_error)?;
-            }
-        }
-        Destination::Peer(peer) => {
-            while let Some(frame) = decoder.pop_frame()? {
-                if connection.incoming_frames.is_active() {
-                    connection.incoming_frames.push_frame(now, frame);
-                } else {
-                    server.handle_peer_frame(peer, frame).map_err(convert_error)?;
-                }
-            }
-            while let Some(frame) = connection.incoming_frames.pop_due_frame(now) {
-                server.handle_peer_frame(peer, &frame).map_err(convert_error)?;
-            }
-        }
-    }
-    Ok(())
 }

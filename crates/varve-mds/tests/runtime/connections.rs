@@ -8,8 +8,10 @@ use varve_net::{
     ConnectError, Connection, Hello, HelloRefusal, Purpose, Role, ServerIdentity,
     is_peer_handshake, write_bytes,
 };
-use varve_proto::codec::decode_next;
-use varve_proto::{Change, Errno, Node, Query, ServerId, ServerMessage, XattrChange};
+use varve_proto::codec::{decode_next, encode_value};
+use varve_proto::{
+    Change, ClientMessage, Credentials, Errno, Node, Query, ServerId, ServerMessage, XattrChange,
+};
 
 use crate::harness::{Cluster, TIMEOUT, encode_query};
 
@@ -74,6 +76,48 @@ async fn client_that_stops_reading_is_throttled_and_loses_no_reply() {
             reply_count += 1;
         }
     }
+}
+
+/// Many clients have replies at once, so writer threads send them. The replies exceed the sockets'
+/// buffers, and every fourth client disconnects without reading.
+#[tokio::test]
+async fn concurrent_clients_get_each_reply_once_and_in_order() {
+    const QUERY_COUNT: u64 = 400;
+    let cluster = Cluster::start(1).await;
+    let mut owner = cluster.connect_client(0).await;
+    let node = Node::Directory(owner.make_directory(cluster.create_mkdir("directory", &[0])).await);
+    let (name, change) = (b"user.value".to_vec(), XattrChange::Set(vec![7; 20_000]));
+    owner.run_change(Change::ChangeXattr { node, name: name.clone(), change }).await.unwrap();
+
+    let mut connections = Vec::new();
+    for _ in 0..64 {
+        connections.push(cluster.connect_client(0).await.connection);
+    }
+    let encode_request = |tag| {
+        let query = Query::GetXattr { node, name: name.clone() };
+        encode_value(&ClientMessage::Query { tag, credentials: Credentials::default(), query })
+    };
+    for first_tag in (0..QUERY_COUNT).step_by(40) {
+        let frame: Vec<u8> = (first_tag..first_tag + 40).flat_map(encode_request).collect();
+        for connection in &mut connections {
+            connection.write_frame(&frame).await.unwrap();
+        }
+    }
+    for (_, mut connection) in connections.into_iter().enumerate().filter(|it| it.0 % 4 != 0) {
+        let mut expected_tag = 0;
+        while expected_tag < QUERY_COUNT {
+            let frame = timeout(TIMEOUT, connection.read_required_frame()).await;
+            let mut frame = frame.unwrap().unwrap();
+            while !frame.is_empty() {
+                match decode_next(&mut frame).unwrap() {
+                    ServerMessage::Answered { tag, result: Ok(_) } => assert_eq!(tag, expected_tag),
+                    reply => panic!("unexpected reply {reply:?}"),
+                }
+                expected_tag += 1;
+            }
+        }
+    }
+    assert_eq!(owner.look_up(cluster.config.get_root(), "directory").await, Ok(node));
 }
 
 #[tokio::test]

@@ -67,7 +67,11 @@ impl Cluster {
     }
 
     pub(crate) fn start_server(&mut self, index: u8) {
-        let options = ServerOptions { is_fault_injection_enabled: true, ..self.get_options(index) };
+        let options = ServerOptions {
+            is_fault_injection_enabled: true,
+            core_count: 8,
+            ..self.get_options(index)
+        };
         self.servers[usize::from(index)] = Some(ServerHandle::start(options).unwrap());
     }
 
