@@ -15,6 +15,7 @@ use crate::backend::{ClusterArgs, Target};
 use crate::load::{LoadPlan, LoadRun};
 use crate::measurements::Measurements;
 use crate::names::{generate_random_key, generate_seed};
+use crate::operation::Layout;
 use crate::report::{BenchReport, print_report};
 use crate::threads::choose_thread_count;
 use crate::workloads::{
@@ -45,6 +46,10 @@ enum BenchCommand {
         /// Stats of old files from `populate` per change
         #[arg(long, value_name = "N", default_value = "0", value_parser = parse_ratio)]
         old_reads_per_update: f64,
+        /// Stripes of the 32 busiest projects' directories, if this run makes them [default: one
+        /// per server, at most 16]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(i16).range(1..))]
+        project_stripe_count: Option<i16>,
     },
     /// Make directories that are striped over all servers, at most 16
     StripedMkdir,
@@ -178,10 +183,19 @@ fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Resu
     };
     ensure!(files != Some(0), "--files must be at least 1");
     match *command {
-        BenchCommand::Climate { old_reads_per_update } => {
+        BenchCommand::Climate { old_reads_per_update, project_stripe_count } => {
             let has_old_reads = old_reads_per_update > 0.0;
             let populations = if has_old_reads { find_populations(&plan.target)? } else { vec![] };
-            let climate = Climate::new(options.reads_per_update, old_reads_per_update, populations);
+            let mut climate =
+                Climate::new(options.reads_per_update, old_reads_per_update, populations);
+            if let Some(stripe_count) = project_stripe_count {
+                let server_count = plan.target.get_server_count();
+                ensure!(
+                    plan.target.is_mounted() || stripe_count as usize <= server_count,
+                    "--project-stripe-count {stripe_count} exceeds the {server_count} metadata servers"
+                );
+                climate.project_layout = Layout::StripeCount(stripe_count);
+            }
             LoadRun::start_run(plan, climate)
         }
         BenchCommand::StripedMkdir => start_insertion(plan, InsertionKind::StripedMkdir),

@@ -57,6 +57,19 @@ fn every_workload_gets_correct_answers_and_leaves_a_clean_namespace() {
 }
 
 #[test]
+fn project_stripe_count_applies_to_the_32_busiest_projects() {
+    let cluster = TestCluster::start(PROGRAM, 3, 0);
+    let options = "--processes 32 --clients 4 --warm-up 0 --duration 0.2";
+    run_bench(&cluster, &format!("climate --project-stripe-count 2 {options}"));
+    let projects = cluster.run_successfully(["ls", "/index"]);
+    let get_stripe_count = |project: &str| {
+        let layout = cluster.run_command(["layout", &format!("/index/{project}"), "--json"]);
+        layout.expect_json()["servers"].as_array().unwrap().len()
+    };
+    assert_eq!(projects.lines().filter(|project| get_stripe_count(project) == 2).count(), 32);
+}
+
+#[test]
 fn climate_survives_the_crash_of_one_server_and_of_all() {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
     let mut command = cluster.create_command();

@@ -20,9 +20,10 @@ const MAX_LEAD_IN_COUNT: u32 = 86;
 const PURGE_MARGIN: Nanoseconds = SECOND;
 const RUN_LAYOUT: Layout = Layout::ParentDefault(-1);
 
-#[derive(Default)]
 pub(crate) struct Climate {
     projects: Projects,
+    /// Of the busiest projects' directories.
+    pub(crate) project_layout: Layout,
     reads_per_update: f64,
     old_reads_per_update: f64,
     populations: Vec<Population>,
@@ -35,13 +36,14 @@ impl Climate {
         old_reads_per_update: f64,
         populations: Vec<Population>,
     ) -> Self {
-        Self { reads_per_update, old_reads_per_update, populations, ..Self::default() }
+        let (projects, project_layout) = (Projects::default(), Layout::STRIPED);
+        Self { projects, project_layout, reads_per_update, old_reads_per_update, populations }
     }
 }
 
 impl Workload for Climate {
     async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
-        self.projects.make_directories(process).await?;
+        self.projects.make_directories(process, self.project_layout).await?;
         let period = 1.0 + self.reads_per_update + self.old_reads_per_update;
         let mut runner = JobRunner {
             read_lead_in_count: process.random.u32(..(4.0 * period) as u32),
@@ -345,7 +347,7 @@ pub(crate) struct JobStart {
 
 impl Workload for JobStart {
     async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
-        self.projects.make_directories(process).await?;
+        self.projects.make_directories(process, Layout::STRIPED).await?;
         let path = self.projects.choose_project(&mut process.random).scratch.join_name(process.key);
         process.start_load().await?;
         process.count_job();

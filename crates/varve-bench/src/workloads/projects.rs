@@ -56,7 +56,11 @@ impl Projects {
     }
 
     /// Makes the directories that do not exist yet. All processes call it.
-    pub(super) async fn make_directories(&self, process: &mut Process) -> Result<(), Interruption> {
+    pub(super) async fn make_directories(
+        &self,
+        process: &mut Process,
+        busy_layout: Layout,
+    ) -> Result<(), Interruption> {
         if process.index == 0 {
             for parent in PARENTS {
                 process.make_shared_directory(parent.as_bytes(), Layout::STRIPED, 1).await?;
@@ -65,8 +69,7 @@ impl Projects {
         process.synchronize_processes().await;
         for index in (process.index..PROJECT_COUNT).step_by(process.get_plan().process_count) {
             let project = &self.projects[index];
-            let layout =
-                if index < STRIPED_PROJECT_COUNT { Layout::STRIPED } else { Layout::SINGLE };
+            let layout = if index < STRIPED_PROJECT_COUNT { busy_layout } else { Layout::SINGLE };
             process.make_shared_directory(&project.scratch, layout, -1).await?;
             process.make_shared_directory(&project.archive, layout, 1).await?;
             process.make_shared_directory(&project.index, layout, 1).await?;
