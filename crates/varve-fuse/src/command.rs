@@ -138,10 +138,12 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     // Requests borrow the runtime, the mount and the dispatcher for the life of the process.
     let runtime = &*Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
     let _runtime_context = runtime.enter();
-    let mount = &*Box::leak(Box::new(Mount::new(runtime.block_on(connect_client(args))?)));
+    let client = runtime.block_on(connect_client(args))?;
+    let config = create_session_config(args)?;
+    let mount = Mount::new(client, args.mount_point.canonicalize()?, config.acl == SessionACL::All);
+    let mount = &*Box::leak(Box::new(mount));
     let dispatcher = &*Box::leak(Box::new(Dispatcher::new(runtime)));
 
-    let config = create_session_config(args)?;
     let mut session = Session::new(Adapter { mount, dispatcher }, &args.mount_point, &config)?;
     let event_loop = EventLoop::new(runtime, session.as_fd().try_clone_to_owned()?)?;
     let event_loop = dispatcher.event_loop.get_or_init(|| event_loop);

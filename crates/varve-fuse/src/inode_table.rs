@@ -6,6 +6,9 @@
 //! lock is held, even by the caller itself. `stat` and listings always show the inode number.
 
 use std::collections::hash_map::Entry;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
@@ -25,6 +28,14 @@ struct CachedInode {
     position: Option<Position>,
     /// Entry replies that the kernel has not yet forgotten.
     lookup_count: u64,
+    /// The name in the latest entry reply for a directory in this one.
+    latest_subdirectory: Option<Name>,
+}
+
+impl CachedInode {
+    fn new(node: Node, position: Option<Position>, lookup_count: u64) -> Self {
+        Self { node, position, lookup_count, latest_subdirectory: None }
+    }
 }
 
 /// A regular file's handle is its inode number, so regular files take no memory here. The kernel
@@ -39,7 +50,7 @@ pub(crate) struct InodeTable {
 impl InodeTable {
     pub(crate) fn new(root: DirectoryHandle) -> Self {
         // The kernel holds the root until the mount ends.
-        let root = CachedInode { node: Node::Directory(root), position: None, lookup_count: 1 };
+        let root = CachedInode::new(Node::Directory(root), None, 1);
         Self {
             inodes: FxHashMap::from_iter([(INodeNo::ROOT, root)]),
             directories: FxHashMap::default(),
@@ -68,10 +79,13 @@ impl InodeTable {
                         self.directories.insert(position.clone(), number);
                     }
                 }
+                if let Some(parent) = self.inodes.get_mut(&position.0) {
+                    parent.latest_subdirectory = Some(position.1.clone());
+                }
                 Some(position)
             }
         };
-        let inode = CachedInode { node, position, lookup_count: 0 };
+        let inode = CachedInode::new(node, position, 0);
         self.inodes.entry(number).or_insert(inode).lookup_count += 1;
         number
     }
@@ -106,6 +120,26 @@ impl InodeTable {
     pub(crate) fn get_node(&self, number: INodeNo) -> Node {
         let regular_file = FileHandle { inode: InodeId(number.0), kind: FileKind::Regular };
         self.inodes.get(&number).map_or(Node::File(regular_file), |inode| inode.node)
+    }
+
+    /// Returns whether the kernel may have a directory at `position`.
+    pub(crate) fn has_directory(&self, position: &Position) -> bool {
+        self.directories.contains_key(position)
+    }
+
+    /// Returns a name that recently was a subdirectory of the directory at `position`.
+    pub(crate) fn get_latest_subdirectory(&self, position: &Position) -> Option<Name> {
+        self.inodes.get(self.directories.get(position)?)?.latest_subdirectory.clone()
+    }
+
+    /// Returns the kernel's path from the root to `position`, unless it is too long for a path.
+    pub(crate) fn get_relative_path(&self, position: &Position) -> Option<PathBuf> {
+        let ancestors = std::iter::successors(Some(position), |(parent, _)| {
+            self.inodes.get(parent)?.position.as_ref()
+        });
+        let ancestors: Vec<_> = ancestors.take(libc::PATH_MAX as usize / 2).collect();
+        let names = ancestors.iter().rev().map(|(_, name)| OsStr::from_bytes(name.as_bytes()));
+        (ancestors.last()?.0 == INodeNo::ROOT).then(|| names.collect())
     }
 
     /// Returns the inode number for the `..` entry of a listing.

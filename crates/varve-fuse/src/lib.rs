@@ -21,6 +21,7 @@ mod recent_lookup;
 mod rename_race;
 mod reply;
 mod system_call;
+mod watch_access;
 mod xattr;
 
 pub use command::{MountArgs, run_mount};

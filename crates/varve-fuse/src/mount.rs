@@ -1,5 +1,6 @@
 //! The state of one mount.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -14,12 +15,18 @@ use crate::directory::OpenDirectory;
 use crate::file::OpenFile;
 use crate::inode_table::InodeTable;
 use crate::recent_lookup::{RecentLookups, ThreadLookups};
+use crate::watch_access::RefusedOpens;
 
 /// What all requests share. Its operations are in the modules named after their subject.
 pub(crate) struct Mount {
     pub(crate) client: Client,
+    /// Absolute, without symbolic links.
+    pub(crate) mount_point: PathBuf,
+    /// Whether the mount serves all users.
+    pub(crate) is_shared: bool,
     pub(crate) inodes: Mutex<InodeTable>,
     pub(crate) recent_lookups: Mutex<RecentLookups>,
+    pub(crate) refused_opens: Mutex<RefusedOpens>,
     pub(crate) files: HandleTable<OpenFile>,
     /// For each file that has them, the count of handles that use the page cache.
     pub(crate) cached_handle_counts: Mutex<FxHashMap<InodeId, usize>>,
@@ -31,11 +38,14 @@ pub(crate) struct Mount {
 }
 
 impl Mount {
-    pub(crate) fn new(client: Client) -> Self {
+    pub(crate) fn new(client: Client, mount_point: PathBuf, is_shared: bool) -> Self {
         Self {
             inodes: Mutex::new(InodeTable::new(client.get_root())),
             client,
+            mount_point,
+            is_shared,
             recent_lookups: Mutex::default(),
+            refused_opens: Mutex::default(),
             files: HandleTable::new(),
             cached_handle_counts: Mutex::default(),
             directories: HandleTable::new(),

@@ -222,6 +222,8 @@ impl Mount {
         caller: Caller,
         location: Location,
     ) -> Result<(), Error> {
+        let position = (location.parent, location.name.clone()?);
+        self.refused_opens.lock().check_removal(caller.thread_id, &position)?;
         let (parent, name) = self.resolve_location(location)?;
         self.create_client(caller)?.rmdir_at(parent, name).await.map(drop)
     }
@@ -235,6 +237,7 @@ impl Mount {
     ) -> Result<(), Error> {
         let source_position = (source.parent, source.name.clone()?);
         let target_position = (target.parent, target.name.clone()?);
+        self.refused_opens.lock().check_removal(caller.thread_id, &target_position)?;
         let (source, target) = (self.resolve_location(source)?, self.resolve_location(target)?);
         self.create_client(caller)?.rename_at(source, target, no_replace).await?;
         self.inodes.lock().move_entry(&source_position, target_position);

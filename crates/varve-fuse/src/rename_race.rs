@@ -3,7 +3,6 @@
 //! Either answer is wrong if another node moved the source between the two lookups.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
@@ -14,14 +13,7 @@ use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::mount::Mount;
 use crate::recent_lookup::{RecentLookup, ThreadLookups};
-use crate::system_call::{RenameArguments, SystemCall, read_system_call};
-
-fn read_path(memory: &File, address: u64) -> Option<Vec<u8>> {
-    let mut path = vec![0; libc::PATH_MAX as usize];
-    let byte_count = memory.read_at(&mut path, address).ok()?;
-    path.truncate(path[..byte_count].iter().position(|&byte| byte == 0)?);
-    Some(path)
-}
+use crate::system_call::{RenameArguments, SystemCall, read_path, read_system_call};
 
 fn has_last_component(path: &[u8], lookup: &RecentLookup) -> bool {
     path.rsplit(|&byte| byte == b'/').find(|name| !name.is_empty()) == Some(lookup.name.as_bytes())

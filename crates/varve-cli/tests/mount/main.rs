@@ -8,3 +8,4 @@ mod fixture;
 mod locks;
 mod permissions;
 mod real_clients;
+mod watches;

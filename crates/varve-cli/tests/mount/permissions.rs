@@ -7,14 +7,14 @@ use varve_cluster::testing::require_root;
 use crate::fixture::MountedCluster;
 
 const MEMBER: &str = "setpriv --reuid 1001 --regid 1001 --groups 7,500";
-const NON_MEMBER: &str = "setpriv --reuid 1002 --regid 1002 --clear-groups";
+pub(crate) const NON_MEMBER: &str = "setpriv --reuid 1002 --regid 1002 --clear-groups";
 
-fn start_shared_mounts() -> Option<MountedCluster> {
+pub(crate) fn start_shared_mounts() -> Option<MountedCluster> {
     require_root().then(MountedCluster::start)?
 }
 
 #[track_caller]
-fn expect_denial(mounts: &MountedCluster, user: &str, script: &str, message: &str) {
+pub(crate) fn expect_denial(mounts: &MountedCluster, user: &str, script: &str, message: &str) {
     let script = format!("{user} bash -c '{script}'");
     let output = CommandOutput::capture(&mut mounts.create_script(&script));
     assert!(output.exit_code != Some(0) && output.stderr.contains(message), "{output:#?}");
