@@ -42,13 +42,45 @@ restarts with all its names. `best_efforts_recovery` was rejected: after any oth
 | Access mode 3 does not panic | Holds (source): it counts as read-only |
 | Placeholder attributes cannot shrink an open file and drop its dirty pages | Holds: the open file's size is overlaid on them |
 | **A direct write drops other handles' pages** | Not on every kernel. The mount did so itself for writes, but **not for appends**, so `tail -f` could read zeros. Fixed; Linux 7.3, the only kernel that was run, is not known to show it |
-| **Every access to a directory causes a request** | **False for `inotify`** (run): user 65534 could watch root's directory of mode 0700 |
+| **Every access to a directory causes a request** | **False for `inotify`** (run): user 65534 could watch root's directory of mode 0700. The lookup now refuses it; see below |
+| A refused lookup affects only its caller | Holds on Linux 7.3 (run). **False on older kernels** (source of `fuse_dentry_revalidate`): `EACCES` drops the entry, which fails `getcwd` in it and detaches mounts below it. Refused watches avoid that; a lookup that a server refuses does not |
+| `/proc/TID/syscall` shows the current call | **False for an `io_uring` worker** (run): it shows the call that created it, with a program counter of 0. A 32-bit `mount` has the number of `access` (reasoned). Both now count as unknown |
 | The kernel applies `fs.protected_symlinks` | False (reasoned): it never sees a directory's real mode |
 | `sync` reaches the mount | False (reasoned): the kernel sends `FUSE_SYNCFS` only to virtiofs and block-based mounts |
 
-The `inotify` gap is open. `default_permissions` closes it, but reads every stripe of every path component, which breaks
-failure isolation. A check in the lookup, as for FIFOs, needs each directory's own mode, which a lease does not carry,
-and a descriptor from `O_PATH` would avoid it.
+### Watches
+
+`default_permissions` would close the `inotify` gap, but reads every stripe of every path component, which breaks
+failure isolation. `watch_access.rs` checks in the lookup instead, and stops at the first step that decides:
+
+1. The lease on the directory's latest subdirectory carries the directory's own mode. If that grants read, pass.
+2. Read the system call. Pass if it gives no handle, or one that a later request checks. Ordinary calls end here.
+3. Ask the directory's home server. If that is unreachable, a lookup in another stripe proves search permission, so
+   `O_PATH` below a striped directory needs no more servers than before. `O_PATH` of a directory whose servers are all
+   unreachable, and a watch on or below it, now give `EAGAIN`.
+
+What went wrong on the way:
+
+- `mv dir private` in coreutils 9.1 takes a failed `O_PATH | O_DIRECTORY` open to mean "not a directory" and renames
+  onto it (run, with strace), which would replace an empty one. The mount remembers the last 256 such failures.
+- The first rule for `ENOMEM` was "a `chdir` ever entered it". `mkdir -p` does that, so most refusals had the wrong
+  error. A refusal now scans `/proc` for working directories and reads the mount table of the mount's own namespace.
+- A directory that another file system covers is still checked by its own mode.
+
+A search-only directory cannot be closed: `chdir` into it is legal, and a watch on `.` then makes no request at all.
+Refusing its plain path only gives ordinary programs the local result.
+
+`fs.protected_symlinks` was left out. The kernel applies it to the last component only, and a `READLINK` does not say
+which one it is. The path in the caller's memory does not tell either once one link leads to another.
+
+A `stat` at depth 6 by a user who owns none of the five directories, as the median in microseconds of 5,000 calls. The
+old and the new mount alternated every 50 calls, in three runs, on cores that builds also used:
+
+| Mode of the directories | Before | After | Added reads of `/proc` |
+|---|---|---|---|
+| 0755 | 294, 241, 326 | 313, 258, 331 | 1, for the directory without a subdirectory |
+| 0750, through a supplementary group | 489, 524, 410 | 508, 577, 432 | 1 |
+| 0711 | 243, 273, 393 | 309, 345, 456 | 5 |
 
 ## rustls 0.23
 
