@@ -102,7 +102,11 @@ fn draw_timeouts(settings: &mut Settings, round_trip: Duration, random: &mut Rng
         decision_timeout,
         retry_interval: decision_timeout / random.draw_from(&[2, 10]),
         window_size: random.draw_from(&[1, 4, 16_384, 16_384]),
+        ..EngineSettings::default()
     };
+    if settings.engine.window_size == 4 {
+        settings.engine.recovery_message_count = 8;
+    }
     settings.peer_timeout = settings.heartbeat_interval * random.draw_from(&[2, 6]);
     settings.start_timeout = random.draw_duration(round_trip, MILLISECOND * 250);
     settings.request_timeout = random.draw_duration(MILLISECOND * 200, MILLISECOND * 2000);

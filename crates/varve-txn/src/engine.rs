@@ -23,6 +23,9 @@ pub struct EngineSettings {
     pub retry_interval: Duration,
     /// Transactions of this coordinator that wait for one peer's vote or confirmation.
     pub window_size: u32,
+    /// Messages per tick that start or repeat recovery. Without a bound, a backlog that exceeds
+    /// `decision_timeout` makes more work than it gets done, and never ends.
+    pub recovery_message_count: usize,
 }
 
 impl Default for EngineSettings {
@@ -32,6 +35,7 @@ impl Default for EngineSettings {
             decision_timeout: Duration::from_secs(1),
             retry_interval: Duration::from_millis(100),
             window_size: 16_384,
+            recovery_message_count: 8192,
         }
     }
 }
@@ -117,6 +121,8 @@ pub struct Engine<P> {
     pub(crate) announcer: Announcer,
     pub(crate) decisions: VecDeque<Decision<P>>,
     next_tick: MonotonicTime,
+    /// What is left of `recovery_message_count` until the next tick.
+    recovery_budget: usize,
 }
 
 impl<P> Engine<P> {
@@ -128,6 +134,7 @@ impl<P> Engine<P> {
         Self {
             server,
             incarnation: 0,
+            recovery_budget: settings.recovery_message_count,
             settings,
             now: MonotonicTime::default(),
             random: fastrand::Rng::with_seed(0),
@@ -316,11 +323,13 @@ impl<P> Engine<P> {
         if self.iterate_transactions().next().is_some() || self.announcer.has_work() {
             self.schedule_tick();
         }
+        self.recovery_budget = self.settings.recovery_message_count;
         let now = self.now;
         self.advance_transactions(effects, |_, transaction| transaction.deadline <= now);
     }
 
     /// Recovers the selected undecided transactions and resends the outcomes of decided ones.
+    /// Those beyond the budget become overdue, and later ticks take the most overdue first.
     fn advance_transactions(
         &mut self,
         effects: &mut impl Effects,
@@ -331,11 +340,23 @@ impl<P> Engine<P> {
                 || !(transaction.awaited & self.reachable).is_empty();
             has_work && is_selected(id, transaction)
         });
-        let mut ids: Vec<_> = selected.map(|(id, _)| id).collect();
-        ids.sort_unstable();
-        for id in ids {
-            let (deadline, reachable) = (self.now + self.settings.decision_timeout, self.reachable);
+        let (now, reachable) = (self.now, self.reachable);
+        let mut queue: Vec<_> =
+            selected.map(|(id, transaction)| (transaction.deadline.min(now), id)).collect();
+        queue.sort_unstable();
+        for (due_time, id) in queue {
+            let (deadline, budget) = (now + self.settings.decision_timeout, self.recovery_budget);
             let transaction = self.get_or_create_transaction(id);
+            if budget == 0 {
+                record_mark("recovery_postponed");
+                transaction.deadline = due_time;
+                self.schedule_tick();
+                continue;
+            }
+            let recipients = match &transaction.phase {
+                Phase::Prepared { header, .. } => header.get_queried_servers(),
+                _ => transaction.awaited,
+            };
             if let Phase::Decided(outcome) = transaction.phase {
                 record_mark("outcome_resent");
                 transaction.deadline = deadline;
@@ -344,6 +365,7 @@ impl<P> Engine<P> {
             } else {
                 self.continue_recovery(id, effects);
             }
+            self.recovery_budget = budget.saturating_sub((recipients & reachable).len());
         }
     }
 

@@ -296,6 +296,42 @@ mod tests {
         engine
     }
 
+    /// The sequence number in each query, once per recipient.
+    struct Queries(Vec<u64>);
+
+    impl Effects for Queries {
+        fn append_engine_record(&mut self, _: EngineRecord) {}
+
+        fn send_engine_message(&mut self, servers: ServerSet, message: EngineMessage, _: Release) {
+            if let EngineMessage::Query { id, .. } = message {
+                self.0.extend(servers.iter().map(|_| id.sequence));
+            }
+        }
+    }
+
+    /// No query is answered, so every transaction is overdue again at every tick.
+    #[test]
+    fn backlog_is_recovered_at_a_bounded_rate_and_in_turn() {
+        let settings = EngineSettings { recovery_message_count: 30, ..EngineSettings::default() };
+        let mut engine = Engine::new(ServerId(2), settings);
+        engine.reachable = ServerSet::from_count(3);
+        for sequence in 0..100 {
+            let id = TransactionId { sequence, ..ID };
+            engine
+                .restore_prepared(Header { id, participants: engine.reachable, witness: None }, ());
+        }
+        let mut queries = Queries(Vec::new());
+        for tick_count in 1..=10 {
+            engine.set_time(MonotonicTime::default() + Duration::from_secs(10 * tick_count));
+            engine.handle_tick(&mut queries);
+            engine.handle_peer_down(ServerId(1), &mut queries);
+            engine.handle_peer_up(ServerId(1), &mut queries);
+            assert_eq!(queries.0.len() as u64, 30 * tick_count);
+        }
+        queries.0.dedup();
+        assert_eq!(queries.0, Vec::from_iter(0..100));
+    }
+
     #[test]
     fn proposer_does_not_defer_to_a_lower_ballot() {
         let mut engine = start_late_ballot();

@@ -31,6 +31,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "old_disk_refused",
     "outcome_reported",
     "outcome_resent",
+    "recovery_postponed",
     "participant_ballot",
     "participant_promised",
     "quorum_without_choice",
