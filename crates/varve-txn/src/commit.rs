@@ -26,10 +26,10 @@ impl<P> Engine<P> {
     #[inline]
     pub fn create_header(&self, participants: ServerSet) -> Result<Header, ServerId> {
         let id = self.get_next_id();
+        let window_share = self.settings.total_window_size / self.reachable.len() as u32;
+        let window_size = self.settings.window_size.min(window_share);
         for peer in (participants - self.server.into()).iter() {
-            if !self.reachable.contains(peer)
-                || self.window_usage[peer.to_index()] >= self.settings.window_size
-            {
+            if !self.reachable.contains(peer) || self.window_usage[peer.to_index()] >= window_size {
                 return Err(peer);
             }
         }
@@ -216,5 +216,24 @@ impl<P> Engine<P> {
             transactions.remove(&sequence);
             self.announcer.mark_settled(sequence);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::EngineSettings;
+
+    #[test]
+    fn window_is_an_equal_share_of_the_total() {
+        let count_admitted = |server_count| {
+            let mut engine = Engine::new(ServerId(0), EngineSettings::default());
+            engine.reachable = ServerSet::from_count(server_count);
+            while let Ok(header) = engine.create_header(ServerSet::from_count(2)) {
+                engine.restore_prepared(header, ());
+            }
+            engine.get_window_usage()[1]
+        };
+        assert_eq!([2, 16, 64].map(count_admitted), [16_384, 4096, 1024]);
     }
 }

@@ -23,6 +23,9 @@ pub struct EngineSettings {
     pub retry_interval: Duration,
     /// Transactions of this coordinator that wait for one peer's vote or confirmation.
     pub window_size: u32,
+    /// Bound on all coordinators' windows for one peer together, each taking an equal share. The
+    /// peer must get through them within about `decision_timeout`.
+    pub total_window_size: u32,
     /// Messages per tick that start or repeat recovery. Without a bound, a backlog that exceeds
     /// `decision_timeout` makes more work than it gets done, and never ends.
     pub recovery_message_count: usize,
@@ -35,6 +38,7 @@ impl Default for EngineSettings {
             decision_timeout: Duration::from_secs(1),
             retry_interval: Duration::from_millis(100),
             window_size: 16_384,
+            total_window_size: 65_536,
             recovery_message_count: 8192,
         }
     }
