@@ -18,6 +18,8 @@ const RETAINED_RUN_COUNT: usize = 2;
 const MAX_LEAD_IN_COUNT: u32 = 86;
 /// From the timeout of a job's background operation to the purge of its run.
 const PURGE_MARGIN: Nanoseconds = SECOND;
+/// Set-up ends with its longest job, and one of 1,000 results would take a minute on a slow network.
+const MAX_SET_UP_RESULT_COUNT: usize = 100;
 const RUN_LAYOUT: Layout = Layout::ParentDefault(-1);
 
 pub(crate) struct Climate {
@@ -140,10 +142,12 @@ impl<'a> JobRunner<'a> {
             // Boxed, because it is rare and would enlarge the future of every process.
             Box::pin(self.purge_abandoned_run(&job)).await?;
         }
+        let is_set_up = job_index < RETAINED_RUN_COUNT as u64;
+        let max_result_count = if is_set_up { MAX_SET_UP_RESULT_COUNT } else { usize::MAX };
         let run = Run {
             project: self.climate.projects.choose_project(&mut self.process.random),
             key: derive_key(self.process.key, job_index),
-            result_count: choose_result_count(&mut self.process.random),
+            result_count: choose_result_count(&mut self.process.random).min(max_result_count),
             is_archived: false,
         };
         let inodes = Vec::with_capacity(run.result_count);
