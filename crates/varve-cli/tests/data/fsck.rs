@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use varve_client::OpenOptions;
+use varve_client::{Error, OpenOptions};
 use varve_cluster::testing::TestCluster;
 use varve_proto::{InodeId, LayoutRequest};
 
@@ -111,6 +111,22 @@ async fn fsck_is_clean_while_files_are_written_truncated_and_reclaimed() {
     writer.await.unwrap();
 }
 
+/// Copies the directory of data server 0.
+fn save_data_disk(cluster: &TestCluster) {
+    let paths =
+        [cluster.get_server_directory(get_data_server(0)), cluster.get_scratch_path("copy")];
+    assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+}
+
+/// Restarts data server 0 on the copy from [`save_data_disk`].
+fn restore_data_disk(cluster: &TestCluster) {
+    let directory = cluster.get_server_directory(get_data_server(0));
+    cluster.kill_server(get_data_server(0)).unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(cluster.get_scratch_path("copy"), directory).unwrap();
+    cluster.start_all().unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     let (cluster, server) = (start_cluster(1), get_data_server(0));
@@ -118,10 +134,7 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     for path in ["/intact", "/small", "/large", "/restarted", "/cut"] {
         write_file(&client, path, &generate_bytes(1, 2 * MIB)).await.unwrap();
     }
-    let (directory, copy) =
-        (cluster.get_server_directory(server), cluster.get_scratch_path("copy"));
-    let status = std::process::Command::new("cp").arg("-a").args([&directory, &copy]).status();
-    assert!(status.unwrap().success());
+    save_data_disk(&cluster);
     let overwrite_file = async |path, length| {
         let file = client.open(path, OpenOptions::WRITE).await?;
         file.write_at(0, &generate_bytes(2, length)).await?;
@@ -139,10 +152,7 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     wait_until("the cuts are confirmed", async || get_data().await.unwrap().confirmed_epoch == 2)
         .await;
 
-    cluster.kill_server(server).unwrap();
-    fs::remove_dir_all(&directory).unwrap();
-    fs::rename(copy, directory).unwrap();
-    cluster.start_all().unwrap();
+    restore_data_disk(&cluster);
     // The journal passes the positions of the lost writes again.
     overwrite_file("/intact", 100_000).await.unwrap();
     cluster.kill_server(server).unwrap();
@@ -156,5 +166,50 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     assert_eq!(read_file(&client, "/intact").await.unwrap().len(), 2 * MIB);
     let expected_faults =
         ["lost_data /large", "lost_data /restarted", "lost_data /small", "wrong_object_epoch -"];
+    assert_eq!(list_faults(&cluster, &[]), expected_faults);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_copy_of_a_data_disk_refuses_files_that_were_open_before_the_lost_change() {
+    let cluster = create_cluster(1);
+    // With the default term, no hold lapses, so nothing else makes a client reread an inode.
+    let mut config = cluster.load_config().unwrap();
+    config.hold_term_seconds = None;
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
+    let (writer, connected_client) =
+        (connect_client(&cluster).await, connect_client(&cluster).await);
+    let mut files = Vec::new();
+    for path in ["/intact", "/read", "/written", "/first-connection"] {
+        write_file(&writer, path, b"old bytes").await.unwrap();
+        let is_connected = path != "/first-connection";
+        let client = if is_connected { connected_client.clone() } else { create_client(&cluster) };
+        files.push(client.open(path, OpenOptions::READ_WRITE).await.unwrap());
+    }
+    let [intact, read, written, first_connection] = files.try_into().unwrap();
+    save_data_disk(&cluster);
+    for path in ["/read", "/written", "/first-connection"] {
+        let file = writer.open(path, OpenOptions::WRITE).await.unwrap();
+        file.write_at(0, b"new").await.unwrap();
+        file.close().await.unwrap();
+    }
+    restore_data_disk(&cluster);
+    // The journal passes the positions of the lost writes again.
+    intact.write_at(9, &generate_bytes(1, 100_000)).await.unwrap();
+    intact.sync().await.unwrap();
+
+    written.write_at(9, b"!").await.unwrap();
+    let results = [
+        written.sync().await.map(|()| Vec::new()),
+        read_file(&create_client(&cluster), "/written").await,
+        read.read_at(0, 9).await.map(Vec::from),
+        first_connection.read_at(0, 9).await.map(Vec::from),
+    ];
+    let is_refused = |result: &Result<_, Error>| {
+        result.as_ref().is_err_and(|error| error.to_string().contains("an old copy"))
+    };
+    assert!(results.iter().all(is_refused), "{results:?}");
+    assert_eq!(intact.read_at(0, 9).await.unwrap(), b"old bytes"[..]);
+    let expected_faults = ["lost_data /first-connection", "lost_data /read", "lost_data /written"];
     assert_eq!(list_faults(&cluster, &[]), expected_faults);
 }

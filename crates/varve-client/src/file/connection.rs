@@ -1,8 +1,8 @@
 //! One connection to a data server.
 
 use std::io;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -36,6 +36,8 @@ pub(super) struct DataConnection {
     frames: mpsc::UnboundedSender<BulkFrame>,
     requests: Mutex<Requests>,
     status: Mutex<DataServerStatus>,
+    /// When the first status arrived, and the server's uptime in it.
+    first_uptime: OnceLock<(Instant, Duration)>,
 }
 
 impl DataConnection {
@@ -45,8 +47,12 @@ impl DataConnection {
         silence_timeout: Duration,
     ) -> (Arc<Self>, impl Future<Output = io::Error>) {
         let (frames, frame_receiver) = mpsc::unbounded_channel();
-        let connection =
-            Arc::new(Self { frames, requests: Mutex::default(), status: Mutex::default() });
+        let connection = Arc::new(Self {
+            frames,
+            requests: Mutex::default(),
+            status: Mutex::default(),
+            first_uptime: OnceLock::new(),
+        });
         let own = connection.clone();
         let transfer_frames = async move {
             let (reader, writer) = tokio::io::split(stream);
@@ -63,6 +69,13 @@ impl DataConnection {
     /// Returns the latest status that the server has sent. Heartbeats keep it recent.
     pub(super) fn get_status(&self) -> DataServerStatus {
         *self.status.lock()
+    }
+
+    /// Returns a lower bound on the time since the server started, with a margin for its clock rate.
+    pub(super) fn get_min_uptime(&self) -> Duration {
+        let extend_uptime =
+            |(time, uptime): &(Instant, Duration)| *uptime / 10 * 9 + time.elapsed();
+        self.first_uptime.get().map_or(Duration::ZERO, extend_uptime)
     }
 
     /// Fails all present and later requests.
@@ -112,6 +125,8 @@ impl DataConnection {
             })??;
             if let Ok(DataOutput::Status(status)) = reply {
                 *self.status.lock() = status;
+                let uptime = Duration::from_millis(status.uptime_milliseconds);
+                self.first_uptime.get_or_init(|| (Instant::now(), uptime));
             }
             if let Some(sender) = self.requests.lock().reply_senders.remove(&tag) {
                 let _ = sender.send((reply, payload));

@@ -16,7 +16,7 @@ use varve_proto::{
 
 use super::buffer::{ObjectWrite, WriteBuffer};
 use super::connection::{DataConnection, RequestFailure};
-use super::open_file::{OpenFile, State, locate_object};
+use super::open_file::{OpenFile, State};
 use super::pool::{convert_refusal, sleep_until_deadline};
 use crate::{Cause, Client, Error};
 
@@ -215,7 +215,7 @@ impl OpenFile {
             return self.refresh_state(writer).await.map(drop);
         }
         let epoch = data.epoch;
-        if !self.write_stripes(&batch, &data, synced_stripes).await? {
+        if !self.write_stripes(writer, &batch, &data, synced_stripes).await? {
             return self.refresh_epoch(writer, epoch).await;
         }
         let change = DataChange::CommitSize {
@@ -252,6 +252,7 @@ impl OpenFile {
     /// Makes `batch` durable on its data servers. Returns false if `data.epoch` is old.
     async fn write_stripes(
         &self,
+        writer: &Client,
         batch: &WriteBuffer,
         data: &DataState,
         synced_stripes: &mut SyncedStripes,
@@ -264,14 +265,14 @@ impl OpenFile {
             !writes.is_empty() && synced_stripes.versions.get_version(*index).is_none()
         });
         let write_stripe = |(index, writes): (usize, Vec<ObjectWrite>)| async move {
-            let (server, object) = locate_object(self.inode, data, index);
-            let exchange = |connection| write_object(connection, &object, &writes);
-            (index, server, self.service.pool.run_exchange(server, None, exchange).await)
+            let exchange = |connection, object| write_object(connection, object, &writes);
+            (index, self.run_object_exchange(writer, data, index, None, exchange).await)
         };
         // No write is left running, or it could overwrite a later one.
         let results = join_all(stripes.map(write_stripe).collect::<Vec<_>>()).await;
         let mut outcome = Ok(true);
-        for (index, server, result) in results {
+        for (index, result) in results {
+            let server = data.layout.stripes[index].server;
             match result {
                 Ok(Ok(version)) => synced_stripes.versions.raise_version(index, version),
                 Ok(Err(DataRefusal::StaleEpoch { .. })) => outcome = outcome.map(|_| false),
@@ -294,7 +295,7 @@ impl OpenFile {
 /// Sends `writes` and syncs them, all to one incarnation of the server.
 async fn write_object(
     connection: Arc<DataConnection>,
-    object: &ObjectReference,
+    object: ObjectReference,
     writes: &[ObjectWrite],
 ) -> Result<DiskVersion, RequestFailure> {
     let send_write = |write: ObjectWrite, sync| {

@@ -98,7 +98,7 @@ impl Client {
             }
             None => service.register_file(self, inode, send_time),
         };
-        shared.merge_state(file_state);
+        shared.merge_state(file_state, send_time);
         shared.state.lock().read_ahead.clear();
         let file = File::new(self.clone(), shared, options);
         if options.truncate {
@@ -123,13 +123,9 @@ impl Client {
         let created = self.create_at(parent, name, new_file, mode).await?;
         let shared = service.register_file(self, created.handle.inode, send_time);
         let (time, data) = (created.time, Some(DataState { layout, ..DataState::default() }));
-        shared.merge_state(FileState {
-            size: 0,
-            link_count: 1,
-            modify_time: time,
-            change_time: time,
-            data,
-        });
+        let file_state =
+            FileState { size: 0, link_count: 1, modify_time: time, change_time: time, data };
+        shared.merge_state(file_state, send_time);
         let attributes = Attributes {
             node: Node::File(created.handle),
             permissions: created.permissions,

@@ -7,11 +7,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use varve_proto::{
-    Attributes, Cut, DataState, Errno, FileLock, FileState, InodeId, LockClass, MonotonicTime,
-    ObjectReference, Timestamp,
+    Attributes, Cut, DataRefusal, DataState, Errno, FileLock, FileState, InodeId, LockClass,
+    MonotonicTime, ObjectReference, Timestamp,
 };
 
 use super::buffer::WriteBuffer;
+use super::connection::{DataConnection, RequestFailure};
+use super::pool::Deadline;
 use super::read::ReadAheadUnits;
 use super::service::DataService;
 use crate::{Client, Error};
@@ -40,6 +42,8 @@ pub(super) struct State {
     pub(super) readable_size: u64,
     /// Has no locks and no pending appends.
     pub(super) data: Arc<DataState>,
+    /// `data` includes all changes that were committed before this time.
+    pub(super) query_time: MonotonicTime,
     pub(super) modify_time: Timestamp,
     pub(super) change_time: Timestamp,
 
@@ -100,6 +104,7 @@ impl State {
             committed_size: 0,
             readable_size: 0,
             data: Arc::default(),
+            query_time: MonotonicTime::default(),
             modify_time: Timestamp::default(),
             change_time: Timestamp::default(),
             active: WriteBuffer::default(),
@@ -152,13 +157,14 @@ impl State {
 }
 
 impl OpenFile {
-    /// Merges a reply from the inode's home. Replies may arrive out of order, but the epoch only
-    /// grows, and so does the size within an epoch.
-    pub(super) fn merge_state(&self, file_state: FileState) {
+    /// Merges the home's reply to a request sent at `send_time`. Replies may arrive out of order,
+    /// but the epoch only grows, and so does the size within an epoch.
+    pub(super) fn merge_state(&self, file_state: FileState, send_time: MonotonicTime) {
         let Some(mut data) = file_state.data else { return };
         let readable_size = data.get_readable_size(self.service.pool.holder, file_state.size);
         (data.locks, data.pending_appends) = Default::default();
         let mut state = self.state.lock();
+        state.query_time = state.query_time.max(send_time);
         let known = state.data.clone();
         if data.epoch < known.epoch {
             return;
@@ -190,11 +196,12 @@ impl OpenFile {
 
     /// Rereads size and data state, and returns the file's locks.
     pub(super) async fn refresh_state(&self, client: &Client) -> Result<Vec<FileLock>, Error> {
+        let send_time = client.get_engine().get_time();
         match client.get_file_state(self.inode, 0).await {
             Ok(file_state) => match &file_state.data {
                 Some(data) if !data.is_reclaiming => {
                     let locks = data.locks.clone();
-                    self.merge_state(file_state);
+                    self.merge_state(file_state, send_time);
                     Ok(locks)
                 }
                 _ => Err(self.mark_reclaimed()),
@@ -213,6 +220,43 @@ impl OpenFile {
         }
         let message = format!("data epoch {epoch} of inode {} was refused as old", self.inode);
         Err(Error::Rejected(message.into()))
+    }
+
+    /// Runs `exchange` with the object of `data` on `stripe_index`, again on each new connection.
+    ///
+    /// A server that started after the last query of the inode may have an old copy of its disk.
+    /// It can tell that only from the inode's current version and epoch, so they are reread first.
+    pub(super) async fn run_object_exchange<T, Exchange>(
+        &self,
+        client: &Client,
+        data: &DataState,
+        stripe_index: usize,
+        deadline: Deadline,
+        exchange: impl Fn(Arc<DataConnection>, ObjectReference) -> Exchange,
+    ) -> Result<Result<T, DataRefusal>, Error>
+    where
+        Exchange: Future<Output = Result<T, RequestFailure>>,
+    {
+        let exchange = &exchange;
+        let refresh_and_exchange = |connection: Arc<DataConnection>| async move {
+            let state_age = client.get_engine().get_time() - self.state.lock().query_time;
+            if state_age > connection.get_min_uptime()
+                && let Err(error) = self.refresh_state(client).await
+            {
+                return Ok(Err(error));
+            }
+            let current = self.state.lock().data.clone();
+            if current.epoch != data.epoch {
+                let refusal = DataRefusal::StaleEpoch { current: current.epoch };
+                return Err(RequestFailure::Refused(refusal));
+            }
+            exchange(connection, locate_object(self.inode, &current, stripe_index).1).await.map(Ok)
+        };
+        let server = data.layout.stripes[stripe_index].server;
+        match self.service.pool.run_exchange(server, deadline, refresh_and_exchange).await? {
+            Ok(output) => output.map(Ok),
+            Err(refusal) => Ok(Err(refusal)),
+        }
     }
 
     /// At the inode's home, `ENOENT` means that the open file was reclaimed.

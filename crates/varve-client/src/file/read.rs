@@ -13,8 +13,9 @@ use varve_proto::{
 };
 
 use super::buffer::split_into_units;
+use super::connection::DataConnection;
 use super::lock::{MAX_POLL_DELAY, MIN_POLL_DELAY};
-use super::open_file::{OpenFile, locate_object};
+use super::open_file::OpenFile;
 use super::pool::{Deadline, convert_refusal, sleep_until_deadline};
 use crate::{Cause, Client, Error};
 
@@ -171,8 +172,8 @@ impl OpenFile {
                 buffered_parts.iter().any(|(_, part)| part.len() as u64 == end - start);
             let units =
                 split_into_units(start, end).filter(|_| !is_buffered && !data.layout.is_empty());
-            let reads =
-                units.map(|(offset, length)| self.fetch_unit(&data, offset, length, deadline));
+            let reads = units
+                .map(|(offset, length)| self.fetch_unit(client, &data, offset, length, deadline));
             let parts = try_join_all(reads.collect::<Vec<_>>()).await?;
             let Some(mut parts) = parts.into_iter().collect::<Option<Vec<_>>>() else {
                 self.refresh_epoch(client, data.epoch).await?;
@@ -211,16 +212,19 @@ impl OpenFile {
     /// Returns `offset` with the stored bytes there, or `None` if `data.epoch` is old.
     async fn fetch_unit(
         &self,
+        client: &Client,
         data: &DataState,
         offset: u64,
         length: usize,
         deadline: Deadline,
     ) -> Result<Option<(u64, Bytes)>, Error> {
         let (stripe_index, object_offset) = data.layout.locate_offset(offset);
-        let (server, object) = locate_object(self.inode, data, stripe_index);
+        let server = data.layout.stripes[stripe_index].server;
         let range = ObjectRange { offset: object_offset, length: length as u32 };
-        let request = DataRequest::Read { object, range };
-        match self.service.pool.send_request(server, deadline, &request).await? {
+        let read_object = |connection: Arc<DataConnection>, object| async move {
+            connection.send_request(&DataRequest::Read { object, range }, Vec::new()).await
+        };
+        match self.run_object_exchange(client, data, stripe_index, deadline, read_object).await? {
             Ok((_, bytes)) => Ok(Some((offset, bytes.slice(..length.min(bytes.len()))))),
             Err(DataRefusal::StaleEpoch { .. }) => Ok(None),
             Err(refusal) => Err(convert_refusal(server, refusal)),
