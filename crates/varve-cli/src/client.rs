@@ -132,7 +132,10 @@ impl ClientArgs {
                 _ = interrupt.recv() => Err(Interrupted(libc::SIGINT).into()),
                 _ = terminate.recv() => Err(Interrupted(libc::SIGTERM).into()),
             };
-            futures::future::join_all(workers.iter().map(|worker| worker.client.close())).await;
+            // Only a failed or interrupted command has buffered writes, and it does not wait for them.
+            let close_client =
+                async |worker: &Worker| worker.client.with_timeout(Duration::ZERO).close().await;
+            futures::future::join_all(workers.iter().map(close_client)).await;
             result
         });
         // A pending name resolution must not delay the exit.

@@ -13,6 +13,8 @@ use varve_proto::{
 use crate::Error;
 use crate::engine::{Answer, ClientCounters, Engine, PendingCall, Work};
 
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Settings of one client. The defaults suit a long-running process.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ClientOptions {
@@ -36,7 +38,7 @@ pub struct ClientOptions {
 impl Default for ClientOptions {
     fn default() -> Self {
         Self {
-            timeout: Some(Duration::from_secs(30)),
+            timeout: Some(DEFAULT_TIMEOUT),
             unreachable_timeout: None,
             silence_timeout: Duration::from_secs(3),
             cache_capacity: 1 << 16,
@@ -179,12 +181,18 @@ impl Client {
         self.query_until(query, self.compute_deadline()).await
     }
 
-    /// Fails the calls of all handles, releases the leases, and closes each session that has no
-    /// unacknowledged [`crate::Request`]. Waits at most half a second for the servers.
+    /// Flushes the buffered writes of all files, for at most this handle's timeout, or 30 s if it
+    /// has none. Only [`crate::File::sync`] and [`crate::File::close`] report whether that succeeds.
     ///
-    /// Call it before the process exits. Otherwise, other clients' changes to directories that this
-    /// client has cached wait up to one lease term.
+    /// Then fails the calls of all handles, releases the leases, and closes each session that has no
+    /// unacknowledged [`crate::Request`], for which it waits at most half a second.
+    ///
+    /// Call it before the process exits. Otherwise, the writes of a dropped file may be lost, and
+    /// other clients' changes to directories that this client has cached wait up to one lease term.
     pub async fn close(&self) {
+        if let Some(service) = self.shared.data_service.get() {
+            service.flush_files(&self.with_timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await;
+        }
         self.get_engine().start_close();
         poll_fn(|context| self.get_engine().poll_closed(context.waker())).await;
     }

@@ -244,3 +244,19 @@ async fn abandoned_append_becomes_a_hole_after_the_hold_term() {
     assert_eq!(read_file(&client, "/log").await.unwrap(), b"\0\0\0abc");
     assert!(start_time.elapsed().as_secs() >= SHORT_HOLD_TERM_SECONDS.into());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn closing_a_client_flushes_its_dropped_and_open_files() {
+    let cluster = start_cluster(2);
+    let (client, expected) = (connect_client(&cluster).await, generate_bytes(1, 3 * MIB));
+    let dropped_file = client.create_and_open("/dropped", 0o644).await.unwrap();
+    let open_file = client.create_and_open("/open", 0o644).await.unwrap();
+    dropped_file.write_at(0, &expected).await.unwrap();
+    open_file.write_at(0, &expected).await.unwrap();
+    drop(dropped_file);
+    client.close().await;
+    let reader = create_client(&cluster);
+    for path in ["/dropped", "/open"] {
+        assert_same_bytes(&read_file(&reader, path).await.unwrap(), &expected, path);
+    }
+}

@@ -35,7 +35,8 @@ const MAX_WRITE_PART_BYTES: usize = 4 << 20;
 /// An open regular file. A client's `File`s of one inode share their buffers and size.
 ///
 /// Writes are durable once [`File::sync`] or [`File::close`] has succeeded. Dropping a `File`
-/// flushes its writes and releases its locks in the background, without reporting errors.
+/// flushes its writes and releases its locks in the background, without reporting errors;
+/// [`Client::close`] waits for that flush.
 pub struct File {
     client: Client,
     shared: Arc<OpenFile>,

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
@@ -89,11 +90,24 @@ impl DataService {
         }
     }
 
+    fn list_files(&self) -> Vec<Arc<OpenFile>> {
+        self.files.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Flushes the buffered writes of all files, within the timeout of `client`.
+    pub(crate) async fn flush_files(&self, client: &Client) {
+        let flush_file = |file: Arc<OpenFile>| async move {
+            if let Err(error) = file.wait_for_flush(client).await {
+                tracing::warn!(inode = file.inode.0, %error, "closing with unsynced writes");
+            }
+        };
+        join_all(self.list_files().into_iter().map(flush_file)).await;
+    }
+
     /// Flushes old writes and evicts idle read-ahead. Returns the files whose holds are due.
     fn maintain_files(&self) -> BTreeMap<ServerId, Vec<Arc<OpenFile>>> {
-        let files: Vec<_> = self.files.lock().values().filter_map(Weak::upgrade).collect();
         let mut due_files = BTreeMap::<_, Vec<_>>::new();
-        for file in files {
+        for file in self.list_files() {
             let now = file.client.get_engine().get_time();
             let mut state = file.state.lock();
             state.read_ahead.remove_idle_units(now);
