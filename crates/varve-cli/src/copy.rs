@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
 use varve_client::{Client, File, OpenOptions, Symlinks};
@@ -138,24 +138,51 @@ impl Stream {
         source: &Self,
         mode: u16,
     ) -> anyhow::Result<Self> {
-        let path = match location {
+        let target = match location {
             Location::Local(path) => {
                 let mut options = fs::File::options();
-                options.write(true).create(true).truncate(true).mode(mode.into());
-                return Ok(Self::Local(open_local_file(path, &options).await?));
+                options.write(true).create(true).mode(mode.into());
+                Self::Local(open_local_file(path, &options).await?)
             }
-            Location::StandardStream => return Ok(Self::from_descriptor(io::stdout())?),
-            Location::Cluster(path) => path,
+            Location::StandardStream => Self::from_descriptor(io::stdout())?,
+            Location::Cluster(path) => match client.create_and_open(path, mode).await {
+                Err(error) if error == Errno::EEXIST => {
+                    Self::Cluster(client.open(path, OpenOptions::WRITE).await?)
+                }
+                result => return Ok(Self::Cluster(result?)),
+            },
         };
-        let file = match client.create_and_open(path, mode).await {
-            Err(error) if error == Errno::EEXIST => client.open(path, OpenOptions::WRITE).await?,
-            result => return Ok(Self::Cluster(result?)),
-        };
-        if matches!(source, Self::Cluster(source) if source.get_handle() == file.get_handle()) {
-            bail!("source and target are the same file");
+        ensure!(!target.is_same_file(client, source).await?, "source and target are the same file");
+        match (&target, location) {
+            (Self::Cluster(file), _) => file.truncate(0).await?,
+            (Self::Local(file), Location::Local(_)) if file.metadata()?.is_file() => {
+                let file = file.clone();
+                spawn_blocking(move || file.set_len(0)).await??;
+            }
+            _ => {}
         }
-        file.truncate(0).await?;
-        Ok(Self::Cluster(file))
+        Ok(target)
+    }
+
+    /// A local file is a file of the cluster if it is on a mount. It then has the same inode number
+    /// and change time; the number alone may also occur in another file system.
+    async fn is_same_file(&self, client: &Client, other: &Self) -> anyhow::Result<bool> {
+        match (self, other) {
+            (Self::Cluster(file), Self::Cluster(other)) => {
+                Ok(file.get_handle() == other.get_handle())
+            }
+            (Self::Cluster(file), Self::Local(local))
+            | (Self::Local(local), Self::Cluster(file)) => {
+                let (handle, metadata) = (file.get_handle(), local.metadata()?);
+                if metadata.ino() != handle.inode.0 {
+                    return Ok(false);
+                }
+                let time = client.get_attributes_of(Node::File(handle)).await?.change_time.0;
+                let time = (time.div_euclid(1_000_000_000), time.rem_euclid(1_000_000_000));
+                Ok(time == (metadata.ctime(), metadata.ctime_nsec()))
+            }
+            (Self::Local(_), Self::Local(_)) => Ok(false),
+        }
     }
 
     /// Returns the next bytes, or none at the end.

@@ -4,6 +4,8 @@ use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
 
+use varve_cluster::testing::require_fuse;
+
 use crate::support::*;
 
 #[test]
@@ -45,6 +47,29 @@ fn cp_and_cat_name_the_cause_and_keep_the_target() {
     cluster.kill_server(get_data_server(0)).unwrap();
     expect_failure(&["cp", "--timeout", "5", "varve:/file", &local], 75, &["data server 0"]);
     assert_eq!(fs::read(&local).unwrap(), b"text");
+}
+
+#[test]
+fn cp_refuses_a_file_and_its_own_path_on_a_mount() {
+    if !require_fuse() {
+        return;
+    }
+    let cluster = start_cluster(1);
+    let mount_point = cluster.get_scratch_path("mount");
+    cluster.mount_cluster(&mount_point).unwrap();
+    let get_path = |name| mount_point.join(name).into_os_string().into_string().unwrap();
+    let (path, other_path, contents) =
+        (get_path("file"), get_path("other"), generate_bytes(1, 8 * MIB));
+    fs::write(&path, &contents).unwrap();
+    for (source, target) in [(path.as_str(), "varve:/"), ("varve:/file", &path)] {
+        let output = cluster.run_command(["cp", source, target]);
+        assert_same_bytes(&fs::read(&path).unwrap(), &contents, source);
+        output.expect_failure(1, &["same file"]);
+    }
+    fs::write(&other_path, vec![0; 9 * MIB]).unwrap();
+    cluster.run_successfully(["cp", "varve:/file", &other_path]);
+    assert_same_bytes(&fs::read(&other_path).unwrap(), &contents, "another file");
+    cluster.run_successfully(["cp", "varve:/file", "/dev/null"]);
 }
 
 #[test]
