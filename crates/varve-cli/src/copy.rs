@@ -1,5 +1,6 @@
 //! `varve cp` and `varve cat`: file contents without a mount.
 
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io::{self, Read, Write};
@@ -10,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
 use varve_client::{Client, File, OpenOptions, Symlinks};
@@ -46,7 +47,7 @@ pub(crate) struct CatArgs {
     client: ClientArgs,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 enum Location {
     Local(PathBuf),
     Cluster(VarvePath),
@@ -257,9 +258,15 @@ fn copy_files(
         let is_directory = target.is_directory(client).await?;
         let is_stream = matches!(target, Location::StandardStream);
         ensure!(is_directory || is_stream || sources.len() == 1, "{target}: {}", Errno::ENOTDIR);
+        let mut written_targets = HashSet::new();
         for source in sources {
             let target = if is_directory { &target.join_source_name(source)? } else { target };
-            match copy_file(client, source, target, umask).await {
+            let result = match is_directory && written_targets.contains(target) {
+                true => Err(anyhow!("{source}: an earlier source has the same last component")),
+                false => copy_file(client, source, target, umask).await,
+            };
+            written_targets.extend(result.is_ok().then(|| target.clone()));
+            match result {
                 Err(error) if error.is::<StdoutClosed>() => return Err(error),
                 result => failures.check_result(result),
             };

@@ -10,7 +10,7 @@ use serde::{Serialize, Serializer};
 use varve_proto::{FileKind, Node, ServerId, Timestamp};
 
 /// A path in the file system. A relative path starts at the root.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct VarvePath(pub Vec<u8>);
 
 impl From<OsString> for VarvePath {

@@ -43,6 +43,10 @@ fn cp_and_cat_name_the_cause_and_keep_the_target() {
     expect_failure(&["cp", "varve:/file", "varve:/"], 1, &["same file"]);
     expect_failure(&["cp", &local, &local, "varve:/file"], 1, &["ENOTDIR"]);
     assert_eq!(cluster.run_successfully(["cat", "/file"]), "text");
+    cluster.run_successfully(["mkdir", "/target"]);
+    cluster.run_successfully(["touch", "/local"]);
+    expect_failure(&["cp", &local, "varve:/local", "varve:/target"], 1, &["same last component"]);
+    assert_eq!(cluster.run_successfully(["cat", "/target/local"]), "text");
 
     cluster.kill_server(get_data_server(0)).unwrap();
     expect_failure(&["cp", "--timeout", "5", "varve:/file", &local], 75, &["data server 0"]);
