@@ -1,4 +1,4 @@
-//! Names of directory entries.
+//! Names of directory entries, and targets of symbolic links.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Errno;
-use crate::limits::MAX_NAME_BYTES;
+use crate::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
 
 /// A valid entry name: 1 to 255 bytes without `/` or NUL, and neither `.` nor `..`.
 ///
@@ -44,6 +44,16 @@ impl Name {
     #[inline]
     pub fn get_hash(&self) -> u64 {
         self.hash
+    }
+}
+
+/// Accepts 1 to [`MAX_PATH_BYTES`] bytes without NUL.
+pub fn check_symlink_target(target: &[u8]) -> Result<(), Errno> {
+    match target.len() {
+        0 => Err(Errno::ENOENT),
+        1..=MAX_PATH_BYTES if target.contains(&0) => Err(Errno::EINVAL),
+        1..=MAX_PATH_BYTES => Ok(()),
+        _ => Err(Errno::ENAMETOOLONG),
     }
 }
 

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Error, PathChange, Symlinks};
-use varve_proto::{Change, Errno, NewFile, Node};
+use varve_proto::{Change, Errno, FileKind, NewFile, Node, check_symlink_target};
 
 use super::change_runner::ChangeArgs;
 use super::{find_node, ignore_errno};
@@ -83,12 +83,37 @@ impl Operands {
     }
 }
 
+/// Returns whether `source` is a symbolic link that leads to the file at `target`. The rename would
+/// replace that file with a link to itself.
+async fn is_symlink_to(
+    client: &Client,
+    source: &VarvePath,
+    target: &VarvePath,
+) -> Result<bool, Error> {
+    let find_file = async |path, symlinks| match client.resolve_path(path, symlinks).await {
+        Ok(Node::File(file)) => Ok(Some(file)),
+        // The rename reports its own errno.
+        Ok(Node::Directory(_)) | Err(Error::Errno(_)) => Ok(None),
+        Err(error) => Err(error),
+    };
+    let source_file = find_file(source, Symlinks::NoFollow).await?;
+    if source_file.is_none_or(|file| file.kind != FileKind::Symlink) {
+        return Ok(false);
+    }
+    let target_file = find_file(target, Symlinks::NoFollow).await?;
+    Ok(target_file.is_some() && target_file == find_file(source, Symlinks::Follow).await?)
+}
+
 pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
     let (operands, no_replace) = (&args.operands, args.no_clobber);
     args.change.run_operands("mv", &args, &operands.sources, async |step, source| {
         let client = step.client;
         let plan = async || {
             let target = operands.resolve_target(client, source, Symlinks::Follow).await?;
+            if !no_replace {
+                let is_link = is_symlink_to(client, source, &target).await?;
+                ensure!(!is_link, "they are the same file");
+            }
             let rename = PathChange::Rename { source: &source.0, target: &target.0, no_replace };
             Ok(Some(client.resolve_change(rename).await?))
         };
@@ -114,6 +139,8 @@ async fn plan_link(
     let symlinks = if args.no_dereference { Symlinks::NoFollow } else { Symlinks::Follow };
     let target = args.operands.resolve_target(client, source, symlinks).await?;
     let (change, source) = if args.symbolic {
+        // Before `--force` removes the destination.
+        check_symlink_target(&source.0).map_err(Error::from)?;
         let file = NewFile::Symlink { target: source.0.clone() };
         let create = PathChange::Create { path: &target.0, file, mode: 0o777 };
         (client.resolve_change(create).await?, target.resolve_link_target(&source.0))

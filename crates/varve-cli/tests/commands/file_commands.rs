@@ -12,7 +12,7 @@ use varve_proto::ServerId;
 
 use crate::support::{PROGRAM, run_line, run_lines, sort_lines};
 
-/// Relative paths, so that each line also runs in a local directory.
+/// Relative paths, so that each line also runs in a local directory. Two spaces are an empty argument.
 const SCRIPT: &str = "\
 mkdir a b
 mkdir a
@@ -45,6 +45,12 @@ ln -sfn ../c b/to-a
 readlink b/to-a b/dangling
 ln -f a/g b/second
 ln -f a/g a/g
+touch b/kept
+ln -sf  b/kept
+ln -s kept b/to-kept
+mv b/to-kept b/kept
+ln -s kept b/replacement
+mv b/replacement b/to-kept
 stat -c %n:%a:%A:%h a/f a/private a/shared b/second
 stat -c %F:%s b/to-a
 stat -L -c %F b/to-a

@@ -1,9 +1,8 @@
 //! create, mknod and symlink. The inode is made on the server of its entry.
 
-use varve_proto::limits::MAX_PATH_BYTES;
 use varve_proto::{
     ChangeOutput, DataState, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID,
-    Name, NewFile, Node, Permissions,
+    Name, NewFile, Node, Permissions, check_symlink_target,
 };
 
 use super::PlanResult;
@@ -72,14 +71,5 @@ impl Planner<'_> {
             uid: caller.uid,
             gid: if parent.mode & MODE_SETGID != 0 { parent.gid } else { caller.gid },
         }
-    }
-}
-
-fn check_symlink_target(target: &[u8]) -> Result<(), Errno> {
-    match target.len() {
-        0 => Err(Errno::ENOENT),
-        1..=MAX_PATH_BYTES if target.contains(&0) => Err(Errno::EINVAL),
-        1..=MAX_PATH_BYTES => Ok(()),
-        _ => Err(Errno::ENAMETOOLONG),
     }
 }
