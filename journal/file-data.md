@@ -19,6 +19,12 @@ These were reasoned and then tested end to end; the simulator does not cover the
 | Is an append repeated after a truncation? | No, it is cut | Repeating it at its old offset overwrites a newer reservation; reserving again can duplicate it |
 | How does a lock wait? | By polling with a read | A queue at the server is fairer, but needs recovery and cancellation |
 
+A client that had a file open before another client's write knew only the older disk version. After a restore of the disk
+it read old bytes, and its own write replaced the version that reveals the loss. It now rereads the inode if the data
+server's uptime is shorter than the age of its copy. Checking the incarnation per open would cost every small file a
+round trip. A commit that is in flight across the restore can still lose to a later version; refusing that needs the
+previous version in `CommitSize`, which changes the wire format.
+
 The first version read a missing object as a hole. One byte in the inode now records which stripes have been written, so
 that is an error, and fsck can name the files on a lost disk.
 
