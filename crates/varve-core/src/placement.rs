@@ -103,12 +103,15 @@ impl Placement for Placer<'_> {
         }
         let mut servers = ServerSet::EMPTY;
         // The coordinator takes part in any case. In a striped parent, the name's hash has already
-        // chosen it at random; under any other, staying here would put a whole tree on one server.
+        // chosen it at random among the stripes, so it stands for any of them. Under any other
+        // parent, staying here would put a whole tree on one server.
         if candidates.contains(self.server) {
             if count > 1 {
                 servers.insert(self.server);
             } else if parent.get_layout_kind() == LayoutKind::Striped {
-                servers.insert(self.pick_server(self.server, candidates, false));
+                let drawn = self.pick_random_server(candidates);
+                let preferred = if parent.servers.contains(drawn) { self.server } else { drawn };
+                servers.insert(self.pick_server(preferred, candidates, false));
             }
         }
         while servers.len() < count {

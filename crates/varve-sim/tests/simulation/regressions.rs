@@ -3,7 +3,9 @@
 use varve_core::PeerMessage;
 use varve_namespace::{StoreKey, WriteBatch};
 use varve_proto::codec::encode_value;
-use varve_proto::{Change, DirectoryHandle, Errno, Name, ServerId};
+use varve_proto::{
+    Change, ChangeOutput, DirectoryHandle, Errno, LayoutRequest, Name, Node, ServerId,
+};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 use varve_txn::coverage::take_marks;
 use varve_txn::{Ballot, EngineMessage};
@@ -334,4 +336,24 @@ fn many_small_updates_start_a_checkpoint() {
         cluster.run_for(MILLISECOND * 200);
         assert_eq!(cluster.get_status(ServerId(1)).counters.checkpoint_count, expected_count);
     }
+}
+
+#[test]
+fn single_directories_in_a_striped_parent_use_all_servers_equally() {
+    let mut cluster = start_cluster(6);
+    let parent = cluster.create_directory("/parent", &[0, 1]);
+    let mut directory_counts = [0; 6];
+    for index in 0..600 {
+        let (name, layout) =
+            (create_name(&format!("single{index}")), LayoutRequest::StripeCount(1));
+        let output = cluster.run_task(0, async move |client| {
+            let mkdir = Change::Mkdir { parent, name, mode: 0o755, layout };
+            client.change(mkdir).await.map(|changed| changed.output)
+        });
+        let Ok(ChangeOutput::Created { node: Node::Directory(directory), .. }) = output else {
+            panic!("mkdir {index} gave {output:?}");
+        };
+        directory.servers.iter().for_each(|server| directory_counts[server.to_index()] += 1);
+    }
+    assert!(directory_counts.iter().all(|count| (60..140).contains(count)), "{directory_counts:?}");
 }
