@@ -56,3 +56,5 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | Replies that had waited for a slow peer raised the client's frame delay to 32 ms, also for calls that avoid that peer (P5). | Review of the change that made the delay adaptive | Only replies that involve no other server count. | `replies_that_waited_for_a_slow_peer_do_not_lengthen_the_frame_delay` in `crates/varve-client/tests/engine/requests.rs` |
 | The history checker reached its state limit on a linearizable history. After one wrong choice, it tried the orders of about 15 later concurrent changes before the alternative ([history-checker.md](history-checker.md#a-stalled-search)). | Seed 283433 | A stalled search also expands the best state of each earlier due position. | `search_revises_an_early_choice_that_precedes_many_concurrent_changes` in `crates/varve-check/tests/model/known_histories.rs` |
 | The history checker reached its state limit on the subsets of concurrent changes that were equal or renamed an entry to itself. | Seed 412383 | Such a rename is ordered like a read. Of equal changes, only the one that ends first is tried. | `renames_of_an_entry_to_itself_do_not_multiply_search_states`, `equal_concurrent_changes_do_not_multiply_search_states` in `crates/varve-check/tests/model/known_histories.rs` |
+| A burst of striped mkdirs delayed transactions beyond the 1 s timeout. Every participant then recovered all of them, and those messages kept the delay above the timeout forever, even without clients ([scale.md](scale.md#a-burst-that-never-ended)). | One of four 16-server clusters in a scaling run | Recovery has a message budget per tick, and coordinators share one window per participant. | `backlog_is_recovered_at_a_bounded_rate_and_in_turn` and `window_is_an_equal_share_of_the_total` in `crates/varve-txn` |
+| Single directories in a striped parent stayed on the parent's servers, so 16 of 64 held all of them. | Servers' counters in a scaling run | Any server is equally likely. | `single_directories_in_a_striped_parent_use_all_servers_equally` in `crates/varve-sim/tests/simulation/regressions.rs` |

@@ -136,7 +136,61 @@ but the criterion is weak: with 40,000 mostly idle processes, the rate stayed ab
 copies of the root stopped it.
 
 Two of three starts missed 1 s. With cold caches on 4 cores, recovery took 0.46 to 0.82 s, of which reading the log took 0.17 to 0.26 s. About 0.2 s came
-before it, and the wait for the dead peer added 0.25 s after it. That wait could overlap recovery, but it is part of the check against an old disk, and was left alone.
+before it, and the wait for the dead peer added 0.25 s after it. That wait now overlaps recovery: a peer that has accepted no connection for 250 ms of it is as silent as the check against an old disk requires.
+
+## One thread could not send the lab's replies
+
+The lab's load is 31,000 operations per second and server, each in its own packet. Earlier runs never gave a server that: on one machine
+16 servers and the generator run out of CPUs first, and on separate ones the network does. So we ran a quarter of the cluster, 4 servers,
+with all 3,000 clients and idle cores to spare. **Each server saturated at 28,000.** `writev` had over half of the event loop's samples;
+on loopback that includes the receiver's TCP code.
+
+| Option | Estimated capacity | Verdict |
+|---|---|---|
+| Fork and join around the reads and the writes | 2 times | One descheduled thread would stall all clients |
+| Threads that own the client sockets | 3.5 times | Needs a second form of backpressure, and a second code path for small machines |
+| Lend the socket to a thread for one write | 2.2 times | Chosen: a lent socket is like a blocked one, which the loop already handled |
+
+Only the third was built. With it the same servers completed 34,000 each, with the loops about 65% busy. `docs/performance.md` has the
+alternating runs. Reads are now the largest socket cost of the loop.
+
+## A burst that never ended
+
+A scaling run started 147,000 processes at once on each of four 16-server clusters. One cluster stopped for good: nine minutes later, without
+clients, every event loop was still at 100% with 90,000 transactions in doubt. A second lost most of one run. `job-start --processes 300000`
+reproduced it on one machine at the first attempt. The overload test had missed it, because 49,152 processes queue for less than the 1 s timeout.
+
+Once the queue exceeds that timeout, all 16 participants recover every transaction, and repeat their 16 queries every second. That is more
+work than the servers can do, so the queue stays above the timeout. The simulator cannot show this, since its servers take no CPU time.
+
+| 300,000 mkdirs at once, on a shared machine | Duration, s | In doubt on one server, at most |
+|---|---|---|
+| Before | Stopped after 45 s without progress | 259,585 |
+| 8,192 recovery messages per tick | 8.3, 7.8, 9.4 | 34,403 |
+| That, and windows that add up to 65,536 per participant | 6.1, 6.3, 5.8 | 0 |
+
+The first change alone also settled the stuck cluster's logs in 17 s. The second only avoids entering recovery, so it would not be enough on slower servers.
+
+## From 2.7 to 3 times
+
+Thousands of cross-server operations per second. Each row has its own machines, except that rows 2 and 3 share theirs. A 64-server cell is one run.
+
+| Cores per server | Processes per server | Change | 16 servers | 64 servers | Ratio |
+|---|---|---|---|---|---|
+| 2 | 3,072 | The 32 busiest projects have a stripe on every server | 205, 210, 219; one stuck | 617 | 2.9 |
+| 2 | 6,144 | They have 16 stripes | 239, 243, 237, 257 | 613 | 2.5 |
+| 2 | 6,144 | A stripe on every server | The same runs | 706 | 2.9 |
+| 2 | 6,144 | That, and single directories on all servers | 242, 243, 251, 227 | 696 | 2.9 |
+| 4 | 6,144 | The same | 327, 341, 324, 334 | 1,001 | 3.0 |
+
+The wider stripes gain 15%, although one server had 0.6 cores stolen in the run without them. They left some servers with twice the median of
+coordinated changes. The cause was placement: a single directory stayed on its entry's server, so all 968 small projects were on the 16 servers of
+`/index`. The fix took the busiest server from 21,000 changes per second to 13,500 and **gained no throughput**, probably because stripes had already avoided those
+servers. It is kept because it also spreads the files.
+
+On 2 cores the tunnel competes with the event loop, and takes 0.48 cores with 64 servers against 0.39 with 16. We expected 3.5 times on 4 cores and got 3.02.
+The median loop there was only 69% busy, against 93% with 16 servers, so the pacing or the slowest machine now sets the rate. We chose the 4-core machines
+after the 2-core ones had missed, and the margin is within the noise.
 
 ## Wrong guesses and mistakes
 
@@ -146,6 +200,7 @@ before it, and the wait for the dead peer added 0.25 s after it. That wait could
 - Latencies at a fixed rate were inflated until the generator spaced its operations evenly (`load-generator.md`). The stat latencies
   at the three sizes predate that fix.
 - We reformatted 48 of 64 servers while the others ran. Each refused to start, because a peer remembered its earlier disk.
+- Set-up jobs now have at most 100 results, which shortens the wait for `--start-at` by about a minute.
 - The first fsck was ended by a power loss test, and exited with the cause. It does not resume.
 
 ## Left alone
