@@ -99,7 +99,7 @@ has three runs on an idle machine.
 The last three rows set the affinity from outside, for the listing threads too; the commit leaves those free. Threads find a free CPU
 by binding an abstract socket name, so servers, generators and concurrent clusters need no configuration. The cost: a pinned thread
 cannot leave a virtual CPU that the host has descheduled, and all background work shares four CPUs. We did not compare pinned and
-unpinned code on a busy host beyond the `baseline` row of the manual.
+unpinned code on a busy host beyond the `baseline` runs under [The host](#the-host).
 
 ## Further attempts on the costs
 
@@ -134,6 +134,53 @@ The kept rows together (`ef72d88` against `dbd322c`, closed loops, thousands per
 | `create-shared` | 811, 1,039, 1,106 | 1,004, 1,342, 1,307 |
 | `rename-tree` | 121, 145, 142 | 135, 158, 151 |
 | `striped-mkdir` | 134, 159, 174 | 165, 172, 172 |
+
+## The host
+
+Two series on the code before the writer threads, with the p99 in ms at the manual's fixed rates. On the quiet host the virtual CPUs together
+waited for less than 0.2 cores, on the busy one for 0.8 to 2.4. The quiet series ran `climate` for 15 s with `PROCESSES=3072` and the rest for 3 s
+with `PROCESSES=6144`, without an fsck; the busy one ran `climate` for 60 s with `PROCESSES=4096` and the rest for 4 s.
+
+| Workload | Quiet | Busy |
+|---|---|---|
+| `climate` | 19, 17, 19 | 74, 60, 40 |
+| `striped-mkdir` | 31, 17, 31 | 56, 55, 17 |
+| `rename-tree` | 9, 9, 14 | 225, 20, 29 |
+| `link` | 22, 18, 21 | 74, 33, 68 |
+| `create` | 24, 11, 12 | 171, 93, 16 |
+| `create-shared` | 8, 8, 14 | 52, 56, 11 |
+| `stat` | 11, 8, 16 | |
+
+On the busy host, closed-loop `climate` reached 244, 273 and 228 thousand with a p99 of 76, 61 and 70 ms. The tag `baseline`, alternately, reached
+286, 215 and 260 thousand with 86, 130 and 73 ms. The ratio of 0.94 is within the noise; the baseline's runs waited less for the host.
+
+## The final comparison
+
+`1bfda19` against `0e67b06`, alternately, with the commands of the manual's Throughput section. Every fsck was clean.
+
+| | Before | After |
+|---|---|---|
+| Cores that the virtual CPUs waited for | 0.61, 0.01, 0.005 | 0.15, 0.005, 0.005 |
+| `populate`, thousands per second | 1,112, 1,438, 1,556 | 1,294, 1,523, 1,600 |
+| Closed-loop `climate`, thousands per second | 287, 355, 383 | 309, 392, 400 |
+| Its p99, ms | 43, 37, 35 | 41, 34, 34 |
+| p99 at the fixed rate, ms: `climate` | 24.8, 15.6, 13.6 | 16.6, 13.8, 15.2 |
+| `striped-mkdir` | 17.9, 42.8, 10.0 | 10.6, 10.5, 9.5 |
+| `rename-tree` | 24.7, 24.6, 9.8 | 12.9, 6.6, 9.5 |
+| `link` | 29.7, 23.8, 15.2 | 20.1, 16.5, 16.1 |
+| `create` | 77.8, 9.8, 8.5 | 12.4, 8.7, 9.6 |
+| `create-shared` | 13.6, 10.7, 8.4 | 12.7, 16.6, 9.2 |
+| `stat` | 173.1, 9.1, 7.9 | 8.8, 7.3, 7.8 |
+
+We claim no gain from this table. These servers have no writer threads, the host became quieter from run to run, and the last pair is nearly equal.
+
+The manual's "Many clients" is from `46aefd7`, except the last three runs on 16 servers, which are from `db0d371`.
+
+- We expected `1bfda19` to saturate near 11,000 per second on 4 servers, as it had [on a shared machine](scale.md#one-thread-could-not-send-the-labs-replies).
+  On an idle one it completed all 13,500, with 18 times the p99. So these runs show the writer threads' effect on latency, and neither version's capacity.
+- `1bfda19` did not finish the burst of 300,000 mkdirs within 25 s, including set-up, in any of three runs.
+- 3,000 clients on 16 servers were not run on `1bfda19`. The first three runs did not order the rates clearly, so we added three, on a host that turned out
+  busier. Within one run a higher rate sometimes had the lower p99, so 10 s windows on such a host locate the 20 ms limit only roughly.
 
 ## Not tried
 
