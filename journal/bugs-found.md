@@ -58,3 +58,7 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | The history checker reached its state limit on the subsets of concurrent changes that were equal or renamed an entry to itself. | Seed 412383 | Such a rename is ordered like a read. Of equal changes, only the one that ends first is tried. | `renames_of_an_entry_to_itself_do_not_multiply_search_states`, `equal_concurrent_changes_do_not_multiply_search_states` in `crates/varve-check/tests/model/known_histories.rs` |
 | A burst of striped mkdirs delayed transactions beyond the 1 s timeout. Every participant then recovered all of them, and those messages kept the delay above the timeout forever, even without clients ([scale.md](scale.md#a-burst-that-never-ended)). | One of four 16-server clusters in a scaling run | Recovery has a message budget per tick, and coordinators share one window per participant. | `backlog_is_recovered_at_a_bounded_rate_and_in_turn` and `window_is_an_equal_share_of_the_total` in `crates/varve-txn` |
 | Single directories in a striped parent stayed on the parent's servers, so 16 of 64 held all of them. | Servers' counters in a scaling run | Any server is equally likely. | `single_directories_in_a_striped_parent_use_all_servers_equally` in `crates/varve-sim/tests/simulation/regressions.rs` |
+| A user could watch another user's private directory with `inotify`. | Review | The lookup refuses watches and handles. [Mount](../docs/mount.md#permissions) has the remaining cases. | `crates/varve-cli/tests/mount/watches.rs` |
+| A file that was open when a data disk was restored from an old copy read old bytes. | Review | The client rereads the inode after a data server starts. | `old_copy_of_a_data_disk_refuses_files_that_were_open_before_the_lost_change` in `crates/varve-cli/tests/data/fsck.rs` |
+| `Client::close` lost the buffered writes of a dropped file. | Review | It flushes them. | `closing_a_client_flushes_its_dropped_and_open_files` in `crates/varve-cli/tests/data/semantics.rs` |
+| `varve cp` truncated a file that it copied onto its own path on a mount. `cp`, `mv` and `ln -sf` could destroy a destination in three further cases. | Review | They refuse. | `cp_refuses_a_file_and_its_own_path_on_a_mount` in `crates/varve-cli/tests/data/commands.rs`, and the tests of those commands |
