@@ -18,7 +18,7 @@ client machine has its own recorder and its own files.
 | P5 from a fixed set of healthy servers | It needs no log of fault times, and a wrongly delayed call cannot be reclassified |
 | ESTALE from a call by name needs a concurrent change | The first checker accepted every ESTALE as "changed nothing". That would have hidden three of the bugs below |
 
-## Final runs
+## Runs on 62de931
 
 All ran on commit 62de931, built without link-time optimization, with six metadata and three data servers. No run had a
 violation, fsck was clean after each, and the `climate` load beside them had no wrong answer.
@@ -81,7 +81,7 @@ fails alone when its half of the new condition is removed. One case is reasoned 
 has no proposer yet can still defer to a ballot below one that only its peers recorded. That can delay a decision, but
 not change it.
 
-## Repeat on the final code
+## Repeat on d042a2e
 
 The check ran again on commit d042a2e. No run had a violation, fsck was clean after each, and `climate` had no wrong
 answer. The first two runs of each setup have the lengths, faulty servers, machine sizes and offered rates of the last
@@ -115,10 +115,44 @@ than 16, so those attempts had no servers to check and gave no record.
 | Store reads on the event loop (39aa176) | Every restart empties the block cache, and the third runs have the smallest one | Such reads were not counted. The stores were small (13 MiB each before the last run), so evictions may have been rare |
 | Adaptive frame delay (661bfa9) | The closed loop, with 512 processes per client | The delay was not measured. The recorder's clients have few calls in progress, so this rests mostly on `climate`'s own checks |
 
-The promises outside the audit are those listed under [Final runs](#final-runs). In the two rate-limited runs on separate
+The promises outside the audit are those listed under [Runs on 62de931](#runs-on-62de931). In the two rate-limited runs on separate
 machines, `climate` fell behind its offered rate during the faults: it completed 6,600 and 4,400 cross-server operations
 per second of 7,500. In the closed loop, its timed window ended about 50 s after the recorder's load, so the earlier
 faults met its set-up.
+
+## Repeat on db0d371
+
+The check ran again on commit db0d371, in the release build with link-time optimization. Each run was made once. None
+had a violation, fsck was clean after each, and `climate` had no wrong answer. The first two runs are `scripts/run-audit`
+unchanged. In the third, its `climate` is a closed loop of 2,048 processes on 256 clients, to load the writer threads.
+This repeat has no run on separate machines.
+
+| | One machine |
+|---|---|
+| Runs | 150 s on all hosts; 150 s on 0 and 5; 150 s on all |
+| Power losses | 61 (10 of all hosts), and a last one in each run |
+| Kills; pauses; partitions | 24; 41 (17 of a mount); 53 |
+| P1, P2: namespace histories | 1,055 |
+| P3: library calls; operations of system calls | 232,914; 174,101 |
+| Refused cycles; listings of 600 files | 1,084; 2,451 |
+| P4: further submissions | 67,857 |
+| "Not applied" and EAGAIN; unknown outcomes | 1,204; 21,574 |
+| P5: calls on healthy servers, all successful; the longest | 158,323; 729 ms |
+| Region writes; reads | 24,149; 58,090 |
+| Appends; reads | 28,110; 28,464 |
+| Writes and truncations; reads | 37,632; 16,898 |
+| Critical sections | 30,026 |
+
+| New since the last repeat | Coverage | Not covered |
+|---|---|---|
+| Writer threads (4bf2a35) | In the third run, the `write` threads of all 85 metadata server processes ran, for 262 s of the servers' 853 s of CPU time. In the other two they used under 1% | The recorder's replies that they sent were not counted |
+| The bounds on recovery messages (0fa36c4) and on waiting transactions (d0c36b4) | Restarts and partitions under the closed loop | Whether a bound was reached was not measured, and six servers may not reach it |
+| The start timeout during log replay (a81cdb4) | Every restart | Long replays, and a restart while a peer stays down |
+| Placement of single directories (8615d4f) | Directories made in striped parents | The audit does not check balance |
+| The permission check for watches (4cc9380), the flush in `Client::close` (b4d0504), restored data disks (aca5459) | The inode is read again after each restart of a data server | The audit runs as root, closes its clients after its last read, and restores no disk |
+
+The promises outside the audit are those listed under [Runs on 62de931](#runs-on-62de931). In the first run, `climate`
+completed 1,535 cross-server operations per second of the 2,000 offered.
 
 ## Violations
 
