@@ -62,3 +62,7 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | A file that was open when a data disk was restored from an old copy read old bytes. | Review | The client rereads the inode after a data server starts. | `old_copy_of_a_data_disk_refuses_files_that_were_open_before_the_lost_change` in `crates/varve-cli/tests/data/fsck.rs` |
 | `Client::close` lost the buffered writes of a dropped file. | Review | It flushes them. | `closing_a_client_flushes_its_dropped_and_open_files` in `crates/varve-cli/tests/data/semantics.rs` |
 | `varve cp` truncated a file that it copied onto its own path on a mount. `cp`, `mv` and `ln -sf` could destroy a destination in three further cases. | Review | They refuse. | `cp_refuses_a_file_and_its_own_path_on_a_mount` in `crates/varve-cli/tests/data/commands.rs`, and the tests of those commands |
+| The watch guard recorded any failed `O_PATH` open as refused, so `EAGAIN` during a server pause made a later `rmdir` of the user's own directory give `EACCES`. | Review | Only `EACCES` is recorded. | `open_that_fails_during_a_server_pause_prevents_no_removal` in `crates/varve-cli/tests/mount/watches.rs` |
+| The record of a refused open was bound to a name and had no end. It refused the removal of a new directory of that name, or of one that the user had since been given. | Review | It names the inode and the thread's start time, and ends at the thread's next `rename` or `rmdir`, which checks the permissions again. | `refused_open_does_not_apply_to_a_replaced_or_accessible_directory`, `refused_open_applies_only_to_the_next_removal` in `crates/varve-cli/tests/mount/watches.rs` |
+| `mv -b` into a private directory renamed that directory to its backup name. | Rereading the guard | The record also applies to the source of a rename. | `move_into_a_private_directory_does_not_replace_it` in `crates/varve-cli/tests/mount/watches.rs` |
+| Watches and `O_PATH` opens below a mount point that covers a private directory give `ENOMEM`, and `mv` there replaces an empty target directory. | Review | **Not fixed**; [Mount](../docs/mount.md#permissions) states it. Exempting the mount points in the caller's mount table was tried: a user could then watch the covered directory through a detached bind mount. | That exemption fails `covered_directory_is_checked_by_its_own_mode` in `crates/varve-cli/tests/mount/watches.rs` |

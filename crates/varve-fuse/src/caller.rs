@@ -68,6 +68,14 @@ impl Caller {
         (pending | shared_pending) & caught & !blocked != 0
     }
 
+    /// Returns the thread's start time in clock ticks, which is field 22 of `/proc/PID/stat`.
+    pub(crate) fn read_start_time(self) -> Option<u64> {
+        let stat = std::fs::read(format!("/proc/{}/stat", self.thread_id)).ok()?;
+        // Field 2 is the thread's name in parentheses, and can contain any byte.
+        let fields = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+        fields.split_whitespace().nth(22 - 3)?.parse().ok()
+    }
+
     fn read_signal_mask(self, field: &str) -> Option<u128> {
         u128::from_str_radix(&read_status_field(self.thread_id, field)?, 16).ok()
     }

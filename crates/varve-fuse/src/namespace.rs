@@ -222,9 +222,9 @@ impl Mount {
         caller: Caller,
         location: Location,
     ) -> Result<(), Error> {
-        let position = (location.parent, location.name.clone()?);
-        self.refused_opens.lock().check_removal(caller.thread_id, &position)?;
-        let (parent, name) = self.resolve_location(location)?;
+        let operand = self.resolve_location(location)?;
+        self.check_refused_open(caller, &[&operand]).await?;
+        let (parent, name) = operand;
         self.create_client(caller)?.rmdir_at(parent, name).await.map(drop)
     }
 
@@ -237,8 +237,9 @@ impl Mount {
     ) -> Result<(), Error> {
         let source_position = (source.parent, source.name.clone()?);
         let target_position = (target.parent, target.name.clone()?);
-        self.refused_opens.lock().check_removal(caller.thread_id, &target_position)?;
         let (source, target) = (self.resolve_location(source)?, self.resolve_location(target)?);
+        // `mv --backup` first renames its target directory.
+        self.check_refused_open(caller, &[&source, &target]).await?;
         self.create_client(caller)?.rename_at(source, target, no_replace).await?;
         self.inodes.lock().move_entry(&source_position, target_position);
         Ok(())

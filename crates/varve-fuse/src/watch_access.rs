@@ -28,21 +28,31 @@ const MAX_REFUSED_OPEN_COUNT: usize = 256;
 /// Enough names to hash to each of 128 stripes.
 const PROBE_NAME_COUNT: usize = 4096;
 
-/// The latest failed `O_PATH | O_DIRECTORY` opens, by thread ID. After one, `mv` takes its target
-/// directory for the new name, and would replace it if it is empty.
+/// A refused `O_PATH | O_DIRECTORY` open. After one, `mv` takes its target directory for the new
+/// name, and its next call of `rename` or `rmdir` would replace that directory.
+struct RefusedOpen {
+    thread_id: u32,
+    /// Distinguishes the thread from a later one with the same ID.
+    thread_start_time: Option<u64>,
+    directory: DirectoryHandle,
+}
+
+/// The latest refused open of each thread, until that thread's next `rename` or `rmdir`.
 #[derive(Default)]
-pub(crate) struct RefusedOpens(VecDeque<(u32, Position)>);
+pub(crate) struct RefusedOpens(VecDeque<RefusedOpen>);
 
 impl RefusedOpens {
-    fn insert_open(&mut self, thread_id: u32, position: Position) {
+    fn insert_open(&mut self, caller: Caller, directory: DirectoryHandle) {
+        let (thread_id, thread_start_time) = (caller.thread_id, caller.read_start_time());
+        self.0.retain(|open| open.thread_id != thread_id);
         self.0.truncate(MAX_REFUSED_OPEN_COUNT - 1);
-        self.0.push_front((thread_id, position));
+        self.0.push_front(RefusedOpen { thread_id, thread_start_time, directory });
     }
 
-    /// Fails with `EACCES` if the thread `thread_id` could not open the directory at `position`.
-    pub(crate) fn check_removal(&self, thread_id: u32, position: &Position) -> Result<(), Errno> {
-        let is_refused = self.0.iter().any(|open| open.0 == thread_id && open.1 == *position);
-        if is_refused { Err(Errno::EACCES) } else { Ok(()) }
+    fn take_directory(&mut self, caller: Caller) -> Option<DirectoryHandle> {
+        let index = self.0.iter().position(|open| open.thread_id == caller.thread_id)?;
+        let open = self.0.remove(index)?;
+        (open.thread_start_time == caller.read_start_time()).then_some(open.directory)
     }
 }
 
@@ -174,15 +184,39 @@ impl Mount {
             Some(arguments) => self.check_watch(caller, position, directory, arguments).await,
             None => self.check_handle(caller, directory, cached_permissions).await,
         };
-        if result.is_err() && call == SystemCall::OpenDirectoryPath {
-            self.refused_opens.lock().insert_open(caller.thread_id, position.clone());
-        }
         match result {
             Err(Error::Errno(Errno::EACCES)) => {
+                if call == SystemCall::OpenDirectoryPath {
+                    self.refused_opens.lock().insert_open(caller, directory);
+                }
                 Err(self.select_refusal_errno(position).await.into())
             }
             result => result.map_err(report_stale_inode),
         }
+    }
+
+    /// Ends the caller's `RefusedOpen`. Fails with `EACCES` if one of `operands`, which are those
+    /// of a `rename` or `rmdir`, names its directory and the open would still be refused.
+    pub(crate) async fn check_refused_open(
+        &self,
+        caller: Caller,
+        operands: &[&(DirectoryHandle, Name)],
+    ) -> Result<(), Error> {
+        let Some(directory) = self.refused_opens.lock().take_directory(caller) else {
+            return Ok(());
+        };
+        let client = self.create_client(caller)?;
+        for (parent, name) in operands {
+            match client.lookup_at(*parent, name.clone()).await {
+                Ok(node) if node.get_inode() == directory.inode => {
+                    let result = self.check_handle(caller, directory, None).await;
+                    return result.map_err(report_stale_inode);
+                }
+                Ok(_) | Err(Error::Errno(Errno::ENOENT)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a watch whose path leads through a directory that `caller` may neither read nor
@@ -207,7 +241,8 @@ impl Mount {
         if is_watched { Err(Errno::EACCES.into()) } else { Ok(()) }
     }
 
-    /// Refuses a handle to a directory that `caller` may neither read nor search.
+    /// Refuses a handle to a directory that `caller` may neither read nor search, even if another
+    /// mount covers it: a lookup does not say which mount of this file system the walk is in.
     async fn check_handle(
         &self,
         caller: Caller,
@@ -245,5 +280,21 @@ impl Mount {
 
     fn get_path(&self, position: &Position) -> Option<PathBuf> {
         Some(self.mount_point.join(self.inodes.lock().get_relative_path(position)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refused_open_does_not_apply_to_a_later_thread_with_the_same_id() {
+        let caller = Caller { uid: 1000, gid: 1000, thread_id: std::process::id() };
+        let (mut opens, directory) = (RefusedOpens::default(), DirectoryHandle::create_root(1));
+        opens.insert_open(caller, directory);
+        assert_eq!(opens.take_directory(caller), Some(directory));
+        opens.insert_open(caller, directory);
+        *opens.0[0].thread_start_time.as_mut().unwrap() -= 1;
+        assert_eq!(opens.take_directory(caller), None);
     }
 }

@@ -4,6 +4,7 @@ use std::ffi::CString;
 use std::fs::File;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -12,7 +13,7 @@ use varve_cluster::Signal;
 use varve_cluster::testing::{report_skip, require_root};
 use varve_proto::ServerId;
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, get_errno};
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
 
 /// The user of `NON_MEMBER`.
@@ -26,11 +27,21 @@ fn run_as_user(test: impl FnOnce() + Send) {
         unsafe {
             assert_eq!(libc::syscall(libc::SYS_setgroups, 1, &SUPPLEMENTARY_GROUP_ID), 0);
             assert_eq!(libc::syscall(libc::SYS_setresgid, USER_ID, USER_ID, USER_ID), 0);
-            assert_eq!(libc::syscall(libc::SYS_setresuid, USER_ID, USER_ID, USER_ID), 0);
+            assert_eq!(libc::syscall(libc::SYS_setresuid, USER_ID, USER_ID, 0), 0);
         }
         test();
     };
     std::thread::scope(|scope| scope.spawn(run_test).join().unwrap());
+}
+
+/// Runs `action` on a new thread of root. The caller is in `run_as_user`, whose saved user ID is 0.
+fn run_as_root(action: impl FnOnce() + Send) {
+    let run_action = || {
+        // SAFETY: the call takes no pointer.
+        assert_eq!(unsafe { libc::syscall(libc::SYS_setresuid, 0, 0, 0) }, 0);
+        action();
+    };
+    std::thread::scope(|scope| scope.spawn(run_action).join().unwrap());
 }
 
 fn convert_path(path: &Path) -> CString {
@@ -69,6 +80,12 @@ fn add_mark(directory: &Path, name: &str) -> Result<(), i32> {
         let result = libc::fanotify_mark(group, libc::FAN_MARK_ADD, mask, directory, name.as_ptr());
         check_result(result.into()).map(drop)
     }
+}
+
+/// Opens `path` as `mv` opens its target.
+fn open_directory_path(path: &Path) -> Result<(), i32> {
+    let result = File::options().read(true).custom_flags(O_PATH | O_DIRECTORY).open(path);
+    result.map(drop).map_err(|error| error.raw_os_error().unwrap())
 }
 
 /// Returns the result of each call that gives a descriptor without opening `path`.
@@ -198,7 +215,9 @@ fn programs_treat_a_private_directory_as_on_a_local_file_system() {
 fn move_into_a_private_directory_does_not_replace_it() {
     let Some(mounts) = start_shared_mounts() else { return };
     mounts.run_script(r#"install -d -o 1002 {.,"$LOCAL"}/tree{,/own}; mkdir -m 700 tree/empty"#);
-    for script in ["mv tree/own tree/empty", "mv $LOCAL/tree/own tree/empty"] {
+    for script in
+        ["mv tree/own tree/empty", "mv -b tree/own tree/empty", "mv $LOCAL/tree/own tree/empty"]
+    {
         expect_denial(&mounts, NON_MEMBER, script, "Permission denied");
     }
     assert_eq!(mounts.run_script("stat -c %u tree/own tree/empty"), "1002\n0\n");
@@ -228,4 +247,82 @@ fn calls_of_a_user_need_no_home_server_of_a_path_component() {
         assert_eq!(std::fs::create_dir(&path).unwrap_err().raw_os_error(), Some(libc::EEXIST));
         assert_eq!(add_watch(&path), Err(libc::EAGAIN));
     });
+}
+
+#[test]
+fn open_that_fails_during_a_server_pause_prevents_no_removal() {
+    let Some(mounts) = require_root().then(|| MountedCluster::start_with_timeout("3")).flatten()
+    else {
+        return;
+    };
+    mounts.cluster.run_successfully(["mkdir", "--servers", "1", "/healthy"]);
+    mounts.cluster.run_successfully(["mkdir", "--servers", "3", "/healthy/own"]);
+    mounts.run_script("chmod 777 healthy; chown 1002 healthy/own");
+    let path = mounts.first.join("healthy/own");
+    mounts.cluster.signal_server(ServerId(3), Signal::STOP).unwrap();
+    run_as_user(|| {
+        let result = open_directory_path(&path);
+        run_as_root(|| {
+            mounts.cluster.signal_server(ServerId(3), Signal::CONT).unwrap();
+            mounts.run_script("timeout 60 sh -c 'until stat healthy/own; do sleep 0.1; done'");
+        });
+        assert_eq!(result, Err(libc::EAGAIN));
+        std::fs::remove_dir(&path).unwrap();
+    });
+}
+
+#[test]
+fn refused_open_does_not_apply_to_a_replaced_or_accessible_directory() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("mkdir -m 777 tree");
+    let path = mounts.first.join("tree/private");
+    for change in [
+        "rmdir private; install -d -o 1002 private",
+        "mv private moved; mkdir -m 700 private",
+        "chown 1002 private",
+    ] {
+        mounts.run_script("mkdir -m 700 tree/private");
+        run_as_user(|| {
+            assert_eq!(open_directory_path(&path), Err(EACCES));
+            run_as_root(|| drop(mounts.run_script(&format!(r#"cd "$SECOND/tree"; {change}"#))));
+            std::fs::remove_dir(&path).expect(change);
+        });
+    }
+}
+
+#[test]
+fn refused_open_applies_only_to_the_next_removal() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("mkdir -m 777 tree tree/public; mkdir -m 700 tree/first tree/second");
+    let [public, first, second] =
+        ["public", "first", "second"].map(|name| mounts.first.join("tree").join(name));
+    run_as_user(|| {
+        assert_eq!([&first; 2].map(|path| open_directory_path(path)), [Err(EACCES); 2]);
+        assert_eq!(get_errno(std::fs::remove_dir(&first)), EACCES);
+        std::fs::remove_dir(&first).unwrap();
+        assert_eq!(open_directory_path(&second), Err(EACCES));
+        std::fs::remove_dir(&public).unwrap();
+        std::fs::remove_dir(&second).unwrap();
+    });
+}
+
+/// The lookup is the same through a mount that covers the directory and through one that does not,
+/// and the caller's mount table need not list the latter.
+#[test]
+fn covered_directory_is_checked_by_its_own_mode() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script(r#"mkdir -m 700 covered; mkdir "$LOCAL/bind"; mount --bind . "$LOCAL/bind""#);
+    let detached_root = File::open(mounts.cluster.get_scratch_path("local/bind")).unwrap();
+    mounts
+        .run_script(r#"umount -l "$LOCAL/bind"; mount -t tmpfs none covered; mkdir covered/child"#);
+    let uncovered_path = format!("/proc/thread-self/fd/{}/covered", detached_root.as_raw_fd());
+    let child_path = mounts.first.join("covered/child");
+    let mut results = Vec::new();
+    run_as_user(|| {
+        results.extend([add_watch(uncovered_path.as_ref()), open_directory_path(&child_path)]);
+    });
+    mounts.run_script(r#"chmod 755 "$SECOND/covered""#);
+    run_as_user(|| results.extend([add_watch(&child_path), open_directory_path(&child_path)]));
+    mounts.run_script("umount covered");
+    assert_eq!(results, [Err(libc::ENOMEM), Err(libc::ENOMEM), Ok(()), Ok(())]);
 }
