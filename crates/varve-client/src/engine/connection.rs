@@ -206,7 +206,7 @@ impl State {
         let old = std::mem::take(&mut self.servers[id.to_index()]);
         let (Disconnection::Failed(reason) | Disconnection::Rejected(reason)) = &cause;
         let delay =
-            self.compute_backoff(MIN_RECONNECT_DELAY, old.failure_count, MAX_RECONNECT_DELAY);
+            self.compute_backoff(MIN_RECONNECT_DELAY, old.failure_count, MAX_RECONNECT_DELAY, now);
         self.servers[id.to_index()] = Server {
             id,
             link: Link::Backoff { end_time: now + delay },

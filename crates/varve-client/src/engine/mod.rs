@@ -15,6 +15,7 @@
 
 mod cache;
 mod call;
+mod congestion;
 mod connection;
 mod pacing;
 mod receive;
@@ -145,6 +146,7 @@ struct State {
     failed_servers: ServerSet,
     /// The replica of the root that answered last.
     preferred_replica: ServerId,
+    congestion: congestion::Congestion,
     events: VecDeque<DriverEvent>,
     driver_waker: Waker,
     close_wakers: Vec<Waker>,
@@ -179,6 +181,7 @@ impl Engine {
             next_deadline: MonotonicTime::NEVER,
             failed_servers: ServerSet::EMPTY,
             preferred_replica: ServerId(random.u8(..root.servers.len().max(1) as u8)),
+            congestion: Default::default(),
             events: VecDeque::new(),
             driver_waker: Waker::noop().clone(),
             close_wakers: Vec::new(),

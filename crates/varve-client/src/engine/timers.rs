@@ -47,7 +47,8 @@ impl State {
     #[inline]
     fn get_suspicion_time(&self, id: ServerId) -> Option<MonotonicTime> {
         let server = &self.servers[id.to_index()];
-        server.silence_start.filter(|_| !server.is_suspect).map(|start| start + SUSPICION_DELAY)
+        let start = server.silence_start.filter(|_| !server.is_suspect)?;
+        Some(start + SUSPICION_DELAY + self.congestion.get_delay(start))
     }
 
     /// Returns when calls that depend on `id` start to fail at once.
@@ -92,14 +93,17 @@ impl State {
         self.schedule_tick(time);
     }
 
-    /// Returns a random delay in the upper half of `minimum` doubled `doubling_count` times.
+    /// Returns a random delay in the upper half of `minimum` doubled `doubling_count` times, plus
+    /// the delay for congestion.
     pub(super) fn compute_backoff(
         &mut self,
         minimum: Duration,
         doubling_count: u32,
         maximum: Duration,
+        now: MonotonicTime,
     ) -> Duration {
-        let nanoseconds = maximum.min(minimum * (1 << doubling_count.min(16))).as_nanos() as u64;
+        let backoff = maximum.min(minimum * (1 << doubling_count.min(16)));
+        let nanoseconds = (backoff + self.congestion.get_delay(now)).as_nanos() as u64;
         Duration::from_nanos(self.random.u64(nanoseconds / 2..=nanoseconds))
     }
 
@@ -123,7 +127,7 @@ impl State {
         }
         let maximum =
             if self.is_suspect(blocker) { MAX_BLOCKED_RETRY_DELAY } else { MAX_RETRY_DELAY };
-        let delay = self.compute_backoff(MIN_RETRY_DELAY, count, maximum);
+        let delay = self.compute_backoff(MIN_RETRY_DELAY, count, maximum, now);
         self.set_retry_time(index, now + delay);
     }
 
@@ -133,7 +137,8 @@ impl State {
             call.retry_time != MonotonicTime::NEVER
                 && call.refusals.is_some_and(|refusals| refusals.blocker == blocker)
         }) {
-            let delay = self.compute_backoff(MIN_RETRY_DELAY, PROBE_REFUSAL_COUNT, MAX_RETRY_DELAY);
+            let delay =
+                self.compute_backoff(MIN_RETRY_DELAY, PROBE_REFUSAL_COUNT, MAX_RETRY_DELAY, now);
             let call = &mut self.calls[index];
             if let Some(refusals) = &mut call.refusals {
                 refusals.count = refusals.count.min(PROBE_REFUSAL_COUNT);

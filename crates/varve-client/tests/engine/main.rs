@@ -1,5 +1,6 @@
 //! The engine against scripted servers, on a manual clock.
 
+mod congestion;
 mod failures;
 mod harness;
 mod leases;
