@@ -7,7 +7,9 @@ use varve_proto::{DirectoryHandle, InodeId, Name, Node, ServerSet};
 
 use crate::operation::{Operation, Reply, Request};
 
-const SHARD_COUNT: usize = 256;
+/// All shards grow at about the same time, and every thread soon waits for one that is growing.
+/// Small shards keep that from showing as a stall of the file system.
+const SHARD_COUNT: usize = 1 << 16;
 
 /// A parent and the hash of a name.
 type EntryKey = (InodeId, u64);
