@@ -188,6 +188,8 @@ fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Resu
             let populations = if has_old_reads { find_populations(&plan.target)? } else { vec![] };
             let mut climate =
                 Climate::new(options.reads_per_update, old_reads_per_update, populations);
+            // Set-up ends with its longest job; 1,000 results take a minute on a slow network.
+            climate.max_set_up_result_count = 100;
             if let Some(stripe_count) = project_stripe_count {
                 let server_count = plan.target.get_server_count();
                 ensure!(

@@ -18,14 +18,13 @@ const RETAINED_RUN_COUNT: usize = 2;
 const MAX_LEAD_IN_COUNT: u32 = 86;
 /// From the timeout of a job's background operation to the purge of its run.
 const PURGE_MARGIN: Nanoseconds = SECOND;
-/// Set-up ends with its longest job, and one of 1,000 results would take a minute on a slow network.
-const MAX_SET_UP_RESULT_COUNT: usize = 100;
 const RUN_LAYOUT: Layout = Layout::ParentDefault(-1);
 
 pub(crate) struct Climate {
     projects: Projects,
     /// Of the busiest projects' directories.
     pub(crate) project_layout: Layout,
+    pub(crate) max_set_up_result_count: usize,
     reads_per_update: f64,
     old_reads_per_update: f64,
     populations: Vec<Population>,
@@ -38,8 +37,14 @@ impl Climate {
         old_reads_per_update: f64,
         populations: Vec<Population>,
     ) -> Self {
-        let (projects, project_layout) = (Projects::default(), Layout::STRIPED);
-        Self { projects, project_layout, reads_per_update, old_reads_per_update, populations }
+        Self {
+            projects: Projects::default(),
+            project_layout: Layout::STRIPED,
+            max_set_up_result_count: usize::MAX,
+            reads_per_update,
+            old_reads_per_update,
+            populations,
+        }
     }
 }
 
@@ -143,7 +148,8 @@ impl<'a> JobRunner<'a> {
             Box::pin(self.purge_abandoned_run(&job)).await?;
         }
         let is_set_up = job_index < RETAINED_RUN_COUNT as u64;
-        let max_result_count = if is_set_up { MAX_SET_UP_RESULT_COUNT } else { usize::MAX };
+        let max_result_count =
+            if is_set_up { self.climate.max_set_up_result_count } else { usize::MAX };
         let run = Run {
             project: self.climate.projects.choose_project(&mut self.process.random),
             key: derive_key(self.process.key, job_index),

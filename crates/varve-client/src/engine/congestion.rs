@@ -1,19 +1,24 @@
-//! Backoff under congestion. Probes and retries grow with latency, so thousands of clients could
-//! keep a saturated network saturated, and the servers' own links unusable. See `journal/scale.md`.
+//! Backoff under congestion. Probes, retries and reconnections grow with latency, so thousands of
+//! clients could keep a saturated network saturated, and the servers' own links unusable.
+//! See `journal/scale.md`.
 
 use std::time::Duration;
 
-use varve_proto::MonotonicTime;
+use varve_proto::{MonotonicTime, ServerId};
 
-/// A server answers a lease renewal at once, so a longer round trip shows a queue or a lost packet.
+use super::State;
+
+/// A renewal needs no disk and no peer, so a longer round trip shows a queue or a lost packet.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(100);
 const MAX_DELAY: Duration = Duration::from_secs(4);
-/// Each level halves or doubles the delay.
-const MAX_LEVEL: u32 = 6;
-/// The level falls by one per this time without a slow round trip.
-const DECAY_INTERVAL: Duration = Duration::from_secs(2);
+/// Each level doubles the delay.
+const MAX_LEVEL: u32 = 5;
+/// The level falls by one per this time without a round trip.
+const DECAY_INTERVAL: Duration = Duration::from_secs(8);
+/// The delay is at most this fraction of `unreachable_timeout`, so that a call gets several attempts.
+const DELAYS_PER_TIMEOUT: u32 = 4;
 
-/// One per client, because its connections share a network.
+/// One per server, so that a slow server delays no call to another.
 #[derive(Default)]
 pub(super) struct Congestion {
     level: u32,
@@ -23,24 +28,35 @@ pub(super) struct Congestion {
 
 impl Congestion {
     fn get_level(&self, now: MonotonicTime) -> u32 {
-        let decay = (now - self.update_time).as_millis() / DECAY_INTERVAL.as_millis();
+        let decay = (now - self.update_time).as_secs() / DECAY_INTERVAL.as_secs();
         self.level.saturating_sub(decay as u32)
     }
 
-    /// Round trips that overlap count once, since they have one cause.
     pub(super) fn record_round_trip(&mut self, send_time: MonotonicTime, now: MonotonicTime) {
-        if now - send_time >= SLOW_ROUND_TRIP && send_time >= self.update_time {
-            self.level = MAX_LEVEL.min(self.get_level(send_time) + 1);
-            self.update_time = now;
+        let level = self.get_level(send_time);
+        let is_slow = now - send_time >= SLOW_ROUND_TRIP;
+        self.level = if is_slow { MAX_LEVEL.min(level + 1) } else { level.saturating_sub(1) };
+        self.update_time = now;
+    }
+}
+
+impl State {
+    /// Returns the time to add before a probe of `id`, or a retry or reconnection that involves it.
+    #[inline]
+    pub(super) fn get_congestion_delay(&self, id: ServerId, now: MonotonicTime) -> Duration {
+        let server = self.servers.get(id.to_index());
+        match server.map_or(0, |server| server.congestion.get_level(now)) {
+            // A pause or a restart of the server gives one slow round trip.
+            0 | 1 => Duration::ZERO,
+            level => {
+                let timeout = self.config.options.unreachable_timeout.unwrap_or(Duration::MAX);
+                (MAX_DELAY / (1 << (MAX_LEVEL - level))).min(timeout / DELAYS_PER_TIMEOUT)
+            }
         }
     }
 
-    /// Returns the time to add before a probe or a retry. One pause or restart of servers adds none.
-    #[inline]
-    pub(super) fn get_delay(&self, now: MonotonicTime) -> Duration {
-        match self.get_level(now) {
-            0 | 1 => Duration::ZERO,
-            level => MAX_DELAY / (1 << (MAX_LEVEL - level)),
-        }
+    /// Returns when the connection to `id` is replaced if a probe sent `now` has no answer.
+    pub(super) fn get_disconnect_time(&self, id: ServerId, now: MonotonicTime) -> MonotonicTime {
+        now + self.config.options.silence_timeout + 2 * self.get_congestion_delay(id, now)
     }
 }

@@ -46,6 +46,7 @@ pub(super) struct Server {
     /// When queued calls that wait for a fuller frame are sent regardless.
     pub(super) flush_time: Option<MonotonicTime>,
     pub(super) reply_latency: super::pacing::ReplyLatency,
+    pub(super) congestion: super::congestion::Congestion,
     /// Calls to transmit. They are encoded at transmission, so a queued call is surely not sent.
     pub(super) queue: VecDeque<usize>,
     /// Calls that wait for `SessionOpened`.
@@ -182,10 +183,11 @@ impl State {
         if self.get_link(connection) != Link::Connecting {
             return;
         }
+        let disconnect_time = self.get_disconnect_time(connection.server, now);
         let server = &mut self.servers[connection.server.to_index()];
         server.link = Link::Connected;
         server.send_waker = Some(send_waker);
-        server.disconnect_time = Some(now + self.config.options.silence_timeout);
+        server.disconnect_time = Some(disconnect_time);
         // A handshake does not show that the server is serving; only a frame ends the silence.
         self.send_probe(connection.server, now);
     }
@@ -203,15 +205,21 @@ impl State {
         cause: Disconnection,
         now: MonotonicTime,
     ) {
+        let congestion_delay = self.get_congestion_delay(id, now);
         let old = std::mem::take(&mut self.servers[id.to_index()]);
         let (Disconnection::Failed(reason) | Disconnection::Rejected(reason)) = &cause;
-        let delay =
-            self.compute_backoff(MIN_RECONNECT_DELAY, old.failure_count, MAX_RECONNECT_DELAY, now);
+        let delay = self.compute_backoff(
+            MIN_RECONNECT_DELAY,
+            old.failure_count,
+            MAX_RECONNECT_DELAY,
+            congestion_delay,
+        );
         self.servers[id.to_index()] = Server {
             id,
             link: Link::Backoff { end_time: now + delay },
             generation: old.generation,
             sessions: old.sessions,
+            congestion: old.congestion,
             silence_start: old.silence_start,
             is_suspect: true,
             probe_end_time: old.probe_end_time,

@@ -146,7 +146,6 @@ struct State {
     failed_servers: ServerSet,
     /// The replica of the root that answered last.
     preferred_replica: ServerId,
-    congestion: congestion::Congestion,
     events: VecDeque<DriverEvent>,
     driver_waker: Waker,
     close_wakers: Vec<Waker>,
@@ -181,7 +180,6 @@ impl Engine {
             next_deadline: MonotonicTime::NEVER,
             failed_servers: ServerSet::EMPTY,
             preferred_replica: ServerId(random.u8(..root.servers.len().max(1) as u8)),
-            congestion: Default::default(),
             events: VecDeque::new(),
             driver_waker: Waker::noop().clone(),
             close_wakers: Vec::new(),
@@ -224,6 +222,10 @@ impl Engine {
 
     pub fn handle_disconnected(&self, connection: ConnectionId, cause: Disconnection) {
         self.update_state(|state| {
+            if state.get_link(connection) == connection::Link::Connected {
+                // A reset usually means a restart, which the old process's load must not delay.
+                state.get_server_mut(connection.server).congestion = Default::default();
+            }
             if state.is_current_connection(connection) {
                 state.end_connection(connection.server, cause, self.get_time());
             }

@@ -192,7 +192,7 @@ impl State {
             && let Some(send_time) = server.renewal_time.take()
         {
             server.unanswered_count -= 1;
-            self.congestion.record_round_trip(send_time, now);
+            server.congestion.record_round_trip(send_time, now);
             if self.phase == Phase::Running {
                 server.lease_expiry = send_time + LEASE_TERM;
             }

@@ -48,7 +48,7 @@ impl State {
     fn get_suspicion_time(&self, id: ServerId) -> Option<MonotonicTime> {
         let server = &self.servers[id.to_index()];
         let start = server.silence_start.filter(|_| !server.is_suspect)?;
-        Some(start + SUSPICION_DELAY + self.congestion.get_delay(start))
+        Some(start + SUSPICION_DELAY + self.get_congestion_delay(id, start))
     }
 
     /// Returns when calls that depend on `id` start to fail at once.
@@ -93,17 +93,17 @@ impl State {
         self.schedule_tick(time);
     }
 
-    /// Returns a random delay in the upper half of `minimum` doubled `doubling_count` times, plus
-    /// the delay for congestion.
+    /// Returns a random delay in the upper half of the sum of `congestion_delay` and `minimum`
+    /// doubled `doubling_count` times.
     pub(super) fn compute_backoff(
         &mut self,
         minimum: Duration,
         doubling_count: u32,
         maximum: Duration,
-        now: MonotonicTime,
+        congestion_delay: Duration,
     ) -> Duration {
         let backoff = maximum.min(minimum * (1 << doubling_count.min(16)));
-        let nanoseconds = (backoff + self.congestion.get_delay(now)).as_nanos() as u64;
+        let nanoseconds = (backoff + congestion_delay).as_nanos() as u64;
         Duration::from_nanos(self.random.u64(nanoseconds / 2..=nanoseconds))
     }
 
@@ -127,8 +127,22 @@ impl State {
         }
         let maximum =
             if self.is_suspect(blocker) { MAX_BLOCKED_RETRY_DELAY } else { MAX_RETRY_DELAY };
-        let delay = self.compute_backoff(MIN_RETRY_DELAY, count, maximum, now);
+        let delay = self.compute_retry_delay(index, count, maximum, now);
         self.set_retry_time(index, now + delay);
+    }
+
+    fn compute_retry_delay(
+        &mut self,
+        index: usize,
+        doubling_count: u32,
+        maximum: Duration,
+        now: MonotonicTime,
+    ) -> Duration {
+        let call = &self.calls[index];
+        let servers = call.servers.iter().chain(call.refusals.map(|refusals| refusals.blocker));
+        let congestion_delay = servers.map(|id| self.get_congestion_delay(id, now)).max();
+        let congestion_delay = congestion_delay.unwrap_or_default();
+        self.compute_backoff(MIN_RETRY_DELAY, doubling_count, maximum, congestion_delay)
     }
 
     /// Brings forward the retries of the calls that `blocker` has blocked.
@@ -137,8 +151,7 @@ impl State {
             call.retry_time != MonotonicTime::NEVER
                 && call.refusals.is_some_and(|refusals| refusals.blocker == blocker)
         }) {
-            let delay =
-                self.compute_backoff(MIN_RETRY_DELAY, PROBE_REFUSAL_COUNT, MAX_RETRY_DELAY, now);
+            let delay = self.compute_retry_delay(index, PROBE_REFUSAL_COUNT, MAX_RETRY_DELAY, now);
             let call = &mut self.calls[index];
             if let Some(refusals) = &mut call.refusals {
                 refusals.count = refusals.count.min(PROBE_REFUSAL_COUNT);
@@ -186,13 +199,14 @@ impl State {
             self.next_call_deadline = now;
         }
         if is_due(self.get_suspicion_time(id)) {
-            let timeout = self.config.options.silence_timeout;
+            let silence = SUSPICION_DELAY + self.get_congestion_delay(id, now);
+            let disconnect_time = self.get_disconnect_time(id, now);
             let server = &mut self.servers[id.to_index()];
             server.is_suspect = true;
             // If this tick is late, this process was paused, which is not the server's silence.
-            let start = MonotonicTime(now.0.saturating_sub(SUSPICION_DELAY.as_nanos() as u64));
+            let start = MonotonicTime(now.0.saturating_sub(silence.as_nanos() as u64));
             server.silence_start = Some(start);
-            server.disconnect_time.get_or_insert(now + timeout);
+            server.disconnect_time.get_or_insert(disconnect_time);
             self.send_probe(id, now);
         }
         let server = &self.servers[id.to_index()];

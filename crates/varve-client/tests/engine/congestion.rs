@@ -1,28 +1,28 @@
 //! The backoff of probes and retries while servers answer renewals slowly.
 
+use std::time::Duration;
+
+use varve_client::ClientOptions;
 use varve_client::proto::*;
 
 use crate::harness::*;
 
-/// Lets `servers` answer their next probe after 300 ms.
-fn answer_probes_slowly(harness: &mut Harness, servers: &[u8]) {
-    harness.silent = servers.iter().copied().map(ServerId).collect();
-    let mut probes = Vec::new();
-    while probes.len() < servers.len() {
-        harness.advance_milliseconds(10);
-        for &server in servers {
-            for message in harness.take_messages(server) {
-                if let Received::Other(ClientMessage::RenewLease { tag }) = message {
-                    probes.push((server, tag));
-                }
+/// Lets `server` answer each of its next `count` probes after 300 ms.
+fn answer_probes_slowly(harness: &mut Harness, server: u8, count: usize) {
+    harness.silent.insert(ServerId(server));
+    for _ in 0..count {
+        let tag = loop {
+            harness.advance_milliseconds(10);
+            if let [Received::Other(ClientMessage::RenewLease { tag })] =
+                harness.take_messages(server)[..]
+            {
+                break tag;
             }
-        }
-    }
-    harness.advance_milliseconds(300);
-    harness.silent = ServerSet::EMPTY;
-    for (server, tag) in probes {
+        };
+        harness.advance_milliseconds(300);
         harness.send_reply(server, &ServerMessage::LeaseRenewed { tag });
     }
+    harness.silent.remove(ServerId(server));
 }
 
 fn count_probes_in_two_seconds(harness: &mut Harness) -> u64 {
@@ -32,39 +32,85 @@ fn count_probes_in_two_seconds(harness: &mut Harness) -> u64 {
 }
 
 #[test]
-fn slow_round_trips_delay_probes_and_retries_until_they_end() {
+fn slow_round_trips_space_probes_until_fast_ones_follow() {
+    let mut harness = Harness::new();
+    let _task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
+    answer_probes_slowly(&mut harness, 2, 5);
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 0);
+    harness.advance_milliseconds(8000);
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
+}
+
+#[test]
+fn congestion_delays_only_retries_that_involve_its_server() {
+    let mut harness = Harness::new();
+    let _tasks = [1, 2, 3].map(|server| harness.start_change(create_unlink(server)));
+    let tags = [1, 2, 3].map(|server| harness.expect_change(server).0);
+    answer_probes_slowly(&mut harness, 2, 5);
+    harness.send_unavailable(1, tags[0], 2);
+    harness.send_unavailable(2, tags[1], 0);
+    harness.send_unavailable(3, tags[2], 0);
+    harness.advance_milliseconds(1);
+    harness.expect_change(3);
+    harness.break_connection(3);
+    harness.advance_milliseconds(5);
+    harness.expect_change(3);
+
+    harness.advance_milliseconds(1900);
+    assert_eq!([1, 2].map(|server| harness.take_messages(server)), [[], []]);
+    harness.advance_milliseconds(2100);
+    harness.expect_change(1);
+    harness.expect_change(2);
+}
+
+#[test]
+fn one_slow_round_trip_delays_no_retry() {
     let mut harness = Harness::new();
     let _task = harness.start_change(create_unlink(2));
     let (tag, _) = harness.expect_change(2);
-    assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
-
-    (0..6).for_each(|_| answer_probes_slowly(&mut harness, &[2]));
+    answer_probes_slowly(&mut harness, 2, 1);
     harness.send_unavailable(2, tag, 3);
-    harness.advance_milliseconds(900);
-    assert_eq!(harness.take_messages(2), []);
-    harness.advance_milliseconds(3200);
+    harness.advance_milliseconds(1);
     harness.expect_change(2);
-
-    harness.advance_milliseconds(12_000);
-    assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
 }
 
 #[test]
-fn lasting_congestion_spaces_probes_by_seconds() {
+fn congested_connection_is_replaced_later() {
     let mut harness = Harness::new();
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
-    (0..6).for_each(|_| answer_probes_slowly(&mut harness, &[2]));
-    assert_eq!(count_probes_in_two_seconds(&mut harness), 0);
+    answer_probes_slowly(&mut harness, 2, 5);
+    harness.silent.insert(ServerId(2));
+    harness.advance_milliseconds(15_000);
+    assert_eq!(harness.connections[&2].0.generation, 1);
+    harness.advance_milliseconds(3000);
+    assert_eq!(harness.connections[&2].0.generation, 2);
 }
 
 #[test]
-fn one_pause_of_several_servers_delays_no_retry() {
+fn congestion_does_not_change_the_unreachable_timeout() {
+    let unreachable_timeout = Some(Duration::from_secs(4));
+    let mut harness =
+        Harness::with_options(ClientOptions { unreachable_timeout, ..Default::default() });
+    let mut task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    answer_probes_slowly(&mut harness, 2, 4);
+    harness.silent.insert(ServerId(2));
+    harness.advance_milliseconds(3950);
+    assert!(!task.is_finished());
+    harness.advance_milliseconds(100);
+    assert!(task.take_output().is_err());
+}
+
+#[test]
+fn reset_of_a_congested_connection_ends_the_delay() {
     let mut harness = Harness::new();
-    let _tasks = [1, 2, 3].map(|server| harness.start_change(create_unlink(server)));
-    let [.., (tag, _)] = [1, 2, 3].map(|server| harness.expect_change(server));
-    answer_probes_slowly(&mut harness, &[1, 2, 3]);
-    harness.send_unavailable(3, tag, 2);
-    harness.advance_milliseconds(1);
-    harness.expect_change(3);
+    let _task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    answer_probes_slowly(&mut harness, 2, 5);
+    harness.break_connection(2);
+    harness.advance_milliseconds(5);
+    harness.expect_change(2);
 }
