@@ -154,6 +154,42 @@ This repeat has no run on separate machines.
 The promises outside the audit are those listed under [Runs on 62de931](#runs-on-62de931). In the first run, `climate`
 completed 1,535 cross-server operations per second of the 2,000 offered.
 
+## Repeat on 2c3329c
+
+The check ran again on commit 2c3329c, in the release build. Each run was made once. **The run with faults on two
+separate machines violated P5**, because of the new backoff. No other check had a violation, fsck was clean after each
+run, and `climate` had no wrong answer.
+
+### The violation: a mkdir waits for the backoff of a server that it no longer needs
+
+For 59 s, server 3 had 150 ms of added delay and 3% loss on what it sent. In that time it lost power, was partitioned
+and was paused. At each of these three faults, all eight library clients had a mkdir with stripe count -1 in progress, in
+a directory on healthy servers. All 24 succeeded, but after 2.65 to 4.76 s, and 22 exceeded the limit of 3 s. The checker
+stops at a caller's first violation, so it reports 8, and 4,280 ms as the longest call.
+
+| Calls in that run | Longest |
+|---|---|
+| mkdir with stripe count -1, at the three faults of server 3 while it was slow | 4.76 s |
+| The same mkdir at any other time, including the other eight faults | 0.72 s |
+| All other calls on healthy servers | 0.44 s |
+
+The cause is from the code and these times. No build without the backoff ran for comparison.
+
+1. Server 3 is slow but reachable, so the coordinator gives it a stripe. Its slow renewals have raised the client's
+   congestion level for it to the maximum.
+2. Server 3 fails. The transaction aborts, and `retry_change` refuses with `Unavailable { server: 3 }` instead of
+   planning again, because the blocker is unreachable.
+3. The client's `compute_retry_delay` adds the blocker's congestion delay, which gives 2 to 4 s. But the retry goes to a
+   healthy coordinator, and leaves server 3 out.
+
+The test `congestion_delays_only_retries_that_involve_its_server` expects the delay of step 3: it assumes that a refused
+call needs its blocker again. A mkdir of a single directory, whose server the coordinator also chooses, should be
+affected in the same way, but the audit has none among its P5 calls. A mount limits the delay to a quarter of its
+timeout. Two possible fixes, neither tried: the coordinator plans such a mkdir again, or the client adds no delay for
+the blocker after a first refusal.
+
+`scripts/run-audit` adds no network delay, so it is not expected to show this.
+
 ## Violations
 
 [bugs-found.md](bugs-found.md) names each test. None lost an acknowledged change or file data, or applied a request twice.
