@@ -200,3 +200,22 @@ the same scenarios were worse and varied widely:
 | Shortly before it, 18 cores, 10 minutes with a dead server | Isolated p99 197 ms before and 459 ms during |
 
 None of these runs at 60,000 per second had a p99 of 20 ms before the fault. [server-speed.md](server-speed.md) examines that tail.
+
+## A dip that was the generator's
+
+`restart --dead-server 1` began to miss its 2 s target: the rate fell to 57 to 74% from 2.5 to 5 s after the restart. We blamed the new
+shared window. A build without it had the same dip, and so did one in which a full window makes a request wait.
+
+In the dip the servers had about 100 transactions each, 800 KB of replies waited in the generator's sockets, and its threads were
+70% busy, partly zeroing fresh pages. All 256 shards of its entry table doubled at the same size, each under a write lock that every thread soon
+needed. A shorter set-up had moved that moment from just after the restart, where it had delayed the first 90%, into the observed window.
+
+| Seconds until 90% for good, on a host with 0.5 to 5 cores of steal | |
+|---|---|
+| 256 shards, full set-up (1bfda19) | 2.89, 1.15, 2.84, 2.91 |
+| 256 shards, short set-up | 5.05, 5.81, 5.74 |
+| 256 shards, full set-up, otherwise the same code | 2.16, 1.67 |
+| 65,536 shards, short set-up | 0.92, 0.85, 0.94 |
+
+A model that wrote neither change found the larger shard count as strict as before. It did not accept the short set-up, which has about 9%
+fewer files and could hide a stall that depends on size. Fault runs therefore have the full set-up again, as in `docs/fault-tolerance.md`.

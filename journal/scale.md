@@ -135,14 +135,15 @@ The first attempt never reached 90%, because it was not a fault run and every pr
 but the criterion is weak: with 40,000 mostly idle processes, the rate stayed above 83% while an ordinary server was down. Only the loss of both
 copies of the root stopped it.
 
-Two of three starts missed 1 s. With cold caches on 4 cores, recovery took 0.46 to 0.82 s, of which reading the log took 0.17 to 0.26 s. About 0.2 s came
+That run had 200 million files on 16 servers of 4 cores. Two of its three starts missed 1 s: they took 0.89, 1.26 and 1.18 s. With cold caches on 4 cores, recovery took 0.46 to 0.82 s, of which reading the log took 0.17 to 0.26 s. About 0.2 s came
 before it, and the wait for the dead peer added 0.25 s after it. That wait now overlaps recovery: a peer that has accepted no connection for 250 ms of it is as silent as the check against an old disk requires.
+The repeat in `docs/scale.md` has 8 cores, so it does not show this change's own gain.
 
 ## One thread could not send the lab's replies
 
 The lab's load is 31,000 operations per second and server, each in its own packet. Earlier runs never gave a server that: on one machine
 16 servers and the generator run out of CPUs first, and on separate ones the network does. So we ran a quarter of the cluster, 4 servers,
-with all 3,000 clients and idle cores to spare. **Each server saturated at 28,000.** `writev` had over half of the event loop's samples;
+with all 3,000 clients and idle cores to spare. **Each server saturated at 28,000** on a busy host. `writev` had over half of the event loop's samples;
 on loopback that includes the receiver's TCP code.
 
 | Option | Estimated capacity | Verdict |
@@ -152,7 +153,7 @@ on loopback that includes the receiver's TCP code.
 | Lend the socket to a thread for one write | 2.2 times | Chosen: a lent socket is like a blocked one, which the loop already handled |
 
 Only the third was built. With it the same servers completed 34,000 each, with the loops about 65% busy. `docs/performance.md` has the
-alternating runs. Reads are now the largest socket cost of the loop.
+alternating runs on an idle host, where the old code also completed the rate, and the gain is in latency alone. Reads are now the largest socket cost of the loop.
 
 ## A burst that never ended
 
@@ -170,6 +171,32 @@ work than the servers can do, so the queue stays above the timeout. The simulato
 | That, and windows that add up to 65,536 per participant | 6.1, 6.3, 5.8 | 0 |
 
 The first change alone also settled the stuck cluster's logs in 17 s. The second only avoids entering recovery, so it would not be enough on slower servers.
+
+## A retry storm
+
+The repeat of the lab's run started three generators at once on each of 100 machines: 9,000 clients and 120,000 processes, each beginning
+with a striped mkdir. Every generator failed at its 120 s timeout. Each server moved 160,000 to 260,000 packets per second, and committed 200 to 400 changes.
+The cluster was idle again as soon as the clients had gone. That cost the run its sweep of rates.
+
+`tc tbf` on one machine reproduced it (`docs/scale.md` has the command). Once latency passes 250 ms, every connection with a waiting call sends a
+probe four times a second. Refused calls retry within 200 ms, each with a further probe, and every answered probe reset their backoff. Lost packets make
+servers declare each other down, which causes more refusals. The clients' demand therefore stayed above the limit.
+
+| Seconds for the burst, at 200,000 packets per second | Queue of 100 ms | Queue of 1 s |
+|---|---|---|
+| Before | OLD | No commit on server 0 until stopped |
+| One congestion level per client (fd3431a) | 21, 26 | Finished the burst, then stalled while removing its directories |
+| That, and a full window makes a request wait | 22 | |
+| That, but without the shared window | 28 | |
+| One level per server, which also extends the silence timeout | 64, 68, 62 | 29 |
+
+The level per client was faster, but a review showed that one slow server then delayed retries and reconnections to healthy ones, which breaks P5.
+The window changes made no clear difference and were dropped. In the one run that we sampled, server 0 had over 99% of its changes after about half of the
+time. The rest may be handshakes that wait for their 60 s timeout; we did not confirm that.
+
+Without a limit, the burst took 12.2, 14.5 and 10.8 s before, with 8.4 to 12.2 million packets, and 12.2 and 11.9 s after, with 6.0 and 6.2 million. At
+100,000 packets per second both designs stall. Counting timed-out attempts as congestion might fix that, but a server without power gives the same
+timeouts, and its return must be seen within 2 s.
 
 ## From 2.7 to 3 times
 
@@ -200,7 +227,10 @@ after the 2-core ones had missed, and the margin is within the noise.
 - Latencies at a fixed rate were inflated until the generator spaced its operations evenly (`load-generator.md`). The stat latencies
   at the three sizes predate that fix.
 - We reformatted 48 of 64 servers while the others ran. Each refused to start, because a peer remembered its earlier disk.
-- Set-up jobs now have at most 100 results, which shortens the wait for `--start-at` by about a minute.
+- Set-up jobs of `varve bench` now have at most 100 results, which shortens the wait for `--start-at` by about a minute. The limit
+  first applied to fault runs too, by mistake: see [fault-runs.md](fault-runs.md#a-dip-that-was-the-generators).
+- The repeat of the lab's run gave its 100 client machines one core each, to fit the budget. They were saturated, so it gave no latency
+  figure. Its fsck of 500 million files on 4 servers got 380 s, although the same count per server had needed 445 s.
 - The first fsck was ended by a power loss test, and exited with the cause. It does not resume.
 
 ## Left alone
