@@ -188,7 +188,38 @@ affected in the same way, but the audit has none among its P5 calls. A mount lim
 timeout. Two possible fixes, neither tried: the coordinator plans such a mkdir again, or the client adds no delay for
 the blocker after a first refusal.
 
-`scripts/run-audit` adds no network delay, so it is not expected to show this.
+`scripts/run-audit` adds no network delay, and its runs did not show this.
+
+### Counts
+
+The separate machines were six servers of 2 cores and two client machines of 4, each with a recorder, three mounts and
+`climate` at 2,500 cross-server operations per second. The binaries there had no debug information.
+
+| | One machine, both runs at once | Separate machines |
+|---|---|---|
+| Runs | 150 s on all hosts; 150 s on 0 and 5 | 125 s on all servers; 125 s on 1 and 3 |
+| Power losses | 26 (1 of all hosts), and a last one in each run | 12 (5 of one machine, 4 of two, 3 of all six) |
+| Kills; pauses; partitions | 19; 31 (10 of a mount); 41 | 6; 7 (1 of a client machine); 8 |
+| P1, P2: namespace histories | 1,089 | 665 |
+| P3: library calls; operations of system calls | 244,212; 181,615 | 141,315; 105,184 |
+| Refused cycles; listings of 600 files | 1,186; 2,361 | 608; 784 |
+| P4: further submissions | 70,968 | 41,292 |
+| "Not applied" and EAGAIN; unknown outcomes | 834; 20,330 | 1,599; 14,451 |
+| P5: calls on healthy servers, all successful; the longest | 166,251; 864 ms | 83,508; **4,764 ms, and 22 over the limit** |
+| Region writes; reads | 29,730; 66,401 | 10,890; 30,254 |
+| Appends; reads | 24,348; 24,690 | 10,658; 10,641 |
+| Writes and truncations; reads | 34,159; 15,341 | 17,143; 7,672 |
+| Critical sections | 25,931 | 20,997 |
+
+| New since the last repeat | Coverage | Not covered |
+|---|---|---|
+| The backoff under congestion (fd3431a, 2c3329c) | One slow server, with faults during and after the delay | Congestion on all links, and thousands of clients. The congestion level was not measured |
+| The mount's watch guard (1cbe76a) | Only that the mounts' other calls stay correct | The guard itself: the audit runs as root and sets no watch |
+
+The promises outside the audit are those listed under [Runs on 62de931](#runs-on-62de931). On separate machines,
+`climate` completed 4,740 and 3,742 cross-server operations per second of the 5,000 offered. In the second run, one of
+its two generators had `--faulty-servers 1,3`, so that the healthy servers stayed loaded during faults. They were at 97
+to 99% of their CPUs near the end.
 
 ## Violations
 
