@@ -41,7 +41,7 @@ impl Congestion {
 }
 
 impl State {
-    /// Returns the time to add before a probe of `id`, or a retry or reconnection that involves it.
+    /// Returns the time to add before a probe, a retry or a reconnection to `id`.
     #[inline]
     pub(super) fn get_congestion_delay(&self, id: ServerId, now: MonotonicTime) -> Duration {
         let server = self.servers.get(id.to_index());

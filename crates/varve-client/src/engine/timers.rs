@@ -121,6 +121,11 @@ impl State {
         {
             return self.fail_call(index);
         }
+        if count > 0 {
+            // Refusals come at once, so no probe would measure congestion. This adds no frame.
+            let servers = self.calls[index].servers;
+            servers.iter().for_each(|id| self.get_server_mut(id).needs_renewal = true);
+        }
         if count >= PROBE_REFUSAL_COUNT && !ServerSet::from(blocker).is_empty() {
             self.get_server_mut(blocker).probe_end_time = now + 2 * MAX_BLOCKED_RETRY_DELAY;
             self.send_probe(blocker, now);
@@ -131,6 +136,7 @@ impl State {
         self.set_retry_time(index, now + delay);
     }
 
+    /// The blocker's congestion does not count: a retried mkdir may be placed on other servers.
     fn compute_retry_delay(
         &mut self,
         index: usize,
@@ -138,9 +144,8 @@ impl State {
         maximum: Duration,
         now: MonotonicTime,
     ) -> Duration {
-        let call = &self.calls[index];
-        let servers = call.servers.iter().chain(call.refusals.map(|refusals| refusals.blocker));
-        let congestion_delay = servers.map(|id| self.get_congestion_delay(id, now)).max();
+        let servers = self.calls[index].servers.iter();
+        let congestion_delay = servers.map(|id| self.get_congestion_delay(id, now)).min();
         let congestion_delay = congestion_delay.unwrap_or_default();
         self.compute_backoff(MIN_RETRY_DELAY, doubling_count, maximum, congestion_delay)
     }

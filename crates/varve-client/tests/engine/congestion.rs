@@ -44,7 +44,7 @@ fn slow_round_trips_space_probes_until_fast_ones_follow() {
 }
 
 #[test]
-fn congestion_delays_only_retries_that_involve_its_server() {
+fn congestion_delays_only_retries_to_its_server() {
     let mut harness = Harness::new();
     let _tasks = [1, 2, 3].map(|server| harness.start_change(create_unlink(server)));
     let tags = [1, 2, 3].map(|server| harness.expect_change(server).0);
@@ -53,15 +53,15 @@ fn congestion_delays_only_retries_that_involve_its_server() {
     harness.send_unavailable(2, tags[1], 0);
     harness.send_unavailable(3, tags[2], 0);
     harness.advance_milliseconds(1);
+    harness.expect_change(1);
     harness.expect_change(3);
     harness.break_connection(3);
     harness.advance_milliseconds(5);
     harness.expect_change(3);
 
     harness.advance_milliseconds(1900);
-    assert_eq!([1, 2].map(|server| harness.take_messages(server)), [[], []]);
+    assert_eq!(harness.take_messages(2), []);
     harness.advance_milliseconds(2100);
-    harness.expect_change(1);
     harness.expect_change(2);
 }
 
@@ -113,4 +113,18 @@ fn reset_of_a_congested_connection_ends_the_delay() {
     harness.break_connection(2);
     harness.advance_milliseconds(5);
     harness.expect_change(2);
+}
+
+#[test]
+fn repeated_refusals_measure_the_round_trip_to_the_coordinator() {
+    let mut harness = Harness::new();
+    let _task = harness.start_change(create_unlink(2));
+    let renewal_counts = [(); 3].map(|()| {
+        let (tag, _) = harness.expect_change(2);
+        harness.send_unavailable(2, tag, 3);
+        let earlier_count = harness.renewal_count;
+        harness.advance_milliseconds(4);
+        harness.renewal_count - earlier_count
+    });
+    assert_eq!(renewal_counts, [0, 1, 1]);
 }
