@@ -221,6 +221,47 @@ The promises outside the audit are those listed under [Runs on 62de931](#runs-on
 its two generators had `--faulty-servers 1,3`, so that the healthy servers stayed loaded during faults. They were at 97
 to 99% of their CPUs near the end.
 
+## Repeat on 50385fa
+
+Commit 50385fa fixes that violation in the client: a retry delay no longer includes the blocker's congestion, after any
+number of refusals. A call that several servers can answer takes the smallest of their congestion delays, and a repeated
+refusal measures the round trip to the coordinator.
+
+The check ran again on it, in the release build, with the machines, load and limits of the last repeat. Each run was made
+once. None had a violation, fsck was clean after each, and `climate` had no wrong answer. The fault plans for separate
+machines were reconstructed from the last repeat's logs and records, with the same number of each kind. The targets of
+most pauses, one partition, the start of the delay and the choice between kill and power loss are partly inferred.
+
+Server 3 again had 150 ms of added delay and 3% loss for 59 s, and in that time lost power, was partitioned and was
+paused. The longest P5 calls at these faults took 775, 809 and 851 ms, each a mkdir with stripe count -1. On 2c3329c they
+took 4.28, 4.76 and 4.43 s.
+
+| | One machine, both runs at once | Separate machines |
+|---|---|---|
+| Runs | 150 s on all hosts; 150 s on 0 and 5 | 125 s on all servers; 125 s on 1 and 3 |
+| Power losses | 45 (3 of all hosts), and a last one in each run | 12 (5 of one machine, 4 of two, 3 of all six) |
+| Kills; pauses; partitions | 20; 26 (9 of a mount); 35 | 6; 7 (1 of a client machine); 8 |
+| P1, P2: namespace histories | 1,089 | 698 |
+| P3: library calls; operations of system calls | 245,903; 181,912 | 149,161; 112,025 |
+| Refused cycles; listings of 600 files | 1,346; 2,547 | 686; 745 |
+| P4: further submissions | 71,862 | 43,029 |
+| "Not applied" and EAGAIN; unknown outcomes | 726; 21,111 | 1,535; 15,158 |
+| P5: calls on healthy servers, all successful; the longest | 159,964; 819 ms | 82,804; 851 ms |
+| Region writes; reads | 20,430; 47,079 | 9,170; 25,549 |
+| Appends; reads | 26,417; 26,785 | 6,447; 6,384 |
+| Writes and truncations; reads | 33,599; 15,097 | 15,268; 6,801 |
+| Critical sections | 24,441 | 11,041 |
+
+On separate machines, `climate` completed 4,862 and 3,753 cross-server operations per second of the 5,000 offered. One
+read after the load took 61 s, of a file with a failed append, as in the
+[repeat after the proposer fix](#repeat-after-the-proposer-fix). The congestion level was not measured, and congestion on
+all links remains outside the audit.
+
+The changed test, now `congestion_delays_only_retries_to_its_server`, is as strict; this is from reading it. Only the
+expectation that encoded the bug changed: a call that a congested server blocked must be retried within 1 ms, instead of
+after 1.9 to 4 s. The retry to the congested server must still wait, and the unrelated retry and reconnection must not.
+No test in that file covers the smallest delay of several servers.
+
 ## Violations
 
 [bugs-found.md](bugs-found.md) names each test. None lost an acknowledged change or file data, or applied a request twice.
