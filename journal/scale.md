@@ -184,17 +184,19 @@ servers declare each other down, which causes more refusals. The clients' demand
 
 | Seconds for the burst, at 200,000 packets per second | Queue of 100 ms | Queue of 1 s |
 |---|---|---|
-| Before | OLD | No commit on server 0 until stopped |
+| Before | Stopped after 60 and 94 s; server 0 had committed 4% of its share at most | No commit on server 0 until stopped |
 | One congestion level per client (fd3431a) | 21, 26 | Finished the burst, then stalled while removing its directories |
 | That, and a full window makes a request wait | 22 | |
 | That, but without the shared window | 28 | |
 | One level per server, which also extends the silence timeout | 64, 68, 62 | 29 |
+| That, and a retry ignores the level of its blocker | GRUNS | |
 
 The level per client was faster, but a review showed that one slow server then delayed retries and reconnections to healthy ones, which breaks P5.
-The window changes made no clear difference and were dropped. In the one run that we sampled, server 0 had over 99% of its changes after about half of the
-time. The rest may be handshakes that wait for their 60 s timeout; we did not confirm that.
+The level per server first delayed a retry for its blocker too. The [independent check](independent-check.md) found that this also breaks P5,
+because a retried mkdir may avoid that server. The window changes made no clear difference and were dropped. In the two runs that we sampled, server 0 had 99% of its changes well before the
+end. The rest may be handshakes that wait for their 60 s timeout; we did not confirm that.
 
-Without a limit, the burst took 12.2, 14.5 and 10.8 s before, with 8.4 to 12.2 million packets, and 12.2 and 11.9 s after, with 6.0 and 6.2 million. At
+Without a limit, the burst took 12.2, 14.5 and 10.8 s before, with 8.4 to 12.2 million packets, and 12.2 and 11.9 s with the level per server, with 6.0 and 6.2 million. At
 100,000 packets per second both designs stall. Counting timed-out attempts as congestion might fix that, but a server without power gives the same
 timeouts, and its return must be seen within 2 s.
 

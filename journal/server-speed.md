@@ -182,6 +182,18 @@ The manual's "Many clients" is from `46aefd7`, except the last three runs on 16 
 - 3,000 clients on 16 servers were not run on `1bfda19`. The first three runs did not order the rates clearly, so we added three, on a host that turned out
   busier. Within one run a higher rate sometimes had the lower p99, so 10 s windows on such a host locate the 20 ms limit only roughly.
 
+## The cost of the clients' backoff
+
+Three alternating runs on an idle host, with 20 million files, show none ([scale.md](scale.md#a-retry-storm) has its gain).
+
+| | 483e397 | 2fb4ab9 |
+|---|---|---|
+| `climate`, closed loop, thousands per second | 334, 338, 333 | 337, 346, 344 |
+| p99 at 160,000 per second, ms | 15.8, 16.3, 15.2 | 14.8, 16.3, 15.9 |
+| `slow-disk`, isolated p99 during the fault, ms | 11.3, 10.2, 10.8 | 11.8, 11.8, 11.3 |
+
+On another host, the code of 483e397 had reached 309, 392 and 400 in the closed loop.
+
 ## Not tried
 
 - Prefetching in the server: decode all frames of an iteration first, and touch their keys before the first is executed.
