@@ -68,3 +68,4 @@ without the fix. Tests are in `crates/varve-sim/tests/simulation/regressions.rs`
 | Watches and `O_PATH` opens below a mount point that covers a private directory give `ENOMEM`, and `mv` there replaces an empty target directory. | Review | **Not fixed**; [Mount](../docs/mount.md#permissions) states it. Exempting the mount points in the caller's mount table was tried: a user could then watch the covered directory through a detached bind mount. | That exemption fails `covered_directory_is_checked_by_its_own_mode` in `crates/varve-cli/tests/mount/watches.rs` |
 | After a burst from 9,000 clients on a saturated network, their probes and retries kept it saturated, and almost nothing committed until they gave up. | The lab's run on separate machines | Clients back off per server: see [scale.md](scale.md#a-retry-storm). | `crates/varve-client/tests/engine/congestion.rs` |
 | With that backoff, a mkdir on healthy servers waited up to 4.8 s after a slow server had failed (P5). | The independent check on separate machines | A retry waits only for the congestion of the server that it is sent to. | `congestion_delays_only_retries_to_its_server` in `crates/varve-client/tests/engine/congestion.rs` |
+| A restarted coordinator that deferred to another proposer never learned its peers' votes. With two servers dead, its undecidable transactions filled its windows for live peers, and it refused changes on them (P5). | Simulator, seed 534,966 of 50385fa, with a window of 1 | After its own promise, a rejection frees the sender's slot. | `rejection_frees_the_window_slot_of_a_coordinator_that_has_promised` in `crates/varve-txn/src/proposer.rs` |

@@ -189,7 +189,7 @@ servers declare each other down, which causes more refusals. The clients' demand
 | That, and a full window makes a request wait | 22 | |
 | That, but without the shared window | 28 | |
 | One level per server, which also extends the silence timeout | 64, 68, 62 | 29 |
-| That, and a retry ignores the level of its blocker | GRUNS | |
+| That, and a retry ignores the level of its blocker | 54, 66, 63 | |
 
 The level per client was faster, but a review showed that one slow server then delayed retries and reconnections to healthy ones, which breaks P5.
 The level per server first delayed a retry for its blocker too. The [independent check](independent-check.md) found that this also breaks P5,

@@ -245,7 +245,7 @@ impl<P> Engine<P> {
             EngineMessage::Accepted { id, ballot } => {
                 self.handle_accepted(sender, id, ballot, effects)
             }
-            EngineMessage::Rejected { id, promised } => self.handle_rejection(id, promised),
+            EngineMessage::Rejected { id, promised } => self.handle_rejection(sender, id, promised),
         }
     }
 

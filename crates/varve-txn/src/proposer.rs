@@ -220,11 +220,22 @@ impl<P> Engine<P> {
         }
     }
 
-    pub(crate) fn handle_rejection(&mut self, id: TransactionId, promised: Ballot) {
+    pub(crate) fn handle_rejection(
+        &mut self,
+        sender: ServerId,
+        id: TransactionId,
+        promised: Ballot,
+    ) {
         let Some((_, recovery)) = self.get_recovery(id) else { return };
+        let has_promised = recovery.promised != Ballot::default();
         if recovery.proposer.as_ref().is_some_and(|proposer| proposer.ballot < promised) {
             record_mark("ballot_rejected");
             self.defer_to_proposer(id, promised);
+        }
+        // A coordinator that defers gets only rejections, and an undecidable transaction must not
+        // fill a live peer's window. This is no vote: after a promise, votes decide nothing.
+        if has_promised {
+            self.mark_prepared(sender, id);
         }
     }
 
@@ -333,6 +344,22 @@ mod tests {
     }
 
     #[test]
+    fn rejection_frees_the_window_slot_of_a_coordinator_that_has_promised() {
+        let mut engine = Engine::new(ServerId(0), EngineSettings::default());
+        let header = Header { id: ID, participants: ServerSet::from_count(3), witness: None };
+        engine.restore_prepared(header, ());
+        let (ballot, effects) = (create_ballot(1, 1, 1), &mut LastQuery(Ballot::default()));
+        engine.handle_rejection(ServerId(1), ID, ballot);
+        assert_eq!(engine.get_window_usage()[1..3], [1, 1]);
+
+        engine.handle_query(ServerId(1), ID, ballot, false, effects);
+        engine.handle_rejection(ServerId(1), ID, ballot);
+        assert_eq!(engine.get_window_usage()[1..3], [0, 1]);
+        engine.handle_vote(ServerId(2), ID.sequence, effects);
+        assert!(engine.pop_decision().is_none());
+    }
+
+    #[test]
     fn proposer_does_not_defer_to_a_lower_ballot() {
         let mut engine = start_late_ballot();
         let effects = &mut LastQuery(Ballot::default());
@@ -343,7 +370,7 @@ mod tests {
     #[test]
     fn proposer_does_not_defer_to_its_earlier_incarnation() {
         let mut engine = start_late_ballot();
-        engine.handle_rejection(ID, create_ballot(22, 2, 4));
+        engine.handle_rejection(ServerId(1), ID, create_ballot(22, 2, 4));
         assert_eq!(find_query_at(&mut engine, 62), create_ballot(23, 2, 5));
     }
 }
