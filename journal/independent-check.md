@@ -262,6 +262,47 @@ expectation that encoded the bug changed: a call that a congested server blocked
 after 1.9 to 4 s. The retry to the congested server must still wait, and the unrelated retry and reconnection must not.
 No test in that file covers the smallest delay of several servers.
 
+## Repeat on 7e5afde
+
+Commit 7e5afde frees a peer's window slot when the peer rejects a coordinator that has promised a ballot. The check ran
+again on it, in the release build, with the machines, load and limits of the last repeat. Each run was made once. None had
+a violation, fsck was clean after each, and `climate` had no wrong answer. The fault plans for separate machines were again
+reconstructed from logs and records, with the same number of each kind, so their times and some targets differ.
+
+Server 3 again had 150 ms of added delay and 3% loss for 59 s, and in that time lost power, was partitioned and was
+paused. The longest P5 call was a mkdir with stripe count -1, at that pause.
+
+| | One machine, both runs at once | Separate machines |
+|---|---|---|
+| Runs | 150 s on all hosts; 150 s on 0 and 5 | 125 s on all servers; 125 s on 1 and 3 |
+| Power losses | 34 (3 of all hosts), and a last one in each run | 12 (5 of one machine, 4 of two, 3 of all six) |
+| Kills; pauses; partitions | 18; 23 (7 of a mount); 42 | 6; 7 (1 of a client machine); 8 |
+| P1, P2: namespace histories | 1,053 | 675 |
+| P3: library calls; operations of system calls | 234,092; 173,357 | 145,051; 108,291 |
+| Refused cycles; listings of 600 files | 1,138; 2,071 | 665; 885 |
+| P4: further submissions | 67,923 | 42,327 |
+| "Not applied" and EAGAIN; unknown outcomes | 911; 19,019 | 1,607; 14,766 |
+| P5: calls on healthy servers, all successful; the longest | 172,868; 863 ms | 98,407; 1,057 ms |
+| Region writes; reads | 18,167; 41,983 | 10,061; 27,777 |
+| Appends; reads | 20,850; 21,116 | 8,308; 8,229 |
+| Writes and truncations; reads | 28,535; 12,814 | 16,862; 7,568 |
+| Critical sections | 32,827 | 15,708 |
+
+On separate machines, `climate` completed 4,016 and 3,807 cross-server operations per second of the 5,000 offered. The
+first figure is 17% below the last repeat's. The cause was not determined: the machines and the fault times differ too. On
+one machine, one read after the load took 64 s, of a file with failed appends, as before. Whether a rejection freed a slot
+or a window filled was not measured.
+
+A review of the commit, by reading, found no defect:
+
+- **No commit without a prepared peer.** A rejection does not prove that its sender is prepared. But only `handle_vote`
+  commits on an empty `awaited`, and only if the coordinator has promised no ballot, while a rejection removes a peer only
+  if it has. A promise never decreases before the outcome. A crash can lose one, but replay then resets `awaited` to all
+  voters. Recovery chooses from the proposer's `responders`, which a rejection never extends.
+- **No underflow or leak.** A peer's count equals the number of transactions whose `awaited` contains it. `mark_prepared`
+  changes both together, and only in an undecided transaction that awaits the peer. So a duplicate or late rejection, one
+  from a witness, and one to a participant change neither. `set_outcome` occupies the freed slots again until confirmation.
+
 ## Violations
 
 [bugs-found.md](bugs-found.md) names each test. None lost an acknowledged change or file data, or applied a request twice.
