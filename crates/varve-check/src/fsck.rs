@@ -43,7 +43,7 @@ impl ScanConnection for LocalScanner<'_> {
 }
 
 /// Checks the stores of all servers, in their order. The stores' checkpoints must form a
-/// consistent cut: see `Server::begin_cut`. Checkpoints that start at one instant do.
+/// consistent cut: see `Server::begin_cluster_snapshot`. Checkpoints that start at one instant do.
 pub fn check_stores(stores: &[&dyn StoreReader], root: DirectoryHandle) -> Result<FsckReport> {
     let create_scanner = |(index, store)| LocalScanner(Scanner::new(ServerId(index as u8)), store);
     let mut scanners: Vec<_> = stores.iter().copied().enumerate().map(create_scanner).collect();

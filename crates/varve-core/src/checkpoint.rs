@@ -181,7 +181,7 @@ impl Server {
     }
 
     pub(crate) fn advance_checkpoint(&mut self) {
-        if !self.checkpointer.is_in_progress && !self.is_cut_holding_checkpoints() {
+        if !self.checkpointer.is_in_progress && !self.is_snapshot_blocking_checkpoints() {
             let checkpointer = &self.checkpointer;
             let has_changes = self.incarnations.last_transaction_end > checkpointer.position;
             let is_old = has_changes

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use varve_namespace::{
-    Action, Facts, Interruption, Objection, Plan, PlanContext, Step, ValidationContext, plan_change,
+    Action, Plan, PlanContext, PlanError, PreconditionFailure, RemoteStateHints, Step,
+    ValidationContext, plan_change,
 };
 use varve_proto::codec::decode_value;
 use varve_proto::{
@@ -16,7 +17,7 @@ use varve_txn::{Header, LockSet, Outcome, Release};
 
 use crate::decision::Prepared;
 use crate::latency::RequestTimer;
-use crate::message::RefusalCause;
+use crate::message::AbortReason;
 use crate::placement::Placer;
 use crate::session::check_request_id;
 use crate::task::Task;
@@ -31,12 +32,12 @@ pub(crate) struct ChangeTask {
     id: RequestId,
     digest: u64,
     pub(crate) body: ChangeBody,
-    pub(crate) facts: Facts,
+    pub(crate) facts: RemoteStateHints,
     first_time: Timestamp,
     pub(crate) deadline: MonotonicTime,
     pub(crate) retry_count: u32,
     /// The refusal that aborted the last attempt, and its sender.
-    refusal: Option<(ServerId, RefusalCause)>,
+    refusal: Option<(ServerId, AbortReason)>,
 }
 
 /// A request that has no answer yet.
@@ -122,7 +123,7 @@ impl Server {
         );
         let (first_time, deadline) =
             (self.now.wall, self.now.monotonic + self.settings.request_timeout);
-        let facts = Facts::default();
+        let facts = RemoteStateHints::default();
         self.attempt_change(Box::new(ChangeTask {
             id,
             digest,
@@ -255,10 +256,10 @@ impl Server {
         }
         let result = match result {
             Ok(output) => Ok(output),
-            Err(Interruption::Errno(errno)) => Err(errno),
-            Err(Interruption::Miss(key)) => return self.wait_for_load(Task::Change(task), key),
-            Err(Interruption::Unavailable(server)) => return self.refuse_change(&task, server),
-            Err(Interruption::RankTooLow { moved, rank }) => {
+            Err(PlanError::Errno(errno)) => Err(errno),
+            Err(PlanError::Miss(key)) => return self.wait_for_load(Task::Change(task), key),
+            Err(PlanError::Unavailable(server)) => return self.refuse_change(&task, server),
+            Err(PlanError::RankTooLow { moved, rank }) => {
                 return self.start_repair(task, moved, rank);
             }
         };
@@ -316,12 +317,7 @@ impl Server {
         Header { id: self.engine.get_next_id(), participants: self.id.into(), witness: None }
     }
 
-    pub(crate) fn handle_refusal(
-        &mut self,
-        peer: ServerId,
-        id: TransactionId,
-        cause: RefusalCause,
-    ) {
+    pub(crate) fn handle_refusal(&mut self, peer: ServerId, id: TransactionId, cause: AbortReason) {
         let Some(prepared) = self.engine.get_prepared(id) else { return };
         if let Some(task) = &mut prepared.task {
             task.refusal = Some((peer, cause));
@@ -345,32 +341,36 @@ impl Server {
             }
             return;
         };
-        let (peer, step_index, objection) = match task.refusal.take() {
-            Some((peer, RefusalCause::Objection { step_index, objection }))
+        let (peer, step_index, failure) = match task.refusal.take() {
+            Some((peer, AbortReason::PreconditionFailure { step_index, failure }))
                 if step_index < record.steps.len() =>
             {
-                (peer, step_index, objection)
+                (peer, step_index, failure)
             }
-            Some((_, RefusalCause::Busy { server })) => return self.retry_change(task, server),
+            Some((_, AbortReason::Busy { server })) => return self.retry_change(task, server),
             Some((peer, _)) => return self.retry_change(task, peer),
             None => return self.retry_change(task, blocker),
         };
-        if let Some(errno) =
-            task.facts.learn_objection(&record.steps, step_index, peer, self.id, objection)
-        {
+        if let Some(errno) = task.facts.record_precondition_failure(
+            &record.steps,
+            step_index,
+            peer,
+            self.id,
+            failure,
+        ) {
             return self.fail_change(&task, errno);
         }
-        record_mark("replanned_after_objection");
-        match (objection, &record.steps[step_index].action) {
-            (Objection::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
+        record_mark("replanned_after_precondition_failure");
+        match (failure, &record.steps[step_index].action) {
+            (PreconditionFailure::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
                 self.start_repair(task, directory.inode, rank)
             }
-            _ => self.retry_with_new_facts(task, peer),
+            _ => self.replan_change(task, peer),
         }
     }
 
     /// Plans again at once, unless facts keep changing.
-    pub(crate) fn retry_with_new_facts(&mut self, mut task: Box<ChangeTask>, blocker: ServerId) {
+    pub(crate) fn replan_change(&mut self, mut task: Box<ChangeTask>, blocker: ServerId) {
         if task.retry_count >= 3 {
             return self.retry_change(task, blocker);
         }

@@ -17,16 +17,16 @@ use crate::{LogRecord, PeerMessage, Server, ServerState, Settings, StartError, T
 
 /// A cut delays other checkpoints, so it is abandoned after this time, or when the changes since
 /// the last checkpoint reach this multiple of their limit.
-const CUT_TIMEOUT: Duration = Duration::from_secs(20);
-const CUT_BACKLOG_FACTOR: u64 = 4;
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
+const SNAPSHOT_BACKLOG_FACTOR: u64 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum CutState {
+pub enum ClusterSnapshotState {
     /// The cut was abandoned or ended, or it never began.
     Absent,
     /// An earlier checkpoint is in progress.
     Waiting,
-    /// Once this holds on all servers, call [`Server::take_cut`] on each.
+    /// Once this holds on all servers, call [`Server::take_cluster_snapshot`] on each.
     Ready,
     Writing,
     /// The store holds the cut's checkpoint, and does not change while this state lasts.
@@ -34,7 +34,7 @@ pub enum CutState {
 }
 
 #[derive(Default)]
-pub(crate) struct Cuts {
+pub(crate) struct ClusterSnapshots {
     /// The ID and deadline of the cut that holds back checkpoints.
     active: Option<(u64, MonotonicTime)>,
     last_taken_id: Option<u64>,
@@ -42,54 +42,54 @@ pub(crate) struct Cuts {
 
 impl Server {
     /// Begins the cut `id`, a random number. Returns false while another cut is active.
-    pub fn begin_cut(&mut self, id: u64) -> bool {
-        let is_free = !self.is_cut_holding_checkpoints();
+    pub fn begin_cluster_snapshot(&mut self, id: u64) -> bool {
+        let is_free = !self.is_snapshot_blocking_checkpoints();
         if is_free {
-            self.cuts.active = Some((id, self.now.monotonic + CUT_TIMEOUT));
+            self.cluster_snapshots.active = Some((id, self.now.monotonic + SNAPSHOT_TIMEOUT));
         }
         is_free
     }
 
-    pub fn get_cut_state(&self, id: u64) -> CutState {
-        if self.cuts.active.is_none_or(|(active_id, _)| active_id != id) {
-            return CutState::Absent;
+    pub fn get_cluster_snapshot_state(&self, id: u64) -> ClusterSnapshotState {
+        if self.cluster_snapshots.active.is_none_or(|(active_id, _)| active_id != id) {
+            return ClusterSnapshotState::Absent;
         }
-        match (self.cuts.last_taken_id == Some(id), self.is_checkpoint_in_progress()) {
-            (false, true) => CutState::Waiting,
-            (false, false) => CutState::Ready,
-            (true, true) => CutState::Writing,
-            (true, false) => CutState::Written,
+        match (self.cluster_snapshots.last_taken_id == Some(id), self.is_checkpoint_in_progress()) {
+            (false, true) => ClusterSnapshotState::Waiting,
+            (false, false) => ClusterSnapshotState::Ready,
+            (true, true) => ClusterSnapshotState::Writing,
+            (true, false) => ClusterSnapshotState::Written,
         }
     }
 
     /// Starts the checkpoint of the cut `id`, if it is ready. A peer's marker has the same effect.
-    pub fn take_cut(&mut self, id: u64) {
-        if self.get_cut_state(id) == CutState::Ready {
-            self.cuts.last_taken_id = Some(id);
+    pub fn take_cluster_snapshot(&mut self, id: u64) {
+        if self.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready {
+            self.cluster_snapshots.last_taken_id = Some(id);
             self.start_checkpoint();
-            self.send_cut_marker(self.membership.all_servers - self.id.into());
+            self.send_snapshot_marker(self.membership.all_servers - self.id.into());
             self.advance_checkpoint();
         }
     }
 
-    pub fn end_cut(&mut self, id: u64) {
-        self.cuts.active.take_if(|(active_id, _)| *active_id == id);
+    pub fn end_cluster_snapshot(&mut self, id: u64) {
+        self.cluster_snapshots.active.take_if(|(active_id, _)| *active_id == id);
         self.advance_checkpoint();
     }
 
     /// A new connection also needs the marker, before any other work.
-    pub(crate) fn send_cut_marker(&mut self, peers: ServerSet) {
-        if let Some(id) = self.cuts.last_taken_id {
-            self.outbox.send_to_peers(peers, &PeerMessage::CutMarker { id }, Release::Now);
+    pub(crate) fn send_snapshot_marker(&mut self, peers: ServerSet) {
+        if let Some(id) = self.cluster_snapshots.last_taken_id {
+            self.outbox.send_to_peers(peers, &PeerMessage::SnapshotMarker { id }, Release::Now);
         }
     }
 
-    pub(crate) fn is_cut_holding_checkpoints(&mut self) -> bool {
-        let Some((_, deadline)) = self.cuts.active else { return false };
-        if self.now.monotonic >= deadline || self.is_checkpoint_due(CUT_BACKLOG_FACTOR) {
-            self.cuts.active = None;
+    pub(crate) fn is_snapshot_blocking_checkpoints(&mut self) -> bool {
+        let Some((_, deadline)) = self.cluster_snapshots.active else { return false };
+        if self.now.monotonic >= deadline || self.is_checkpoint_due(SNAPSHOT_BACKLOG_FACTOR) {
+            self.cluster_snapshots.active = None;
         }
-        self.cuts.active.is_some()
+        self.cluster_snapshots.active.is_some()
     }
 }
 
@@ -136,8 +136,8 @@ impl CheckpointSummary {
             for (_, step) in record.iterate_steps(server) {
                 loop {
                     match namespace.validate_step(step, context) {
-                        Ok(objection) => {
-                            break actions.extend(objection.is_none().then_some(&step.action));
+                        Ok(failure) => {
+                            break actions.extend(failure.is_none().then_some(&step.action));
                         }
                         Err(key) => {
                             let value = store.get_value(&key.encode())?;

@@ -36,9 +36,9 @@ mod task;
 mod watch;
 
 pub use checkpoint::{Checkpoint, ServerState, create_initial_writes, create_replacement_writes};
-pub use cut::{CheckpointSummary, CutState};
+pub use cut::{CheckpointSummary, ClusterSnapshotState};
 pub use error::{FatalError, ProtocolError, StartError};
-pub use incarnation::DiskMark;
+pub use incarnation::LogVersion;
 pub use latency::LatencyHistogram;
 pub use maintenance::{LostPeerStatus, RepairStatus, Replacement, RootCopy};
 pub use message::PeerMessage;

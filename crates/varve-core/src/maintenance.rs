@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Action, Step, Stripe, ValidationContext};
 use varve_proto::{Credentials, LogPosition, Name, Node, ServerId};
-use varve_txn::{Announcement, EngineRecord};
+use varve_txn::{EngineRecord, SettledRange};
 
-use crate::{DiskMark, LogRecord, Server, TransactionRecord};
+use crate::{LogRecord, LogVersion, Server, TransactionRecord};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RepairStatus {
@@ -26,14 +26,14 @@ pub struct Replacement {
 }
 
 impl Replacement {
-    pub(crate) fn get_mark(&self) -> DiskMark {
-        DiskMark { incarnation: self.incarnation, position: LogPosition::default() }
+    pub(crate) fn get_mark(&self) -> LogVersion {
+        LogVersion { incarnation: self.incarnation, position: LogPosition::default() }
     }
 
     /// Returns the record that makes a server forget the lost disk's transactions.
     pub(crate) fn create_settled_record(&self, server: ServerId) -> LogRecord {
         let announcement =
-            Announcement { start: 0, end: self.first_sequence, exceptions: Vec::new() };
+            SettledRange { start: 0, end: self.first_sequence, exceptions: Vec::new() };
         LogRecord::Engine(EngineRecord::Settled { coordinator: server, announcement })
     }
 }

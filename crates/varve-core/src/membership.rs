@@ -8,7 +8,7 @@ use varve_proto::{MonotonicTime, ServerId, ServerSet};
 use varve_txn::Release;
 use varve_txn::coverage::record_mark;
 
-use crate::{Destination, DiskMark, LogRecord, PeerMessage, ProtocolError, Server};
+use crate::{Destination, LogRecord, LogVersion, PeerMessage, ProtocolError, Server};
 
 /// Period of logging a peer's advancing mark, and of measuring the request rate.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,10 +33,10 @@ pub struct Usage {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The latest mark of the receiver that the sender has seen.
-    pub remembered: Option<DiskMark>,
+    pub remembered: Option<LogVersion>,
     /// Sent only once the sender has passed the receiver's `remembered`, so that an old disk
     /// cannot overwrite the evidence against it.
-    pub mark: Option<DiskMark>,
+    pub mark: Option<LogVersion>,
     pub is_serving: bool,
     pub usage: Usage,
 }
@@ -46,7 +46,7 @@ struct Peer {
     last_frame_time: MonotonicTime,
     usage: Usage,
     /// May be newer than the logged mark.
-    mark: Option<DiskMark>,
+    mark: Option<LogVersion>,
     mark_log_time: MonotonicTime,
 }
 
@@ -157,7 +157,7 @@ impl Server {
         self.membership.absent.remove(peer);
         self.outbox.set_connected(Destination::Peer(peer), true);
         self.send_heartbeats(peer.into());
-        self.send_cut_marker(peer.into());
+        self.send_snapshot_marker(peer.into());
     }
 
     pub fn disconnect_peer(&mut self, peer: ServerId) {
@@ -250,7 +250,7 @@ impl Server {
         self.update_reachability(peer);
     }
 
-    fn remember_mark(&mut self, peer: ServerId, mark: DiskMark) {
+    fn remember_mark(&mut self, peer: ServerId, mark: LogVersion) {
         let (state, logged) =
             (&mut self.membership.peers[peer.to_index()], self.incarnations.get_peer_mark(peer));
         state.mark = Some(mark);

@@ -1,7 +1,7 @@
 //! Messages between metadata servers. All kinds share one frame per peer.
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Objection, Position, RankRequest};
+use varve_namespace::{ParentLink, PreconditionFailure, RankRequest};
 use varve_proto::{Attributes, Errno, InodeId, ListingId, Node, ServerId};
 use varve_txn::EngineMessage;
 
@@ -11,10 +11,10 @@ use crate::stripe_read::{StripeRequest, StripeResponse};
 
 /// Why a participant did not prepare a transaction.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RefusalCause {
-    Objection {
+pub enum AbortReason {
+    PreconditionFailure {
         step_index: usize,
-        objection: Objection,
+        failure: PreconditionFailure,
     },
     /// A key is locked or the participant is overloaded, because of `server`.
     Busy {
@@ -40,7 +40,7 @@ pub enum PeerMessage {
     /// The *aborted* vote on a transaction of the receiver.
     Refusal {
         sequence: u64,
-        cause: RefusalCause,
+        cause: AbortReason,
     },
     /// The first message on a connection, repeated periodically.
     Heartbeat(Heartbeat),
@@ -75,12 +75,12 @@ pub enum PeerMessage {
     },
     RankResponse {
         tag: u64,
-        position: Option<Position>,
+        position: Option<ParentLink>,
         /// `position` is `None` because the directory does not exist, and so never will.
         is_removed: bool,
     },
     /// The sender has started its checkpoint for this consistent cut.
-    CutMarker {
+    SnapshotMarker {
         id: u64,
     },
 }

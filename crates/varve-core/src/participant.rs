@@ -1,11 +1,11 @@
 //! A transaction on a participant other than its coordinator, from the record to the vote.
 
-use varve_namespace::{Action, Objection, StoreKey, ValidationContext};
+use varve_namespace::{Action, PreconditionFailure, StoreKey, ValidationContext};
 use varve_proto::{Errno, MonotonicTime, ServerId};
 use varve_txn::coverage::record_mark;
 use varve_txn::{Conflict, LockMode, LockSet, Release};
 
-use crate::message::RefusalCause;
+use crate::message::AbortReason;
 use crate::task::Task;
 use crate::{PeerMessage, ProtocolError, Server, TransactionRecord};
 
@@ -18,10 +18,10 @@ pub(crate) struct PrepareTask {
 }
 
 /// Why a record cannot be prepared now.
-enum Obstacle {
+enum PrepareError {
     Lock(Conflict, MonotonicTime),
     Load(StoreKey),
-    Refusal(RefusalCause),
+    Refusal(AbortReason),
 }
 
 impl Server {
@@ -73,11 +73,11 @@ impl Server {
                 self.counters.prepare_count += 1;
                 self.hold_prepared(task.record, locks, None);
             }
-            Err(Obstacle::Lock(conflict, deadline)) => {
+            Err(PrepareError::Lock(conflict, deadline)) => {
                 self.wait_for_lock(Task::Prepare(Box::new(task)), &conflict, deadline)
             }
-            Err(Obstacle::Load(key)) => self.wait_for_load(Task::Prepare(Box::new(task)), key),
-            Err(Obstacle::Refusal(cause)) => {
+            Err(PrepareError::Load(key)) => self.wait_for_load(Task::Prepare(Box::new(task)), key),
+            Err(PrepareError::Refusal(cause)) => {
                 self.engine.log_refusal(id, &mut self.outbox);
                 self.outbox.send_to_peers(
                     id.coordinator,
@@ -89,40 +89,46 @@ impl Server {
     }
 
     #[inline]
-    fn check_record(&mut self, task: &PrepareTask, locks: &LockSet) -> Result<(), Obstacle> {
+    fn check_record(&mut self, task: &PrepareTask, locks: &LockSet) -> Result<(), PrepareError> {
         // A coordinator that went down while its record waited cannot release the locks.
         let coordinator = task.record.header.id.coordinator;
         if !self.membership.reachable.contains(coordinator) {
             record_mark("refused_for_dead_coordinator");
-            return Err(Obstacle::Refusal(RefusalCause::Busy { server: self.id }));
+            return Err(PrepareError::Refusal(AbortReason::Busy { server: self.id }));
         }
         if let Some(conflict) = self.locks.find_conflict(locks, self.now.monotonic) {
             let deadline = self.get_lock_deadline(task, &conflict);
             let Some(server) = self.find_blocking_server(&conflict, deadline) else {
-                return Err(Obstacle::Lock(conflict, deadline));
+                return Err(PrepareError::Lock(conflict, deadline));
             };
             record_mark("refused_for_lock");
-            return Err(Obstacle::Refusal(RefusalCause::Busy { server }));
+            return Err(PrepareError::Refusal(AbortReason::Busy { server }));
         }
         if self.is_checkpoint_behind(4) {
             record_mark("refused_for_overload");
-            return Err(Obstacle::Refusal(RefusalCause::Busy { server: self.id }));
+            return Err(PrepareError::Refusal(AbortReason::Busy { server: self.id }));
         }
         let context = ValidationContext {
             caller: &task.record.caller,
             is_full: self.membership.is_full(self.id),
         };
         for (step_index, step) in task.record.iterate_steps(self.id) {
-            if let Some(objection) =
-                self.namespace.validate_step(step, context).map_err(Obstacle::Load)?
+            if let Some(failure) =
+                self.namespace.validate_step(step, context).map_err(PrepareError::Load)?
             {
-                return Err(Obstacle::Refusal(RefusalCause::Objection { step_index, objection }));
+                return Err(PrepareError::Refusal(AbortReason::PreconditionFailure {
+                    step_index,
+                    failure,
+                }));
             }
         }
         // Replay applies what is prepared, so a record that cannot be applied would stop every start.
         if let Some(step_index) = find_interfering_step(&task.record, self.id) {
-            let objection = Objection::Errno(Errno::EIO);
-            return Err(Obstacle::Refusal(RefusalCause::Objection { step_index, objection }));
+            let failure = PreconditionFailure::Errno(Errno::EIO);
+            return Err(PrepareError::Refusal(AbortReason::PreconditionFailure {
+                step_index,
+                failure,
+            }));
         }
         if self
             .leases
@@ -130,7 +136,7 @@ impl Server {
             .is_some()
         {
             record_mark("refused_for_revocation");
-            return Err(Obstacle::Refusal(RefusalCause::Revoking));
+            return Err(PrepareError::Refusal(AbortReason::Revoking));
         }
         Ok(())
     }

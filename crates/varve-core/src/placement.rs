@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use varve_namespace::{Interruption, Placement};
+use varve_namespace::{Placement, PlanError};
 use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
 use varve_proto::{DirectoryHandle, Errno, LayoutKind, MonotonicTime, ServerId, ServerSet};
 
@@ -85,7 +85,7 @@ impl Placement for Placer<'_> {
         &mut self,
         stripe_count: i16,
         parent: &DirectoryHandle,
-    ) -> Result<ServerSet, Interruption> {
+    ) -> Result<ServerSet, PlanError> {
         let open_servers = self.membership.all_servers - self.get_closed_servers();
         let reachable = self.membership.reachable & open_servers;
         let mut candidates: ServerSet =
@@ -97,7 +97,7 @@ impl Placement for Placer<'_> {
             let unreachable = (open_servers - reachable)
                 .get_first()
                 .filter(|_| !self.membership.is_full(self.server));
-            return Err(unreachable.map_or(Errno::ENOSPC.into(), Interruption::Unavailable));
+            return Err(unreachable.map_or(Errno::ENOSPC.into(), PlanError::Unavailable));
         } else if count == candidates.len() {
             return Ok(candidates);
         }

@@ -183,8 +183,8 @@ impl Server {
                     self.namespace.get_file_state(caller, *inode, *access)?.into(),
                 )
             }
-            Query::RenewHolds { holder, inodes, .. } => {
-                self.namespace.holds.renew_holds(*holder, inodes);
+            Query::RenewOpenLeases { holder, inodes, .. } => {
+                self.namespace.holds.renew_open_leases(*holder, inodes);
                 QueryOutput::Done
             }
             Query::GetActivity { .. } => {

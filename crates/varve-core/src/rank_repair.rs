@@ -1,7 +1,7 @@
 //! Drives a rename's `RankRepair` over the network, and answers its calls.
 
 use varve_namespace::{
-    Position, RankProgress, RankRepair, RankRequest, ReadError, Step, get_inode_lock,
+    ParentLink, RankProgress, RankRepair, RankRequest, ReadError, Step, get_inode_lock,
     get_position_lock,
 };
 use varve_proto::{Change, Credentials, Errno, InodeId, MonotonicTime, ServerId};
@@ -73,7 +73,7 @@ impl Server {
             }
             _ => {}
         }
-        self.retry_with_new_facts(change, callee);
+        self.replan_change(change, callee);
     }
 
     pub(crate) fn abandon_repair(&mut self, task: RepairTask) {
@@ -84,7 +84,7 @@ impl Server {
     pub(crate) fn handle_rank_response(
         &mut self,
         waiter: WaiterId,
-        position: Option<Position>,
+        position: Option<ParentLink>,
         is_removed: bool,
     ) {
         if let Some(Task::Repair(mut task)) =

@@ -8,7 +8,7 @@ use varve_proto::{
 };
 use varve_txn::{EngineRecord, Header, LockSet};
 
-use crate::DiskMark;
+use crate::LogVersion;
 
 /// The request that a transaction answers. It commits with the transaction.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +97,7 @@ pub enum LogRecord {
     /// The latest durable state that `peer` is known to have had.
     PeerSeen {
         peer: ServerId,
-        mark: DiskMark,
+        mark: LogVersion,
     },
     SessionOpened(SessionId),
     SessionExpired(SessionId),

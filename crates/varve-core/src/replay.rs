@@ -166,7 +166,7 @@ impl Replay {
         server.set_time(now);
         server.start_time = now.monotonic;
         server.namespace.holds =
-            varve_namespace::Holds::new(server.settings.hold_term, now.monotonic);
+            varve_namespace::OpenFileLeases::new(server.settings.hold_term, now.monotonic);
         server.checkpointer.start_time = now.monotonic;
         server.random = fastrand::Rng::with_seed(!incarnation);
         server.tasks.last_id = incarnation >> 16;

@@ -15,7 +15,7 @@ use varve_txn::{Engine, LockTable, Release, WaiterId};
 use crate::activity::ActivitySampler;
 use crate::checkpoint::{Checkpointer, ServerState};
 use crate::coordinator::RunningRequest;
-use crate::cut::Cuts;
+use crate::cut::ClusterSnapshots;
 use crate::decision::Prepared;
 use crate::gather::Gather;
 use crate::incarnation::Incarnations;
@@ -62,7 +62,7 @@ pub struct Server {
     pub(crate) outbox: Outbox,
     pub(crate) store_requests: VecDeque<StoreRequest>,
     pub(crate) checkpointer: Checkpointer,
-    pub(crate) cuts: Cuts,
+    pub(crate) cluster_snapshots: ClusterSnapshots,
     pub(crate) membership: Membership,
     pub(crate) tasks: Tasks,
     pub(crate) running_requests: FxHashMap<RequestId, RunningRequest>,
@@ -103,7 +103,7 @@ impl Server {
             outbox: Outbox::new(id, state.position, &settings),
             store_requests: VecDeque::new(),
             checkpointer: Checkpointer::new(state.position),
-            cuts: Cuts::default(),
+            cluster_snapshots: ClusterSnapshots::default(),
             membership: Membership::new(id, server_count),
             tasks: Tasks::default(),
             running_requests: FxHashMap::default(),
@@ -277,7 +277,7 @@ impl Server {
         let start = *frame;
         match decode_next(frame)? {
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(peer, &heartbeat),
-            PeerMessage::CutMarker { id } => self.take_cut(id),
+            PeerMessage::SnapshotMarker { id } => self.take_cluster_snapshot(id),
             // The sender repeats what matters once it sees this server come up.
             _ if !self.membership.reachable.contains(peer) => {}
             PeerMessage::Engine(_) | PeerMessage::Refusal { .. }

@@ -11,7 +11,7 @@ use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, mpsc};
 use varve_net::{BulkFrame, TlsStream, read_bulk_frame, write_bulk_frames};
 use varve_proto::{
-    DataOutput, DataReply, DataRequest, HEARTBEAT_TAG, HolderId, MAX_DATA_PAYLOAD_BYTES,
+    ClientId, DataOutput, DataReply, DataRequest, HEARTBEAT_TAG, MAX_DATA_PAYLOAD_BYTES,
 };
 
 use crate::store::{Store, UnsyncedFiles};
@@ -35,7 +35,7 @@ type ReplySender = mpsc::UnboundedSender<BulkFrame<Option<OwnedSemaphorePermit>>
 /// What all connections share.
 pub(crate) struct Service {
     pub store: Store,
-    fences: Mutex<FxHashMap<HolderId, Weak<Fence>>>,
+    fences: Mutex<FxHashMap<ClientId, Weak<Fence>>>,
     write_buffers: Arc<Semaphore>,
 }
 
@@ -55,7 +55,7 @@ impl Service {
         }
     }
 
-    fn get_fence(&self, holder: HolderId) -> Arc<Fence> {
+    fn get_fence(&self, holder: ClientId) -> Arc<Fence> {
         let mut fences = self.fences.lock();
         fences.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| {
             fences.retain(|_, fence| fence.strong_count() > 0);

@@ -161,7 +161,7 @@ impl Disk {
     }
 
     /// Returns the bytes that writes may still use, and the size of the file system. The reserve
-    /// lets the journal grow for cuts and deletions.
+    /// lets the journal grow for truncations and deletions.
     pub(crate) fn get_space(&self) -> std::io::Result<(u64, u64)> {
         let status = rustix::fs::fstatvfs(&self.checkpoint_file)?;
         let total_bytes = status.f_blocks * status.f_frsize;

@@ -1,4 +1,4 @@
-//! The journal: group commit for small writes, cuts and deletions, and its replay.
+//! The journal: group commit for small writes, truncations and deletions, and its replay.
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
@@ -12,7 +12,7 @@ use varve_proto::codec::{append_encoded, decode_next};
 use varve_proto::{InodeId, LogPosition};
 
 use crate::disk::{Disk, JOURNAL_BLOCK_BYTES};
-use crate::objects::{Objects, apply_cut};
+use crate::objects::{Objects, apply_truncation};
 
 /// Journal space after which a checkpoint starts.
 const CHECKPOINT_BYTES: u64 = 32 << 20;
@@ -27,7 +27,7 @@ pub(crate) enum Record<'a> {
         #[serde(with = "serde_bytes")]
         data: &'a [u8],
     },
-    Cut {
+    Truncation {
         inode: InodeId,
         epoch: u64,
         size: u64,
@@ -100,8 +100,8 @@ impl Journal {
                 Record::Write { inode, offset, data } if is_current(inode) => {
                     objects.open_or_create_object(inode)?.write_all_at(data, offset)
                 }
-                Record::Cut { inode, epoch, size } if is_current(inode) => {
-                    apply_cut(&objects.open_or_create_object(inode)?, epoch, size)
+                Record::Truncation { inode, epoch, size } if is_current(inode) => {
+                    apply_truncation(&objects.open_or_create_object(inode)?, epoch, size)
                 }
                 Record::Delete { inode } => objects.remove_object(inode),
                 _ => Ok(()),

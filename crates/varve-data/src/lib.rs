@@ -1,6 +1,6 @@
 //! The data server: keeps each file's share of stripe units as one sparse file, an *object*.
 //!
-//! Large writes go to their object and become durable with its `fsync`. Small writes, cuts and
+//! Large writes go to their object and become durable with its `fsync`. Small writes, truncations and
 //! deletions become durable through a journal, where concurrent requests share one `fdatasync`.
 
 mod connection;

@@ -123,7 +123,7 @@ fn write_epoch(file: &File, epoch: u64) -> io::Result<()> {
 }
 
 /// Shrinks `file` to at most `size` bytes, and moves it to `epoch`.
-pub(crate) fn apply_cut(file: &File, epoch: u64, size: u64) -> io::Result<()> {
+pub(crate) fn apply_truncation(file: &File, epoch: u64, size: u64) -> io::Result<()> {
     if file.metadata()?.len() > size {
         file.set_len(size)?;
     }

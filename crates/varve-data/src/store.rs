@@ -12,17 +12,17 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use varve_net::ClusterId;
 use varve_proto::{
-    DataOutput, DataRefusal, DataReply, DataRequest, DataServerStatus, DiskId, DiskVersion,
-    InodeId, MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, ObjectRange, ObjectReference,
-    get_size_after_cuts,
+    DataError, DataOutput, DataReply, DataRequest, DataServerStatus, DiskId, DiskVersion, InodeId,
+    MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, ObjectRange, ObjectReference,
+    get_size_after_truncations,
 };
 
 use crate::disk::Disk;
 use crate::incarnations::Incarnations;
 use crate::journal::{Journal, Record, Stopped};
 use crate::objects::{
-    LISTING_PAGE_COUNT, Objects, allocate_range, apply_cut, hash_inode, read_epoch, read_range,
-    write_range,
+    LISTING_PAGE_COUNT, Objects, allocate_range, apply_truncation, hash_inode, read_epoch,
+    read_range, write_range,
 };
 
 /// Up to this size, writing the bytes twice costs less than the `fsync` calls of a new object.
@@ -37,7 +37,7 @@ const MAX_UNSYNCED_FILE_COUNT: usize = 32;
 pub struct UnsyncedFiles(Mutex<FxHashMap<InodeId, File>>);
 
 enum Failure {
-    Refused(DataRefusal),
+    Refused(DataError),
     Stopped,
 }
 
@@ -47,8 +47,8 @@ impl From<Stopped> for Failure {
     }
 }
 
-impl From<DataRefusal> for Failure {
-    fn from(refusal: DataRefusal) -> Self {
+impl From<DataError> for Failure {
+    fn from(refusal: DataError) -> Self {
         Self::Refused(refusal)
     }
 }
@@ -56,10 +56,10 @@ impl From<DataRefusal> for Failure {
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         Self::Refused(match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DataRefusal::NoSpace,
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DataError::NoSpace,
             _ => {
                 tracing::error!(%error, "a disk operation failed");
-                DataRefusal::Failed(error.to_string())
+                DataError::Failed(error.to_string())
             }
         })
     }
@@ -179,7 +179,7 @@ impl Store {
             }
             DataRequest::Inspect { objects, .. } if objects.len() > LISTING_PAGE_COUNT => {
                 let message = format!("cannot inspect more than {LISTING_PAGE_COUNT} objects");
-                return Err(DataRefusal::Failed(message).into());
+                return Err(DataError::Failed(message).into());
             }
             DataRequest::Inspect { disk, objects } => {
                 self.check_disk(*disk)?;
@@ -208,9 +208,9 @@ impl Store {
         &self.object_locks[hash_inode(inode) % OBJECT_LOCK_COUNT]
     }
 
-    fn check_disk(&self, expected: DiskId) -> Result<(), DataRefusal> {
+    fn check_disk(&self, expected: DiskId) -> Result<(), DataError> {
         let actual = self.disk.id;
-        if expected == actual { Ok(()) } else { Err(DataRefusal::WrongDisk { expected, actual }) }
+        if expected == actual { Ok(()) } else { Err(DataError::WrongDisk { expected, actual }) }
     }
 
     fn contains_version(&self, version: Option<DiskVersion>) -> bool {
@@ -218,7 +218,7 @@ impl Store {
     }
 
     /// Locks the object with `lock_object`, and returns its file, if it exists, at exactly
-    /// `object.epoch`. Applies the cuts that this requires.
+    /// `object.epoch`. Applies the truncations that this requires.
     fn open_at_epoch<'a, Guard>(
         &'a self,
         object: &ObjectReference,
@@ -227,7 +227,7 @@ impl Store {
     ) -> Result<(Option<File>, Guard), Failure> {
         self.check_disk(object.disk)?;
         if !self.contains_version(object.version) {
-            return Err(DataRefusal::OutdatedObject.into());
+            return Err(DataError::OutdatedObject.into());
         }
         let must_exist = object.version.is_some();
         loop {
@@ -237,11 +237,11 @@ impl Store {
                 false => self.objects.open_object(object.inode)?,
             };
             if must_exist && file.is_none() {
-                return Err(DataRefusal::MissingObject.into());
+                return Err(DataError::MissingObject.into());
             }
             let current = file.as_ref().map_or(Ok(0), read_epoch)?;
             if current > object.epoch {
-                return Err(DataRefusal::StaleEpoch { current }.into());
+                return Err(DataError::StaleEpoch { current }.into());
             } else if current == object.epoch {
                 return Ok((file, guard));
             }
@@ -256,13 +256,13 @@ impl Store {
         let _guard = self.get_object_lock(inode).write();
         let file = self.objects.open_or_create_object(inode)?;
         let current = read_epoch(&file)?;
-        // Requests omit confirmed cuts, so this object would keep bytes that were truncated.
+        // Requests omit confirmed truncations, so this object would keep bytes that were truncated.
         if current < object.confirmed_epoch && file.metadata()?.len() > 0 {
-            return Err(DataRefusal::OutdatedObject.into());
+            return Err(DataError::OutdatedObject.into());
         } else if current < epoch {
-            let size = get_size_after_cuts(&object.cuts, current).unwrap_or(u64::MAX);
-            let record = Record::Cut { inode, epoch, size };
-            self.journal.commit_then_apply(&record, || apply_cut(&file, epoch, size))?;
+            let size = get_size_after_truncations(&object.truncations, current).unwrap_or(u64::MAX);
+            let record = Record::Truncation { inode, epoch, size };
+            self.journal.commit_then_apply(&record, || apply_truncation(&file, epoch, size))?;
         }
         Ok(())
     }
@@ -293,7 +293,7 @@ impl Store {
         let inode = object.inode;
         let earlier_file = sync.then(|| unsynced_files.0.lock().remove(&inode)).flatten();
         let result = if !payload.is_empty() && self.disk.get_space()?.0 < payload.len() as u64 {
-            Err(DataRefusal::NoSpace.into())
+            Err(DataError::NoSpace.into())
         } else if sync && earlier_file.is_none() && payload.len() <= MAX_JOURNALED_WRITE_BYTES {
             self.write_through_journal(object, ranges, payload)
         } else {
@@ -378,16 +378,16 @@ impl Store {
     }
 }
 
-fn check_ranges(ranges: &[ObjectRange], payload_bytes: usize) -> Result<(), DataRefusal> {
+fn check_ranges(ranges: &[ObjectRange], payload_bytes: usize) -> Result<(), DataError> {
     let total_bytes: u64 = ranges.iter().map(|range| u64::from(range.length)).sum();
     if total_bytes != payload_bytes as u64 || payload_bytes > MAX_DATA_PAYLOAD_BYTES {
-        return Err(DataRefusal::Failed(format!(
+        return Err(DataError::Failed(format!(
             "ranges of {total_bytes} bytes must match the payload of {payload_bytes} bytes, and \
              not exceed {MAX_DATA_PAYLOAD_BYTES}"
         )));
     }
     match ranges.iter().find(|range| range.offset > MAX_FILE_BYTES - u64::from(range.length)) {
-        Some(range) => Err(DataRefusal::Failed(format!("{range:?} ends after {MAX_FILE_BYTES}"))),
+        Some(range) => Err(DataError::Failed(format!("{range:?} ends after {MAX_FILE_BYTES}"))),
         None => Ok(()),
     }
 }

@@ -7,8 +7,8 @@ use tempfile::TempDir;
 use varve_data::{Store, UnsyncedFiles, format_data_server};
 use varve_net::{ClusterConfig, ServerEntry};
 use varve_proto::{
-    Cut, DataOutput, DataRefusal, DataRequest, DiskId, InodeId, OBJECT_SHARD_COUNT, ObjectRange,
-    ObjectReference,
+    DataError, DataOutput, DataRequest, DiskId, InodeId, OBJECT_SHARD_COUNT, ObjectRange,
+    ObjectReference, Truncation,
 };
 
 const INODE: InodeId = InodeId(1 << 20);
@@ -46,19 +46,20 @@ impl Fixture {
         paths.find(|path| path.exists()).unwrap()
     }
 
-    fn get_object(&self, epoch: u64, cuts: &[(u64, u64)]) -> ObjectReference {
-        let cuts = cuts.iter().map(|&(epoch, size)| Cut { epoch, size }).collect();
+    fn get_object(&self, epoch: u64, truncations: &[(u64, u64)]) -> ObjectReference {
+        let truncations =
+            truncations.iter().map(|&(epoch, size)| Truncation { epoch, size }).collect();
         ObjectReference {
             disk: self.store.get_status().disk,
             inode: INODE,
             epoch,
-            cuts,
+            truncations,
             confirmed_epoch: 0,
             version: None,
         }
     }
 
-    fn send_request(&self, request: DataRequest, payload: &[u8]) -> Result<Vec<u8>, DataRefusal> {
+    fn send_request(&self, request: DataRequest, payload: &[u8]) -> Result<Vec<u8>, DataError> {
         let (reply, bytes) =
             self.store.execute_request(&request, payload, &self.unsynced_files).unwrap();
         if Store::is_commit_required(&request) {
@@ -74,7 +75,7 @@ impl Fixture {
         self.send_request(DataRequest::Write { object, ranges, sync }, data).unwrap();
     }
 
-    fn read_bytes(&self, object: ObjectReference) -> Result<Vec<u8>, DataRefusal> {
+    fn read_bytes(&self, object: ObjectReference) -> Result<Vec<u8>, DataError> {
         let range = ObjectRange { offset: 0, length: 2 * LARGE_BYTES as u32 };
         self.send_request(DataRequest::Read { object, range }, &[])
     }
@@ -99,7 +100,7 @@ fn journal_restores_small_writes_and_cuts_of_a_lost_object() {
     fs::remove_file(fixture.get_object_path()).unwrap();
     let fixture = fixture.restart_store();
     assert_eq!(fixture.read_bytes(fixture.get_object(1, &[(1, 4)])).unwrap(), b"\0\0ab\0\0x");
-    let stale_epoch = DataRefusal::StaleEpoch { current: 1 };
+    let stale_epoch = DataError::StaleEpoch { current: 1 };
     assert_eq!(fixture.read_bytes(fixture.get_object(0, &[])), Err(stale_epoch));
 }
 
@@ -140,7 +141,7 @@ fn deleted_object_stays_deleted_after_replay() {
 fn request_for_another_disk_is_refused() {
     let fixture = Fixture::new();
     let object = ObjectReference { disk: DiskId(0), ..fixture.get_object(0, &[]) };
-    assert!(matches!(fixture.read_bytes(object), Err(DataRefusal::WrongDisk { .. })));
+    assert!(matches!(fixture.read_bytes(object), Err(DataError::WrongDisk { .. })));
 }
 
 #[test]
@@ -150,7 +151,7 @@ fn invalid_ranges_are_refused() {
         let (object, ranges) = (fixture.get_object(0, &[]), vec![ObjectRange { offset, length }]);
         let result =
             fixture.send_request(DataRequest::Write { object, ranges, sync: true }, b"abc");
-        assert!(matches!(result, Err(DataRefusal::Failed(_))), "{result:?}");
+        assert!(matches!(result, Err(DataError::Failed(_))), "{result:?}");
     }
     assert_eq!(fixture.list_inodes(), []);
 }

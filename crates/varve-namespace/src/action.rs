@@ -118,7 +118,7 @@ pub fn get_inode_lock(inode: InodeId) -> LockKey {
     LockKey(mix_bits(inode.0))
 }
 
-/// Returns the lock of a directory's `Position`.
+/// Returns the lock of a directory's `ParentLink`.
 #[inline]
 pub fn get_position_lock(directory: InodeId) -> LockKey {
     LockKey(mix_bits(!directory.0))

@@ -6,7 +6,7 @@ use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, Timestamp, Tr
 
 use crate::action::mix_bits;
 use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
-use crate::{Action, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, Position, Stripe};
+use crate::{Action, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, Stripe};
 
 impl Namespace {
     /// Applies an action of the committed transaction `id`. Its modified key must be cached.
@@ -68,7 +68,7 @@ impl Namespace {
         }
     }
 
-    fn get_position_mut(&mut self, directory: InodeId) -> &mut Position {
+    fn get_position_mut(&mut self, directory: InodeId) -> &mut ParentLink {
         let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
         stripe.position.as_mut().expect("the home stripe has a position")
     }
@@ -149,7 +149,7 @@ impl Namespace {
         let mut stripe = Stripe::new(handle, permissions, time);
         if handle.inode.get_home() == self.server {
             self.counts.directory_count += 1;
-            stripe.position = Some(Position {
+            stripe.position = Some(ParentLink {
                 parent,
                 rank: handle.initial_rank,
                 parent_rank_bound,

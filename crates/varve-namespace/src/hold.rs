@@ -4,21 +4,21 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use varve_proto::{HolderId, InodeId, MonotonicTime, PendingAppend};
+use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
 
 #[derive(Debug, Default)]
-pub struct Holds {
+pub struct OpenFileLeases {
     /// Longer than the clients' term, for clocks whose rates differ.
     term: Duration,
     now: MonotonicTime,
     grace_end: MonotonicTime,
     next_purge: MonotonicTime,
     file_expiries: FxHashMap<InodeId, MonotonicTime>,
-    holder_expiries: FxHashMap<HolderId, MonotonicTime>,
-    append_expiries: FxHashMap<(InodeId, HolderId), MonotonicTime>,
+    holder_expiries: FxHashMap<ClientId, MonotonicTime>,
+    append_expiries: FxHashMap<(InodeId, ClientId), MonotonicTime>,
 }
 
-impl Holds {
+impl OpenFileLeases {
     /// Returns the table of a server that starts at `now`.
     pub fn new(client_term: Duration, now: MonotonicTime) -> Self {
         let term = client_term + client_term / 10;
@@ -31,7 +31,7 @@ impl Holds {
     }
 
     /// Extends the locks of `holder`, and the holds on `inodes`, by one term.
-    pub fn renew_holds(&mut self, holder: HolderId, inodes: &[InodeId]) {
+    pub fn renew_open_leases(&mut self, holder: ClientId, inodes: &[InodeId]) {
         let (now, expiry) = (self.now, self.now + self.term);
         if now >= self.next_purge {
             self.next_purge = expiry;
@@ -45,8 +45,8 @@ impl Holds {
 
     /// Makes readers of `inode` wait one term for the appends of `holder`. Only a reservation
     /// renews this, because a live client also abandons appends, as on a full disk.
-    pub(crate) fn renew_appends(&mut self, inode: InodeId, holder: HolderId) {
-        self.renew_holds(holder, &[]);
+    pub(crate) fn renew_appends(&mut self, inode: InodeId, holder: ClientId) {
+        self.renew_open_leases(holder, &[]);
         self.append_expiries.insert((inode, holder), self.now + self.term);
     }
 
@@ -58,7 +58,7 @@ impl Holds {
         self.is_valid(self.file_expiries.get(&inode))
     }
 
-    pub(crate) fn is_holder_alive(&self, holder: HolderId) -> bool {
+    pub(crate) fn is_holder_alive(&self, holder: ClientId) -> bool {
         self.is_valid(self.holder_expiries.get(&holder))
     }
 

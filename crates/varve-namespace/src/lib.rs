@@ -21,14 +21,14 @@ pub use action::{
     Action, DirectoryChanges, NewDirectory, Step, get_entry_lock, get_inode_lock, get_position_lock,
 };
 pub use cache::{CacheLimits, Generation, LoadedValue};
-pub use hold::Holds;
+pub use hold::OpenFileLeases;
 pub use key::StoreKey;
 pub use listing::{StripeSnapshot, StripeSummary, merge_summaries};
 pub use namespace::{InodeCounts, Namespace, ReadError};
-pub use planner::{Facts, Interruption, Placement, Plan, PlanContext, plan_change};
+pub use planner::{Placement, Plan, PlanContext, PlanError, RemoteStateHints, plan_change};
 pub use rank::{RankProgress, RankRepair, RankRequest};
 pub use repair::{Repair, StripeCounts};
-pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, Position, Stripe, Times};
+pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};
 pub use store::{ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_queue};
-pub use validate::{Objection, ValidationContext};
+pub use validate::{PreconditionFailure, ValidationContext};
 pub use xattr::Xattrs;

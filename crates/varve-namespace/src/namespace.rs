@@ -10,8 +10,8 @@ use varve_proto::{
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
 use crate::{
-    Action, CacheLimits, Generation, Holds, Inode, LoadedValue, Position, StoreKey, Stripe,
-    StripeSnapshot, Xattrs,
+    Action, CacheLimits, Generation, Inode, LoadedValue, OpenFileLeases, ParentLink, StoreKey,
+    Stripe, StripeSnapshot, Xattrs,
 };
 
 /// Why a read has no value.
@@ -46,12 +46,12 @@ pub struct Namespace {
     pub(crate) cache: Cache,
     pub(crate) counts: InodeCounts,
     /// Read by planning only, so replay does not depend on it.
-    pub holds: Holds,
+    pub holds: OpenFileLeases,
 }
 
 impl Namespace {
     pub fn new(server: ServerId, counts: InodeCounts) -> Self {
-        Self { server, cache: Cache::default(), counts, holds: Holds::default() }
+        Self { server, cache: Cache::default(), counts, holds: OpenFileLeases::default() }
     }
 
     pub fn get_counts(&self) -> InodeCounts {
@@ -76,7 +76,7 @@ impl Namespace {
         Ok(self.cache.get_value(StripeKey(directory))?.ok_or(Errno::ENOENT)?.handle)
     }
 
-    pub fn get_position(&mut self, directory: InodeId) -> Result<Position, ReadError> {
+    pub fn get_position(&mut self, directory: InodeId) -> Result<ParentLink, ReadError> {
         let stripe = self.cache.get_value(StripeKey(directory))?;
         Ok(stripe.and_then(|stripe| stripe.position).ok_or(Errno::ENOENT)?)
     }

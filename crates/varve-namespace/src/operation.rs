@@ -11,10 +11,10 @@ mod set_attributes;
 
 use varve_proto::{Change, ChangeOutput};
 
-use crate::Interruption;
+use crate::PlanError;
 use crate::planner::Planner;
 
-pub(crate) type PlanResult = Result<ChangeOutput, Interruption>;
+pub(crate) type PlanResult = Result<ChangeOutput, PlanError>;
 
 impl<'a> Planner<'a> {
     #[inline]

@@ -1,7 +1,7 @@
 //! Turns a change into the steps of a transaction, on its coordinator.
 //!
 //! Local state is read. Remote state is guessed and stated as a precondition; a refusal adds to
-//! the [`Facts`] of the next plan.
+//! the [`RemoteStateHints`] of the next plan.
 
 use varve_proto::{
     Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node, Permissions, ServerId,
@@ -11,8 +11,8 @@ use varve_txn::{LockMode, LockSet};
 
 use crate::validate::is_owner_required;
 use crate::{
-    Action, Namespace, Objection, ReadError, Step, StoreKey, ValidationContext, get_entry_lock,
-    get_inode_lock,
+    Action, Namespace, PreconditionFailure, ReadError, Step, StoreKey, ValidationContext,
+    get_entry_lock, get_inode_lock,
 };
 
 /// Chooses servers for new directories.
@@ -28,7 +28,7 @@ pub trait Placement {
         &mut self,
         stripe_count: i16,
         parent: &DirectoryHandle,
-    ) -> Result<ServerSet, Interruption>;
+    ) -> Result<ServerSet, PlanError>;
 }
 
 pub struct PlanContext<'a> {
@@ -36,7 +36,7 @@ pub struct PlanContext<'a> {
     pub id: TransactionId,
     pub time: Timestamp,
     pub validation: ValidationContext<'a>,
-    pub facts: &'a Facts,
+    pub facts: &'a RemoteStateHints,
     pub placement: &'a mut dyn Placement,
 }
 
@@ -49,7 +49,7 @@ pub(crate) struct EntryState {
 
 /// What earlier attempts at a change have learned. Each fact but the rank is validated again.
 #[derive(Debug, Clone, Default)]
-pub struct Facts {
+pub struct RemoteStateHints {
     target: EntryState,
     /// An action that a server refused with an errno.
     failure: Option<Box<(ServerId, Action, Errno)>>,
@@ -57,23 +57,23 @@ pub struct Facts {
     pub target_parent_rank: Option<i64>,
 }
 
-impl Facts {
+impl RemoteStateHints {
     /// Records that `server` objected to `steps[step_index]`. Returns the errno that ends the
     /// operation, or `None` if it must be planned again.
-    pub fn learn_objection(
+    pub fn record_precondition_failure(
         &mut self,
         steps: &[Step],
         step_index: usize,
         server: ServerId,
         coordinator: ServerId,
-        objection: Objection,
+        failure: PreconditionFailure,
     ) -> Option<Errno> {
         self.failure = None;
-        match objection {
-            Objection::EntryDiffers { found, is_owner_required } => {
+        match failure {
+            PreconditionFailure::EntryDiffers { found, is_owner_required } => {
                 self.target = EntryState { node: found, is_owner_required }
             }
-            Objection::Errno(errno) => {
+            PreconditionFailure::Errno(errno) => {
                 // An errno is final only if the entries that led to its key were locked when it
                 // arose: on the coordinator, or by the refused step itself.
                 let is_final = steps.iter().enumerate().all(|(index, step)| {
@@ -86,7 +86,7 @@ impl Facts {
                 }
                 self.failure = Some(Box::new((server, steps[step_index].action.clone(), errno)));
             }
-            Objection::RankTooLow { .. } | Objection::FailureDiffers => {}
+            PreconditionFailure::RankTooLow { .. } | PreconditionFailure::FailureDiffers => {}
         }
         None
     }
@@ -94,7 +94,7 @@ impl Facts {
 
 /// Why planning ended without a result.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Interruption {
+pub enum PlanError {
     /// The change fails. `plan_change` turns this into a plan's result.
     Errno(Errno),
     Miss(StoreKey),
@@ -107,13 +107,13 @@ pub enum Interruption {
     },
 }
 
-impl From<Errno> for Interruption {
+impl From<Errno> for PlanError {
     fn from(errno: Errno) -> Self {
         Self::Errno(errno)
     }
 }
 
-impl From<ReadError> for Interruption {
+impl From<ReadError> for PlanError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Errno(errno) => Self::Errno(errno),
@@ -126,7 +126,7 @@ impl From<ReadError> for Interruption {
 #[derive(Debug)]
 pub struct Plan {
     /// With an errno, `steps` holds preconditions only, and is empty if all are local.
-    pub result: Result<ChangeOutput, Interruption>,
+    pub result: Result<ChangeOutput, PlanError>,
     pub steps: Vec<Step>,
     /// The keys that the coordinator has read or will change.
     pub locks: LockSet,
@@ -161,7 +161,7 @@ pub fn plan_change<'a>(
         failed_step: None,
     };
     let result = planner.plan_operation(change);
-    if let Err(Interruption::Errno(_)) = result {
+    if let Err(PlanError::Errno(_)) = result {
         planner.keep_preconditions();
     }
     Plan { result, steps: planner.steps, locks: planner.locks }
@@ -184,7 +184,7 @@ impl<'a> Planner<'a> {
         &mut self,
         parent: &DirectoryHandle,
         name: &Name,
-    ) -> Result<(EntryState, Permissions), Interruption> {
+    ) -> Result<(EntryState, Permissions), PlanError> {
         self.add_read(parent.inode);
         self.locks.insert(get_entry_lock(parent.inode, name), LockMode::Read);
         let caller = self.context.validation.caller;
@@ -200,7 +200,7 @@ impl<'a> Planner<'a> {
         (source_parent, source_name): (&DirectoryHandle, &'a Name),
         source_node: Node,
         (target_parent, target_name): (&DirectoryHandle, &'a Name),
-    ) -> Result<EntryState, Interruption> {
+    ) -> Result<EntryState, PlanError> {
         let target_servers = target_parent.get_entry_servers(target_name);
         if target_servers.contains(self.get_server()) {
             return Ok(self.read_entry(target_parent, target_name)?.0);
@@ -219,7 +219,7 @@ impl<'a> Planner<'a> {
         &mut self,
         parent: &DirectoryHandle,
         name: &Name,
-    ) -> Result<Permissions, Interruption> {
+    ) -> Result<Permissions, PlanError> {
         let (entry, permissions) = self.read_entry(parent, name)?;
         if entry.node.is_some() { Err(Errno::EEXIST.into()) } else { Ok(permissions) }
     }
@@ -232,7 +232,7 @@ impl<'a> Planner<'a> {
         name: &Name,
         old: EntryState,
         new: Option<Node>,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         let EntryState { node: old, is_owner_required } = old;
         let action = Action::SetEntry {
             directory: *parent,
@@ -251,7 +251,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Adds the step for an inode that loses an entry.
-    pub(crate) fn release_node(&mut self, node: Node) -> Result<(), Interruption> {
+    pub(crate) fn release_node(&mut self, node: Node) -> Result<(), PlanError> {
         match node {
             Node::File(file) => self.add_step(node.get_home_servers(), Action::DropLink { file }),
             Node::Directory(directory) => {
@@ -262,11 +262,7 @@ impl<'a> Planner<'a> {
 
     /// Adds a step, and fails if it is known to fail here or on another server.
     #[inline]
-    pub(crate) fn add_step(
-        &mut self,
-        servers: ServerSet,
-        action: Action,
-    ) -> Result<(), Interruption> {
+    pub(crate) fn add_step(&mut self, servers: ServerSet, action: Action) -> Result<(), PlanError> {
         let step = Step { servers, action, expected_errno: None };
         let server = self.get_server();
         if servers.is_empty() {
@@ -278,11 +274,13 @@ impl<'a> Planner<'a> {
             match self
                 .namespace
                 .validate_step(&step, self.context.validation)
-                .map_err(Interruption::Miss)?
+                .map_err(PlanError::Miss)?
             {
                 None => {}
-                Some(Objection::Errno(errno)) => return self.fail_step(server, step.action, errno),
-                Some(objection) => return Err(convert_objection(objection, &step.action)),
+                Some(PreconditionFailure::Errno(errno)) => {
+                    return self.fail_step(server, step.action, errno);
+                }
+                Some(failure) => return Err(convert_precondition_failure(failure, &step.action)),
             }
         }
         if let Some((server, action, errno)) = self.context.facts.failure.as_deref()
@@ -303,7 +301,7 @@ impl<'a> Planner<'a> {
         server: ServerId,
         action: Action,
         errno: Errno,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         self.failed_step =
             Some(Step { servers: server.into(), action, expected_errno: Some(errno) });
         Err(errno.into())
@@ -326,11 +324,11 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn convert_objection(objection: Objection, action: &Action) -> Interruption {
-    match (objection, action) {
-        (Objection::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
-            Interruption::RankTooLow { moved: directory.inode, rank }
+fn convert_precondition_failure(failure: PreconditionFailure, action: &Action) -> PlanError {
+    match (failure, action) {
+        (PreconditionFailure::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
+            PlanError::RankTooLow { moved: directory.inode, rank }
         }
-        _ => unreachable!("{action:?} was planned from local state, but has {objection:?}"),
+        _ => unreachable!("{action:?} was planned from local state, but has {failure:?}"),
     }
 }

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 use varve_proto::InodeId;
 use varve_txn::coverage::record_mark;
 
-use crate::{Action, Position};
+use crate::{Action, ParentLink};
 
 /// Concurrent renames can lead a walk in circles, so it restarts after this many directories.
 const MAX_CHAIN_LENGTH: usize = 1 << 16;
 
-/// A call to a directory's home, which returns its durable `Position` or nothing.
+/// A call to a directory's home, which returns its durable `ParentLink` or nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RankRequest {
     Read { directory: InodeId },
@@ -55,7 +55,7 @@ pub struct RankRepair {
     moved: InodeId,
     moved_rank: i64,
     /// The new parent and its ancestors.
-    chain: Vec<(InodeId, Position)>,
+    chain: Vec<(InodeId, ParentLink)>,
     phase: Phase,
 }
 
@@ -72,7 +72,7 @@ impl RankRepair {
     }
 
     /// Takes the response to the last call.
-    pub fn handle_position(&mut self, position: Option<Position>) -> RankProgress {
+    pub fn handle_position(&mut self, position: Option<ParentLink>) -> RankProgress {
         let Some(position) = position else { return restart_rename() };
         match self.phase {
             // This ancestor ranks below the moved directory, so the latter is not above it.

@@ -9,7 +9,7 @@ use varve_proto::{
 };
 
 use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
-use crate::{Inode, Namespace, Position, ReadError, StoreKey, Stripe};
+use crate::{Inode, Namespace, ParentLink, ReadError, StoreKey, Stripe};
 
 /// The counts of one stripe.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +114,8 @@ impl Namespace {
                 let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory.inode)));
                 let rank =
                     stripe.position.map_or(i64::MAX, |it| it.rank).min(directory.initial_rank);
-                stripe.position = Some(Position::with_highest_bound(parent, rank, move_count + 1));
+                stripe.position =
+                    Some(ParentLink::with_highest_bound(parent, rank, move_count + 1));
             }
             Repair::RemoveEntryKey { directory, ref name } => {
                 self.cache.put_value(EntryKey(directory, name), None, true);
@@ -129,7 +130,7 @@ impl Namespace {
     }
 }
 
-impl Position {
+impl ParentLink {
     /// Returns the position that holds for the most ranks of `parent`.
     pub fn with_highest_bound(parent: InodeId, rank: i64, move_count: u64) -> Self {
         Self { parent, rank, parent_rank_bound: rank.saturating_sub(1), move_count }

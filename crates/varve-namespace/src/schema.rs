@@ -77,7 +77,7 @@ impl Inode {
         if self.link_count == 0 {
             return Some(QueueReason::Unlinked);
         }
-        (data.confirmed_epoch < data.epoch).then_some(QueueReason::Cut)
+        (data.confirmed_epoch < data.epoch).then_some(QueueReason::Truncation)
     }
 
     pub fn get_attributes(&self, inode: InodeId) -> Attributes {
@@ -98,7 +98,7 @@ impl Inode {
 /// Where a directory is in the tree. The invariant `rank > parent_rank_bound >= rank(parent)`
 /// excludes cycles.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
+pub struct ParentLink {
     pub parent: InodeId,
     /// Only ever decreases.
     pub rank: i64,
@@ -121,7 +121,7 @@ pub struct Stripe {
     /// `times.modify` was set by utimens, and no entry of this stripe has changed since.
     pub is_modify_time_explicit: bool,
     /// On the home server only, and not for the root.
-    pub position: Option<Position>,
+    pub position: Option<ParentLink>,
     /// On the home server only; for the root, on each replica.
     pub xattrs: Xattrs,
     /// The entries in `Name` order, or `None` if each has its own key. They move out when their

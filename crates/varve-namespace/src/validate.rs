@@ -9,7 +9,7 @@ use crate::{Action, Namespace, ReadError, Step, StoreKey};
 
 /// Why a precondition does not hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Objection {
+pub enum PreconditionFailure {
     Errno(Errno),
     /// The entry is not the one planned, or the plan lacks the sticky directory's owner check.
     EntryDiffers {
@@ -43,23 +43,22 @@ pub(crate) fn is_owner_required(caller: &Credentials, directory: &Permissions) -
 }
 
 impl Namespace {
-    /// Returns the objection to `step`, if any, or the key to load first.
+    /// Returns the failure to `step`, if any, or the key to load first.
     #[inline]
     pub fn validate_step(
         &mut self,
         step: &Step,
         context: ValidationContext<'_>,
-    ) -> Result<Option<Objection>, StoreKey> {
-        let objection = match self.validate_action(&step.action, context) {
-            Ok(objection) => objection,
-            Err(ReadError::Errno(errno)) => Some(Objection::Errno(errno)),
+    ) -> Result<Option<PreconditionFailure>, StoreKey> {
+        let failure = match self.validate_action(&step.action, context) {
+            Ok(failure) => failure,
+            Err(ReadError::Errno(errno)) => Some(PreconditionFailure::Errno(errno)),
             Err(ReadError::Miss(key)) => return Err(key),
         };
         Ok(match step.expected_errno {
-            None => objection,
-            Some(errno) => {
-                (objection != Some(Objection::Errno(errno))).then_some(Objection::FailureDiffers)
-            }
+            None => failure,
+            Some(errno) => (failure != Some(PreconditionFailure::Errno(errno)))
+                .then_some(PreconditionFailure::FailureDiffers),
         })
     }
 
@@ -67,14 +66,17 @@ impl Namespace {
         &mut self,
         action: &Action,
         context: ValidationContext<'_>,
-    ) -> Result<Option<Objection>, ReadError> {
+    ) -> Result<Option<PreconditionFailure>, ReadError> {
         let caller = context.caller;
         match action {
             Action::SetEntry { directory, name, old, new, is_owner_required: has_owner_check } => {
                 let (found, permissions) = self.find_entry(caller, directory, name)?;
                 let is_owner_required = found.is_some() && is_owner_required(caller, &permissions);
                 if found != *old || (old != new && is_owner_required != *has_owner_check) {
-                    return Ok(Some(Objection::EntryDiffers { found, is_owner_required }));
+                    return Ok(Some(PreconditionFailure::EntryDiffers {
+                        found,
+                        is_owner_required,
+                    }));
                 }
                 if old != new {
                     permissions.check_access(caller, ACCESS_WRITE)?;
@@ -103,7 +105,7 @@ impl Namespace {
                 self.get_stripe(directory)?.permissions.check_access(caller, ACCESS_WRITE)?;
                 let rank = self.get_position(directory.inode)?.rank;
                 if rank <= *parent_rank_bound {
-                    return Ok(Some(Objection::RankTooLow { rank }));
+                    return Ok(Some(PreconditionFailure::RankTooLow { rank }));
                 }
             }
             Action::LowerRank { directory, parent, .. } => {

@@ -78,7 +78,7 @@ pub struct Hello {
 
 /// Why a hello exchange failed. Both ends obtain the same value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum HelloRefusal {
+pub enum HandshakeError {
     #[error("the server has wire version {server}, but the connecting side has {connector}")]
     WireVersion { server: u32, connector: u32 },
     #[error("the hello frame is malformed")]
@@ -103,8 +103,8 @@ impl Hello {
 }
 
 /// Interprets the payload of the first frame from a server.
-pub fn parse_hello_reply(payload: &[u8]) -> Result<(), HelloRefusal> {
-    parse_versioned(payload, |server| HelloRefusal::WireVersion {
+pub fn parse_hello_reply(payload: &[u8]) -> Result<(), HandshakeError> {
+    parse_versioned(payload, |server| HandshakeError::WireVersion {
         server,
         connector: WIRE_VERSION,
     })?
@@ -124,31 +124,31 @@ impl ServerIdentity {
         payload: &[u8],
         role: Role,
         output: &mut Vec<u8>,
-    ) -> Result<Purpose, HelloRefusal> {
+    ) -> Result<Purpose, HandshakeError> {
         let result = self.check_hello(payload, role);
         append_versioned_frame(&result.map(|_| ()), output);
         result
     }
 
-    fn check_hello(&self, payload: &[u8], role: Role) -> Result<Purpose, HelloRefusal> {
+    fn check_hello(&self, payload: &[u8], role: Role) -> Result<Purpose, HandshakeError> {
         let Hello { expected, purpose } = parse_versioned(payload, |connector| {
-            HelloRefusal::WireVersion { server: WIRE_VERSION, connector }
+            HandshakeError::WireVersion { server: WIRE_VERSION, connector }
         })?;
         let server = self.server;
         if expected.cluster_id != self.cluster_id {
             let (actual, expected) = (self.cluster_id, expected.cluster_id);
-            return Err(HelloRefusal::ClusterId { actual, expected });
+            return Err(HandshakeError::ClusterId { actual, expected });
         }
         if expected.initial_server_count != self.initial_server_count {
             let (actual, expected) = (self.initial_server_count, expected.initial_server_count);
-            return Err(HelloRefusal::InitialServerCount { actual, expected });
+            return Err(HandshakeError::InitialServerCount { actual, expected });
         }
         if expected.server != server {
-            return Err(HelloRefusal::WrongServer { actual: server, expected: expected.server });
+            return Err(HandshakeError::WrongServer { actual: server, expected: expected.server });
         }
         let is_supported = match purpose {
             Purpose::Peer(_) | Purpose::Admin if role != Role::Server => {
-                return Err(HelloRefusal::ServerCredentialsRequired(purpose));
+                return Err(HandshakeError::ServerCredentialsRequired(purpose));
             }
             Purpose::Peer(peer) => {
                 peer.to_index() < varve_proto::limits::MAX_SERVER_COUNT && server != peer.into()
@@ -157,7 +157,9 @@ impl ServerIdentity {
             Purpose::Client | Purpose::ServerList => server.kind == ServerKind::Metadata,
             Purpose::Data => server.kind == ServerKind::Data,
         };
-        is_supported.then_some(purpose).ok_or(HelloRefusal::UnsupportedPurpose { server, purpose })
+        is_supported
+            .then_some(purpose)
+            .ok_or(HandshakeError::UnsupportedPurpose { server, purpose })
     }
 }
 
@@ -170,11 +172,11 @@ fn append_versioned_frame(value: &impl Serialize, output: &mut Vec<u8>) {
 
 fn parse_versioned<T: DeserializeOwned>(
     payload: &[u8],
-    create_version_refusal: impl FnOnce(u32) -> HelloRefusal,
-) -> Result<T, HelloRefusal> {
-    let (version, body) = payload.split_first_chunk().ok_or(HelloRefusal::Malformed)?;
+    create_version_refusal: impl FnOnce(u32) -> HandshakeError,
+) -> Result<T, HandshakeError> {
+    let (version, body) = payload.split_first_chunk().ok_or(HandshakeError::Malformed)?;
     match u32::from_le_bytes(*version) {
-        WIRE_VERSION => decode_value(body).map_err(|_| HelloRefusal::Malformed),
+        WIRE_VERSION => decode_value(body).map_err(|_| HandshakeError::Malformed),
         version => Err(create_version_refusal(version)),
     }
 }

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{
-    FrameDecoder, Hello, HelloRefusal, Purpose, ServerIdentity, TlsCredentials, append_frame,
+    FrameDecoder, HandshakeError, Hello, Purpose, ServerIdentity, TlsCredentials, append_frame,
     describe_tls_error, get_peer_role, get_tls_server_name, parse_hello_reply,
 };
 
@@ -35,7 +35,7 @@ pub enum ConnectError {
     #[error("{}", describe_tls_error(.0))]
     Tls(rustls::Error),
     #[error(transparent)]
-    Refused(#[from] HelloRefusal),
+    Refused(#[from] HandshakeError),
 }
 
 impl ConnectError {

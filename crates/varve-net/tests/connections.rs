@@ -41,7 +41,7 @@ async fn run_handshake(
     })
 }
 
-fn assert_refused_at_both_ends(results: HandshakeResults, expected: HelloRefusal) {
+fn assert_refused_at_both_ends(results: HandshakeResults, expected: HandshakeError) {
     for error in [results.0.unwrap_err(), results.1.unwrap_err()] {
         assert!(matches!(error, ConnectError::Refused(refusal) if refusal == expected), "{error}");
     }
@@ -77,7 +77,7 @@ async fn peer_and_admin_purposes_require_server_credentials() {
         let hello = create_hello(&config, purpose);
         let credentials = config.load_credentials(Role::Client).unwrap();
         let results = run_handshake((&config, Role::Server), &credentials, hello).await;
-        assert_refused_at_both_ends(results, HelloRefusal::ServerCredentialsRequired(purpose));
+        assert_refused_at_both_ends(results, HandshakeError::ServerCredentialsRequired(purpose));
 
         let credentials = config.load_credentials(Role::Server).unwrap();
         let results = run_handshake((&config, Role::Server), &credentials, hello).await;
@@ -94,19 +94,19 @@ async fn wrong_identity_is_named_at_both_ends() {
     for (expected, refusal) in [
         (
             ServerIdentity { cluster_id: ClusterId(5), ..actual },
-            HelloRefusal::ClusterId { actual: actual.cluster_id, expected: ClusterId(5) },
+            HandshakeError::ClusterId { actual: actual.cluster_id, expected: ClusterId(5) },
         ),
         (
             ServerIdentity { initial_server_count: 2, ..actual },
-            HelloRefusal::InitialServerCount { actual: 1, expected: 2 },
+            HandshakeError::InitialServerCount { actual: 1, expected: 2 },
         ),
         (
             ServerIdentity { server: ServerId(3).into(), ..actual },
-            HelloRefusal::WrongServer { actual: actual.server, expected: ServerId(3).into() },
+            HandshakeError::WrongServer { actual: actual.server, expected: ServerId(3).into() },
         ),
         (
             ServerIdentity { server: data_server, ..actual },
-            HelloRefusal::WrongServer { actual: actual.server, expected: data_server },
+            HandshakeError::WrongServer { actual: actual.server, expected: data_server },
         ),
     ] {
         let hello = Hello { expected, purpose: Purpose::Client };

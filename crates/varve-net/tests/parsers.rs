@@ -75,11 +75,11 @@ fn other_wire_version_is_named_at_both_ends() {
     let other = WIRE_VERSION + 1;
     assert_eq!(
         identity.answer_hello(&other.to_le_bytes(), Role::Client, &mut Vec::new()),
-        Err(HelloRefusal::WireVersion { server: WIRE_VERSION, connector: other })
+        Err(HandshakeError::WireVersion { server: WIRE_VERSION, connector: other })
     );
     assert_eq!(
         parse_hello_reply(&other.to_le_bytes()),
-        Err(HelloRefusal::WireVersion { server: other, connector: WIRE_VERSION })
+        Err(HandshakeError::WireVersion { server: other, connector: WIRE_VERSION })
     );
 }
 

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, DiskVersion, HolderId, InodeId};
+use crate::{ClientId, DiskId, DiskVersion, InodeId};
 
 /// Bytes in the payload of one read or write.
 pub const MAX_DATA_PAYLOAD_BYTES: usize = 4 << 20;
@@ -17,14 +17,14 @@ pub const OBJECT_SHARD_COUNT: u16 = 64;
 
 /// A truncation: bytes from offset `size` on that were written before `epoch` are discarded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Cut {
+pub struct Truncation {
     pub epoch: u64,
     pub size: u64,
 }
 
-/// Returns the size that the `cuts` after `epoch` leave, if there are any.
-pub fn get_size_after_cuts(cuts: &[Cut], epoch: u64) -> Option<u64> {
-    cuts.iter().filter(|cut| cut.epoch > epoch).map(|cut| cut.size).min()
+/// Returns the size that the `truncations` after `epoch` leave, if there are any.
+pub fn get_size_after_truncations(truncations: &[Truncation], epoch: u64) -> Option<u64> {
+    truncations.iter().filter(|cut| cut.epoch > epoch).map(|cut| cut.size).min()
 }
 
 /// One file's bytes on one data server, as of one data epoch.
@@ -33,9 +33,9 @@ pub struct ObjectReference {
     pub disk: DiskId,
     pub inode: InodeId,
     pub epoch: u64,
-    /// The cuts that the server may not have applied yet, in object offsets.
-    pub cuts: Vec<Cut>,
-    /// The server has applied the cuts up to this epoch, unless its disk is an old copy.
+    /// The truncations that the server may not have applied yet, in object offsets.
+    pub truncations: Vec<Truncation>,
+    /// The server has applied the truncations up to this epoch, unless its disk is an old copy.
     pub confirmed_epoch: u64,
     /// That of the latest committed write. With one, a missing object is damage and not a hole.
     pub version: Option<DiskVersion>,
@@ -51,7 +51,7 @@ pub struct ObjectRange {
 pub enum DataRequest {
     /// The first request of a connection. After the reply, `Status`, no write from one of
     /// `holder`'s connections with a lower `generation` takes effect.
-    Attach { holder: HolderId, generation: u64 },
+    Attach { holder: ClientId, generation: u64 },
     /// Returns `Status`.
     GetStatus,
     /// Returns `Done` with a payload, which is short if the object ends inside `range`.
@@ -78,7 +78,7 @@ pub enum DataOutput {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum DataRefusal {
+pub enum DataError {
     #[error("the file's data is on disk {expected}, but the server now has disk {actual}")]
     WrongDisk { expected: DiskId, actual: DiskId },
     #[error("the object has data epoch {current}, which is newer than the request's")]
@@ -93,7 +93,7 @@ pub enum DataRefusal {
     Failed(String),
 }
 
-pub type DataReply = Result<DataOutput, DataRefusal>;
+pub type DataReply = Result<DataOutput, DataError>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectSummary {

@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cut, DataLayout, FileLock, HolderId, LockRequest, StripeVersions, Timestamp,
-    get_size_after_cuts,
+    ClientId, DataLayout, FileLock, LockRequest, StripeVersions, Timestamp, Truncation,
+    get_size_after_truncations,
 };
 
-/// Cuts that an inode keeps.
-pub const MAX_CUT_COUNT: usize = 16;
-/// Inodes in one `RenewHolds`.
+/// Truncations that an inode keeps.
+pub const MAX_TRUNCATION_COUNT: usize = 16;
+/// Inodes in one `RenewOpenLeases`.
 pub const MAX_RENEWAL_INODE_COUNT: usize = 4096;
 
 /// The data state of a regular file. A file has none until it is first opened.
@@ -20,12 +20,12 @@ pub struct DataState {
     pub written_stripes: StripeVersions,
     /// Incremented by each truncation.
     pub epoch: u64,
-    /// Every data server of the layout has durably applied the cuts up to this epoch.
+    /// Every data server of the layout has durably applied the truncations up to this epoch.
     pub confirmed_epoch: u64,
-    /// Confirmed cuts up to this epoch may be missing from `cuts`.
+    /// Confirmed truncations up to this epoch may be missing from `truncations`.
     pub forgotten_epoch: u64,
     /// In file offsets, with increasing epochs and sizes: a cut replaces all larger ones.
-    pub cuts: Vec<Cut>,
+    pub truncations: Vec<Truncation>,
     /// The end of the last range that an append reserved.
     pub reserved_size: u64,
     /// At most one for each client.
@@ -38,7 +38,7 @@ pub struct DataState {
 /// A range that contains all of one client's reserved and uncommitted appends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PendingAppend {
-    pub holder: HolderId,
+    pub holder: ClientId,
     pub start: u64,
     pub end: u64,
 }
@@ -46,21 +46,21 @@ pub struct PendingAppend {
 impl DataState {
     /// Returns the offset below which no client but `reader` has an append in flight. Such an
     /// append would read as zeros. Within an epoch, an earlier result stays valid.
-    pub fn get_readable_size(&self, reader: HolderId, file_size: u64) -> u64 {
+    pub fn get_readable_size(&self, reader: ClientId, file_size: u64) -> u64 {
         let foreign_appends = self.pending_appends.iter().filter(|append| append.holder != reader);
         foreign_appends.map(|append| append.start).fold(file_size.max(self.reserved_size), u64::min)
     }
 
-    /// Returns the cuts that a data server may not have applied yet.
-    pub fn get_unconfirmed_cuts(&self) -> impl Iterator<Item = &Cut> {
-        self.cuts.iter().filter(|cut| cut.epoch > self.confirmed_epoch)
+    /// Returns the truncations that a data server may not have applied yet.
+    pub fn get_unconfirmed_truncations(&self) -> impl Iterator<Item = &Truncation> {
+        self.truncations.iter().filter(|cut| cut.epoch > self.confirmed_epoch)
     }
 
     /// Returns the offset from which bytes written in `epoch` have been cut (`u64::MAX` if none
     /// have), or `None` if that is forgotten.
     pub fn get_surviving_size(&self, epoch: u64) -> Option<u64> {
         (epoch >= self.forgotten_epoch)
-            .then(|| get_size_after_cuts(&self.cuts, epoch).unwrap_or(u64::MAX))
+            .then(|| get_size_after_truncations(&self.truncations, epoch).unwrap_or(u64::MAX))
     }
 }
 
@@ -86,17 +86,17 @@ pub enum DataChange {
         epoch: u64,
         size: u64,
         written_stripes: StripeVersions,
-        holder: HolderId,
+        holder: ClientId,
         append_end: u64,
     },
-    /// Starts a new epoch. Gives `EBUSY` if `MAX_CUT_COUNT` cuts are unconfirmed.
+    /// Starts a new epoch. Gives `EBUSY` if `MAX_TRUNCATION_COUNT` truncations are unconfirmed.
     Truncate { size: u64 },
-    /// States that all data servers of the layout have applied the cuts up to `epoch`.
-    ConfirmCuts { epoch: u64 },
+    /// States that all data servers of the layout have applied the truncations up to `epoch`.
+    ConfirmTruncations { epoch: u64 },
     /// Reserves `length` bytes at the end of the file, and at or after `minimum_offset`.
-    ReserveAppend { epoch: u64, minimum_offset: u64, length: u64, holder: HolderId },
+    ReserveAppend { epoch: u64, minimum_offset: u64, length: u64, holder: ClientId },
     /// Gives `EAGAIN` on a conflict with a lock whose holder still holds the file.
-    SetLock { holder: HolderId, request: LockRequest },
+    SetLock { holder: ClientId, request: LockRequest },
     /// Closes a file without links to all holders, so that its objects may be deleted. Gives
     /// `EBUSY` while a renewal holds it. The sender has waited one term since the last unlink.
     BeginReclaim,
@@ -109,6 +109,6 @@ pub enum DataChange {
 pub enum QueueReason {
     /// It has no links, so its objects are to be deleted.
     Unlinked,
-    /// It has unconfirmed cuts.
-    Cut,
+    /// It has unconfirmed truncations.
+    Truncation,
 }

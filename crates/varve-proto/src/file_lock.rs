@@ -9,7 +9,7 @@ pub const MAX_FILE_LOCK_COUNT: usize = 4096;
 
 /// The random identity of one client, which its holds and locks belong to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HolderId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct ClientId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Locks of different classes never conflict, as in Linux.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub struct LockRequest {
 /// A granted lock.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileLock {
-    pub holder: HolderId,
+    pub holder: ClientId,
     pub class: LockClass,
     pub owner: u64,
     pub pid: u32,
@@ -51,12 +51,12 @@ pub struct FileLock {
 }
 
 impl FileLock {
-    fn has_same_owner(&self, holder: HolderId, request: &LockRequest) -> bool {
+    fn has_same_owner(&self, holder: ClientId, request: &LockRequest) -> bool {
         (self.holder, self.class, self.owner) == (holder, request.class, request.owner)
     }
 
     /// Returns whether this lock prevents `holder`'s `request`.
-    pub fn is_conflicting(&self, holder: HolderId, request: &LockRequest) -> bool {
+    pub fn is_conflicting(&self, holder: ClientId, request: &LockRequest) -> bool {
         let Some(mode) = request.mode else { return false };
         self.class == request.class
             && !self.has_same_owner(holder, request)
@@ -70,7 +70,7 @@ impl LockRequest {
     /// merged as in POSIX. Fails with `EAGAIN` on a conflict.
     pub fn apply_to_locks(
         &self,
-        holder: HolderId,
+        holder: ClientId,
         locks: &[FileLock],
     ) -> Result<Vec<FileLock>, Errno> {
         let Self { class, owner, pid, mut start, mut end, mode } = *self;
@@ -107,7 +107,7 @@ mod tests {
     use super::*;
     use LockMode::{Exclusive, Shared};
 
-    const HOLDER: HolderId = HolderId(1);
+    const HOLDER: ClientId = ClientId(1);
 
     fn create_request(start: u64, end: u64, mode: Option<LockMode>) -> LockRequest {
         LockRequest { class: LockClass::Range, owner: 7, pid: 1, start, end, mode }
@@ -139,11 +139,11 @@ mod tests {
         let is_refused = |request: LockRequest, holder| {
             request.apply_to_locks(holder, &locks) == Err(Errno::EAGAIN)
         };
-        assert!(is_refused(request, HolderId(2)));
+        assert!(is_refused(request, ClientId(2)));
         assert!(is_refused(LockRequest { owner: 8, ..request }, HOLDER));
         assert!(!is_refused(request, HOLDER));
-        assert!(!is_refused(LockRequest { start: 20, ..request }, HolderId(2)));
-        assert!(!is_refused(LockRequest { mode: Some(Shared), ..request }, HolderId(2)));
-        assert!(!is_refused(LockRequest { class: LockClass::Flock, ..request }, HolderId(2)));
+        assert!(!is_refused(LockRequest { start: 20, ..request }, ClientId(2)));
+        assert!(!is_refused(LockRequest { mode: Some(Shared), ..request }, ClientId(2)));
+        assert!(!is_refused(LockRequest { class: LockClass::Flock, ..request }, ClientId(2)));
     }
 }

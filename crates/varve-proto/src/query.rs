@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Attributes, DirectoryEntry, DirectoryHandle, FileHandle, FileState, HolderId,
+    Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileState,
     InodeId, Name, Node, Permissions, ServerId, ServerSet, ServerStatus,
 };
 
@@ -59,7 +59,7 @@ pub enum Query {
     GetFileState { inode: InodeId, access: u16 },
     /// Extends `holder`'s locks on `server`, and the holds on `inodes`, by one term. Returns
     /// `Done`, which proves nothing about a hold that had lapsed.
-    RenewHolds { server: ServerId, holder: HolderId, inodes: Vec<InodeId> },
+    RenewOpenLeases { server: ServerId, holder: ClientId, inodes: Vec<InodeId> },
     /// Returns `Activity`.
     GetActivity { server: ServerId },
     /// Returns `Location`.
@@ -85,7 +85,7 @@ impl Query {
             }
             Self::GetStatus { server }
             | Self::GetActivity { server }
-            | Self::RenewHolds { server, .. } => (*server).into(),
+            | Self::RenewOpenLeases { server, .. } => (*server).into(),
         }
     }
 }

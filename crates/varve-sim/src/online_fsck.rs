@@ -1,7 +1,7 @@
 //! fsck of a consistent cut, taken while the workload and the faults go on.
 
 use varve_check::fsck::check_stores;
-use varve_core::{CutState, StoreReader};
+use varve_core::{ClusterSnapshotState, StoreReader};
 use varve_proto::{DirectoryHandle, ServerId};
 use varve_txn::coverage::record_mark;
 
@@ -30,7 +30,7 @@ pub(crate) struct OnlineFsck {
 
 impl OnlineFsck {
     /// Returns `None` if a server is down or paused.
-    pub(crate) fn begin_cut(cluster: &mut Cluster, id: u64) -> Option<Self> {
+    pub(crate) fn begin_cluster_snapshot(cluster: &mut Cluster, id: u64) -> Option<Self> {
         let generations = cluster.servers.iter().map(|machine| machine.host.generation).collect();
         let fsck = Self {
             id,
@@ -40,42 +40,48 @@ impl OnlineFsck {
         };
         let mut servers = cluster.get_all_servers().iter();
         if servers.all(|server| {
-            cluster.update_server(server, |server| server.begin_cut(id)) == Some(true)
+            cluster.update_server(server, |server| server.begin_cluster_snapshot(id)) == Some(true)
         }) {
             return Some(fsck);
         }
-        fsck.end_cut(cluster);
+        fsck.end_cluster_snapshot(cluster);
         None
     }
 
-    pub(crate) fn end_cut(self, cluster: &mut Cluster) {
+    pub(crate) fn end_cluster_snapshot(self, cluster: &mut Cluster) {
         for server in cluster.get_all_servers().iter() {
-            cluster.update_server(server, |server| server.end_cut(self.id));
+            cluster.update_server(server, |server| server.end_cluster_snapshot(self.id));
         }
     }
 
-    fn get_state(&self, cluster: &Cluster, server: ServerId) -> CutState {
+    fn get_state(&self, cluster: &Cluster, server: ServerId) -> ClusterSnapshotState {
         let machine = &cluster.servers[server.to_index()];
         let process = machine
             .get_server()
             .filter(|_| machine.host.generation == self.generations[server.to_index()]);
-        process.map_or(CutState::Absent, |process| process.get_cut_state(self.id))
+        process.map_or(ClusterSnapshotState::Absent, |process| {
+            process.get_cluster_snapshot_state(self.id)
+        })
     }
 
     /// Takes one step on `server`. Returns whether the check has passed or was abandoned.
-    pub(crate) fn advance_cut(&mut self, cluster: &mut Cluster, server: ServerId) -> bool {
+    pub(crate) fn advance_cluster_snapshot(
+        &mut self,
+        cluster: &mut Cluster,
+        server: ServerId,
+    ) -> bool {
         let mut states =
             cluster.get_all_servers().iter().map(|server| self.get_state(cluster, server));
-        if states.clone().any(|state| state == CutState::Absent) {
+        if states.clone().any(|state| state == ClusterSnapshotState::Absent) {
             return true;
         }
-        let are_all_ready = states.all(|state| state == CutState::Ready);
+        let are_all_ready = states.all(|state| state == ClusterSnapshotState::Ready);
         self.are_all_ready |= are_all_ready;
         match self.get_state(cluster, server) {
-            CutState::Ready if self.are_all_ready => {
-                cluster.update_server(server, |server| server.take_cut(self.id));
+            ClusterSnapshotState::Ready if self.are_all_ready => {
+                cluster.update_server(server, |server| server.take_cluster_snapshot(self.id));
             }
-            CutState::Written => {
+            ClusterSnapshotState::Written => {
                 self.stores[server.to_index()] = Some(cluster.get_disk(server).store.clone())
             }
             _ => {}

@@ -154,10 +154,12 @@ impl Run {
 
     fn advance_fsck(&mut self) {
         let server = self.draw_server();
-        if let Some(fsck) = self.fsck.take_if(|fsck| fsck.advance_cut(&mut self.cluster, server)) {
-            fsck.end_cut(&mut self.cluster);
+        if let Some(fsck) =
+            self.fsck.take_if(|fsck| fsck.advance_cluster_snapshot(&mut self.cluster, server))
+        {
+            fsck.end_cluster_snapshot(&mut self.cluster);
         } else if self.fsck.is_none() && self.random.draw_one_in(200) {
-            self.fsck = OnlineFsck::begin_cut(&mut self.cluster, self.random.u64(..));
+            self.fsck = OnlineFsck::begin_cluster_snapshot(&mut self.cluster, self.random.u64(..));
         }
     }
 
@@ -192,7 +194,7 @@ impl Run {
             injector.inject_faults(&mut self.cluster);
         }
         if let Some(fsck) = self.fsck.take() {
-            fsck.end_cut(&mut self.cluster);
+            fsck.end_cluster_snapshot(&mut self.cluster);
         }
         let config = self.cluster.get_config();
         let max_delay = (config.disk_latency + config.network_latency) * 8;

@@ -22,7 +22,7 @@ impl<P> Engine<P> {
             record_mark("aborted_on_query");
             self.log_refusal(id, effects);
         }
-        let reply = self.find_objection(id, ballot).unwrap_or_else(|| {
+        let reply = self.check_ballot(id, ballot).unwrap_or_else(|| {
             if self.get_promised_ballot(id) < ballot {
                 record_mark(if is_witness { "witness_promised" } else { "participant_promised" });
                 self.log_record(EngineRecord::Promised { id, ballot }, effects);
@@ -51,7 +51,7 @@ impl<P> Engine<P> {
         if self.is_forgotten(id) {
             return record_mark("covered_accept");
         }
-        let reply = self.find_objection(id, ballot).unwrap_or_else(|| {
+        let reply = self.check_ballot(id, ballot).unwrap_or_else(|| {
             self.log_record(EngineRecord::Accepted { id, ballot, outcome }, effects);
             EngineMessage::Accepted { id, ballot }
         });
@@ -65,7 +65,7 @@ impl<P> Engine<P> {
     }
 
     /// Returns the answer to `ballot` if the outcome is known or a higher ballot was promised.
-    fn find_objection(&mut self, id: TransactionId, ballot: Ballot) -> Option<EngineMessage> {
+    fn check_ballot(&mut self, id: TransactionId, ballot: Ballot) -> Option<EngineMessage> {
         if let Phase::Decided(outcome) = self.get_transaction(id)?.phase {
             record_mark("outcome_reported");
             return Some(EngineMessage::Outcome { id, outcome });

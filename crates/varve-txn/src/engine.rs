@@ -9,7 +9,7 @@ use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::proposer::Proposer;
-use crate::settlement::{Announcer, Watermark};
+use crate::settlement::{SettlementPublisher, Watermark};
 use crate::{Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, Release};
 
 /// Timeouts and bounds. They affect progress, never correctness.
@@ -122,7 +122,7 @@ pub struct Engine<P> {
     /// Servers whose disk is lost and not yet replaced. They never answer again.
     pub(crate) lost: ServerSet,
     pub(crate) window_usage: [u32; MAX_SERVER_COUNT],
-    pub(crate) announcer: Announcer,
+    pub(crate) announcer: SettlementPublisher,
     pub(crate) decisions: VecDeque<Decision<P>>,
     next_tick: MonotonicTime,
     /// What is left of `recovery_message_count` until the next tick.
@@ -147,7 +147,7 @@ impl<P> Engine<P> {
             reachable: server.into(),
             lost: ServerSet::EMPTY,
             window_usage: [0; MAX_SERVER_COUNT],
-            announcer: Announcer::default(),
+            announcer: SettlementPublisher::default(),
             decisions: VecDeque::new(),
             next_tick: MonotonicTime::default(),
         }

@@ -15,5 +15,5 @@ mod settlement;
 pub use engine::{Decision, Engine, EngineSettings, EngineStatus};
 pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, WaiterId};
 pub use message::{
-    Announcement, Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, Release,
+    Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, Release, SettledRange,
 };

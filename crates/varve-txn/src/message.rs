@@ -51,7 +51,7 @@ pub struct Ballot {
 
 /// States that a coordinator's transactions in `start..end` are settled, except `exceptions`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Announcement {
+pub struct SettledRange {
     pub start: u64,
     pub end: u64,
     /// Sorted.
@@ -73,7 +73,7 @@ pub enum EngineMessage {
     OutcomeLogged {
         sequence: u64,
     },
-    Settled(Announcement),
+    Settled(SettledRange),
     Query {
         id: TransactionId,
         ballot: Ballot,
@@ -121,7 +121,7 @@ pub enum EngineRecord {
     },
     Settled {
         coordinator: ServerId,
-        announcement: Announcement,
+        announcement: SettledRange,
     },
     /// In checkpoints only: a decided transaction, and the peers that have not confirmed it.
     Decided {

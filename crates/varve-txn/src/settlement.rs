@@ -6,7 +6,7 @@ use varve_proto::{MonotonicTime, ServerId, ServerSet};
 
 use crate::coverage::record_mark;
 use crate::engine::Phase;
-use crate::{Announcement, Effects, Engine, EngineMessage, EngineRecord, Release};
+use crate::{Effects, Engine, EngineMessage, EngineRecord, Release, SettledRange};
 
 /// The settled sequence numbers of one coordinator. The set only grows.
 #[derive(Default)]
@@ -26,8 +26,8 @@ impl Watermark {
     }
 
     /// `announcement.start` must not exceed `self.end`.
-    fn merge(&mut self, announcement: &Announcement) {
-        let Announcement { start, end, exceptions } = announcement;
+    fn merge(&mut self, announcement: &SettledRange) {
+        let SettledRange { start, end, exceptions } = announcement;
         let is_settled = |sequence: &u64| exceptions.binary_search(sequence).is_err();
         self.exceptions.extract_if(start..end, is_settled).for_each(drop);
         self.exceptions
@@ -35,15 +35,15 @@ impl Watermark {
         self.end = self.end.max(*end);
     }
 
-    pub(crate) fn to_announcement(&self) -> Option<Announcement> {
+    pub(crate) fn to_announcement(&self) -> Option<SettledRange> {
         let exceptions = self.exceptions.iter().copied().collect();
-        (self.end > 0).then_some(Announcement { start: 0, end: self.end, exceptions })
+        (self.end > 0).then_some(SettledRange { start: 0, end: self.end, exceptions })
     }
 }
 
 /// What the coordinator has settled and not yet announced.
 #[derive(Default)]
-pub(crate) struct Announcer {
+pub(crate) struct SettlementPublisher {
     /// The lowest and the highest such sequence number.
     range: Option<(u64, u64)>,
     /// The next sequence number at recent ticks. It tells which transactions are overdue.
@@ -51,7 +51,7 @@ pub(crate) struct Announcer {
     overdue_end: u64,
 }
 
-impl Announcer {
+impl SettlementPublisher {
     #[inline]
     pub(crate) fn mark_settled(&mut self, sequence: u64) {
         let (lowest, highest) = self.range.unwrap_or((sequence, sequence));
@@ -92,7 +92,7 @@ impl<P> Engine<P> {
         if !exceptions.is_empty() {
             record_mark("watermark_with_exceptions");
         }
-        let announcement = Announcement { start, end, exceptions };
+        let announcement = SettledRange { start, end, exceptions };
         self.log_record(
             EngineRecord::Settled { coordinator: self.server, announcement: announcement.clone() },
             effects,
@@ -120,7 +120,7 @@ impl<P> Engine<P> {
     pub(crate) fn handle_announcement(
         &mut self,
         coordinator: ServerId,
-        announcement: Announcement,
+        announcement: SettledRange,
         effects: &mut impl Effects,
     ) {
         // After a gap, the whole watermark follows: its sender has seen this server come up.
@@ -130,7 +130,7 @@ impl<P> Engine<P> {
         }
     }
 
-    pub(crate) fn forget_settled(&mut self, coordinator: ServerId, announcement: &Announcement) {
+    pub(crate) fn forget_settled(&mut self, coordinator: ServerId, announcement: &SettledRange) {
         let table = &mut self.tables[coordinator.to_index()];
         table.watermark.merge(announcement);
         let settled = table.transactions.extract_if(|&sequence, transaction| {
@@ -154,9 +154,9 @@ mod tests {
     #[test]
     fn older_announcement_never_uncovers_a_sequence_number() {
         let mut watermark = Watermark::default();
-        watermark.merge(&Announcement { start: 0, end: 10, exceptions: vec![3, 7] });
-        watermark.merge(&Announcement { start: 0, end: 6, exceptions: vec![2, 5] });
-        watermark.merge(&Announcement { start: 10, end: 13, exceptions: vec![11] });
+        watermark.merge(&SettledRange { start: 0, end: 10, exceptions: vec![3, 7] });
+        watermark.merge(&SettledRange { start: 0, end: 6, exceptions: vec![2, 5] });
+        watermark.merge(&SettledRange { start: 10, end: 13, exceptions: vec![11] });
         let uncovered: Vec<u64> = (0..15).filter(|&sequence| !watermark.covers(sequence)).collect();
         assert_eq!(uncovered, [7, 11, 13, 14]);
     }

@@ -18,7 +18,7 @@ use tokio::sync::Barrier;
 use varve_proto::ServerSet;
 
 use self::footprint::EntryTable;
-pub(crate) use self::process::{Interruption, Process};
+pub(crate) use self::process::{PlanError, Process};
 use crate::backend::Target;
 use crate::clock::{MILLISECOND, NEVER, Nanoseconds, read_clock, to_nanoseconds, to_seconds};
 use crate::measurements::{INTERVAL, Interval, Measurements};
@@ -31,8 +31,8 @@ const START_DELAY: Nanoseconds = 200 * MILLISECOND;
 
 /// What the processes of a run do.
 pub(crate) trait Workload: Send + Sync + 'static {
-    /// Runs the set-up and the load of one process. `Interruption::Finished` is a normal end.
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption>;
+    /// Runs the set-up and the load of one process. `PlanError::Finished` is a normal end.
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError>;
 
     /// Returns the completed fraction of a workload that has no duration.
     fn get_progress(&self) -> f64 {

@@ -22,7 +22,7 @@ const FOREGROUND_TIMEOUT: Nanoseconds = 50 * MILLISECOND;
 
 /// Why an operation returned no reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Interruption {
+pub(crate) enum PlanError {
     /// The timed window has ended. The operation was not sent.
     Finished,
     /// The operation waits for a faulty server and continues in the background.
@@ -96,7 +96,7 @@ impl Process {
     }
 
     /// Ends set-up, and waits for the start of the load.
-    pub(crate) async fn start_load(&mut self) -> Result<(), Interruption> {
+    pub(crate) async fn start_load(&mut self) -> Result<(), PlanError> {
         let worker = self.executor.worker.clone();
         worker.shared.ready_process_count.fetch_add(1, Relaxed);
         if self.synchronize_processes().await {
@@ -130,10 +130,10 @@ impl Process {
     /// Takes the `result` of the load stage, and waits until all processes have left that stage.
     pub(crate) async fn finish_load(
         &mut self,
-        result: Result<(), Interruption>,
-    ) -> Result<(), Interruption> {
+        result: Result<(), PlanError>,
+    ) -> Result<(), PlanError> {
         self.stage = Stage::Verification;
-        if result == Err(Interruption::Failed) {
+        if result == Err(PlanError::Failed) {
             return result;
         }
         let shared = &self.executor.worker.shared;
@@ -143,7 +143,7 @@ impl Process {
         Ok(())
     }
 
-    pub(crate) fn fail_run(&self, error: anyhow::Error) -> Interruption {
+    pub(crate) fn fail_run(&self, error: anyhow::Error) -> PlanError {
         self.executor.fail_run(error)
     }
 
@@ -160,7 +160,7 @@ impl Process {
         path: &[u8],
         layout: Layout,
         default_stripe_count: i16,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         let reply =
             self.issue(Operation::Mkdir(path, layout), Expected::SuccessOr(Errno::EEXIST)).await?;
         if reply.node.is_none() && self.executor.worker.shared.entries.is_some() {
@@ -180,7 +180,7 @@ impl Process {
         &'a mut self,
         request: Request<'a>,
         expected: Expected,
-    ) -> impl Future<Output = Result<Reply, Interruption>> {
+    ) -> impl Future<Output = Result<Reply, PlanError>> {
         self.issue_as(request.get_kind(), request, expected)
     }
 
@@ -190,7 +190,7 @@ impl Process {
         kind: OperationKind,
         request: Request<'_>,
         expected: Expected,
-    ) -> Result<Reply, Interruption> {
+    ) -> Result<Reply, PlanError> {
         match &mut self.stage {
             Stage::LeadIn(0) => Box::pin(self.start_load()).await?,
             Stage::LeadIn(remaining_count) => *remaining_count -= 1,
@@ -216,11 +216,11 @@ impl Process {
 
     /// Waits until the next operation is due, and returns the time from which its latency counts.
     #[inline]
-    async fn wait_for_schedule(&mut self) -> Result<Nanoseconds, Interruption> {
+    async fn wait_for_schedule(&mut self) -> Result<Nanoseconds, PlanError> {
         let worker = &*self.executor.worker;
         let get_end = || worker.shared.timed_end.load(Relaxed);
         if !self.is_open_loop {
-            return Some(read_clock()).filter(|now| *now < get_end()).ok_or(Interruption::Finished);
+            return Some(read_clock()).filter(|now| *now < get_end()).ok_or(PlanError::Finished);
         }
         while let scheduled_time = worker.take_scheduled_time()
             && scheduled_time < get_end()
@@ -244,7 +244,7 @@ impl Process {
                 });
             }
         }
-        Err(Interruption::Finished)
+        Err(PlanError::Finished)
     }
 
     /// Waits for an operation that needs a faulty server only for `FOREGROUND_TIMEOUT`.
@@ -254,7 +254,7 @@ impl Process {
         request: Request<'_>,
         expected: Expected,
         timing: Timing,
-    ) -> Result<Reply, Interruption> {
+    ) -> Result<Reply, PlanError> {
         let Executor { worker, backend } = &self.executor;
         let faulty_servers = self.get_plan().faulty_servers;
         let avoids_faulty_servers = |servers: ServerSet| (servers & faulty_servers).is_empty();
@@ -295,8 +295,8 @@ impl Process {
         };
         let result = tokio::select! {
             biased;
-            result = task => result.unwrap_or(Err(Interruption::Failed)),
-            () = detach_operation => Err(Interruption::Detached),
+            result = task => result.unwrap_or(Err(PlanError::Failed)),
+            () = detach_operation => Err(PlanError::Detached),
         };
         worker.update_cross_server_fraction(
             result.map_or(timing.0.is_change(), |reply| reply.participant_count >= 2),
@@ -309,10 +309,10 @@ impl Process {
 type Timing = (OperationKind, Nanoseconds);
 
 impl Executor {
-    fn fail_run(&self, error: anyhow::Error) -> Interruption {
+    fn fail_run(&self, error: anyhow::Error) -> PlanError {
         self.worker.shared.cancellation.cancel_with_error(error);
         self.worker.shared.end_timed_window();
-        Interruption::Failed
+        PlanError::Failed
     }
 
     #[inline]
@@ -321,11 +321,11 @@ impl Executor {
         request: Request<'_>,
         expected: Expected,
         answer: Answer,
-    ) -> Result<Reply, Interruption> {
+    ) -> Result<Reply, PlanError> {
         let shared = &self.worker.shared;
         if !expected.is_satisfied_by(&answer) {
             shared.report_mismatch(expected.describe_mismatch(request, &answer));
-            return Err(Interruption::Failed);
+            return Err(PlanError::Failed);
         }
         if let (Some(entries), Ok(reply)) = (&shared.entries, &answer) {
             entries.apply_reply(request, reply);
@@ -347,13 +347,13 @@ impl Executor {
         operation: Operation<Vec<u8>>,
         expected: Expected,
         timing: Timing,
-    ) -> Result<Reply, Interruption> {
+    ) -> Result<Reply, PlanError> {
         let request = operation.map_paths(Vec::as_slice);
         let result = self.backend.execute_request(request).await;
         self.worker.background_task_count.update(|count| count - 1);
         let Ok(answer) = result else {
             self.worker.recorder.borrow_mut().counts.unanswered_count += 1;
-            return Err(Interruption::Detached);
+            return Err(PlanError::Detached);
         };
         let reply = self.check_answer(request, expected, answer)?;
         self.record_reply(timing, &reply, false);

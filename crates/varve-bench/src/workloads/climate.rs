@@ -8,7 +8,7 @@ use super::population::Population;
 use super::projects::{Project, Projects, choose_result_count};
 use crate::backend::Target;
 use crate::clock::{Nanoseconds, SECOND, read_clock, to_nanoseconds};
-use crate::load::{Interruption, Process, Workload};
+use crate::load::{PlanError, Process, Workload};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, ListingDigest, Operation, OperationKind, Request};
 
@@ -49,7 +49,7 @@ impl Climate {
 }
 
 impl Workload for Climate {
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         self.projects.make_directories(process, self.project_layout).await?;
         let period = 1.0 + self.reads_per_update + self.old_reads_per_update;
         let mut runner = JobRunner {
@@ -70,7 +70,7 @@ impl Workload for Climate {
             }
             match runner.run_job(job_index as u64).await {
                 Ok(()) => runner.process.count_job(),
-                Err(Interruption::Detached) => {}
+                Err(PlanError::Detached) => {}
                 Err(interruption) => return Err(interruption),
             }
         }
@@ -140,7 +140,7 @@ struct JobRunner<'a> {
 }
 
 impl<'a> JobRunner<'a> {
-    async fn run_job(&mut self, job_index: u64) -> Result<(), Interruption> {
+    async fn run_job(&mut self, job_index: u64) -> Result<(), PlanError> {
         while let Some((_, job)) =
             self.abandoned_jobs.pop_front_if(|(time, _)| *time <= read_clock())
         {
@@ -162,7 +162,7 @@ impl<'a> JobRunner<'a> {
         run.write_directory_path(&mut self.paths[0]);
         self.issue_change(|path, _| Operation::Mkdir(path, RUN_LAYOUT)).await?;
         let result = self.complete_job(&mut job).await;
-        if result == Err(Interruption::Detached)
+        if result == Err(PlanError::Detached)
             && let Target::Cluster { timeout, .. } = self.process.get_plan().target
         {
             let purge_time = read_clock() + to_nanoseconds(timeout) + PURGE_MARGIN;
@@ -171,7 +171,7 @@ impl<'a> JobRunner<'a> {
         result
     }
 
-    async fn complete_job(&mut self, job: &mut Job<'a>) -> Result<(), Interruption> {
+    async fn complete_job(&mut self, job: &mut Job<'a>) -> Result<(), PlanError> {
         let digest = self.write_results(job).await?;
         self.archive_run(job).await?;
         self.link_results(job).await?;
@@ -189,7 +189,7 @@ impl<'a> JobRunner<'a> {
     }
 
     /// Returns the digest of the run directory's final contents.
-    async fn write_results(&mut self, job: &mut Job<'a>) -> Result<ListingDigest, Interruption> {
+    async fn write_results(&mut self, job: &mut Job<'a>) -> Result<ListingDigest, PlanError> {
         let mut digest = ListingDigest::default();
         for index in 0..job.run.result_count {
             job.run.write_result_path(&mut self.paths[0], index, ResultName::Temporary);
@@ -207,7 +207,7 @@ impl<'a> JobRunner<'a> {
         Ok(digest)
     }
 
-    async fn archive_run(&mut self, job: &mut Job<'a>) -> Result<(), Interruption> {
+    async fn archive_run(&mut self, job: &mut Job<'a>) -> Result<(), PlanError> {
         job.run.write_directory_path(&mut self.paths[0]);
         Run { is_archived: true, ..job.run }.write_directory_path(&mut self.paths[1]);
         let request = Operation::Rename(&self.paths[0][..], &self.paths[1][..]);
@@ -217,7 +217,7 @@ impl<'a> JobRunner<'a> {
         self.issue_reads(job).await
     }
 
-    async fn link_results(&mut self, job: &mut Job<'a>) -> Result<(), Interruption> {
+    async fn link_results(&mut self, job: &mut Job<'a>) -> Result<(), PlanError> {
         for index in 0..job.run.result_count {
             job.run.write_result_path(&mut self.paths[0], index, ResultName::Final);
             job.run.write_result_path(&mut self.paths[1], index, ResultName::Indexed);
@@ -228,7 +228,7 @@ impl<'a> JobRunner<'a> {
         Ok(())
     }
 
-    async fn purge_run(&mut self, run: Run<'a>, job: &mut Job<'a>) -> Result<(), Interruption> {
+    async fn purge_run(&mut self, run: Run<'a>, job: &mut Job<'a>) -> Result<(), PlanError> {
         for index in 0..run.result_count {
             for (name, purged_count) in
                 [(ResultName::Indexed, index), (ResultName::Final, index + 1)]
@@ -247,7 +247,7 @@ impl<'a> JobRunner<'a> {
     /// Removes what `job` is known to have made, so that the namespace does not grow while a server
     /// stays down. Its last operation may have been applied: a create, or a rename of a result or
     /// of the run.
-    async fn purge_abandoned_run(&mut self, job: &Job<'a>) -> Result<(), Interruption> {
+    async fn purge_abandoned_run(&mut self, job: &Job<'a>) -> Result<(), PlanError> {
         let path = &mut self.paths[0];
         let is_writing = job.renamed_count < job.run.result_count;
         let is_archiving = !is_writing && !job.run.is_archived;
@@ -278,7 +278,7 @@ impl<'a> JobRunner<'a> {
     async fn issue_change(
         &mut self,
         create_request: impl for<'p> FnOnce(&'p [u8], &'p [u8]) -> Request<'p>,
-    ) -> Result<u64, Interruption> {
+    ) -> Result<u64, PlanError> {
         let request = create_request(&self.paths[0], &self.paths[1]);
         let inode = self.process.issue(request, Expected::Success).await?.inode;
         self.add_read_credit();
@@ -293,7 +293,7 @@ impl<'a> JobRunner<'a> {
         }
     }
 
-    async fn issue_reads(&mut self, job: &Job<'a>) -> Result<(), Interruption> {
+    async fn issue_reads(&mut self, job: &Job<'a>) -> Result<(), PlanError> {
         while self.read_credit >= 1.0 {
             self.read_credit -= 1.0;
             let expected = if self.process.random.u8(..4) == 0 {
@@ -356,7 +356,7 @@ pub(crate) struct JobStart {
 }
 
 impl Workload for JobStart {
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         self.projects.make_directories(process, Layout::STRIPED).await?;
         let path = self.projects.choose_project(&mut process.random).scratch.join_name(process.key);
         process.start_load().await?;

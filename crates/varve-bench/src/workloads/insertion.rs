@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::{create_files, get_shared_key, make_run_directory, verify_entry_count};
-use crate::load::{Interruption, Process, Workload};
+use crate::load::{PlanError, Process, Workload};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, Operation};
 
@@ -52,7 +52,7 @@ impl Insertion {
         directory: &PathBuffer,
         sources: &[(PathBuffer, u64)],
         inserted: &mut Inserted,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         let mut path = PathBuffer::default();
         loop {
             let index = inserted.count;
@@ -76,7 +76,7 @@ impl Insertion {
                         *slot = sample;
                     }
                 }
-                Err(Interruption::Detached) => {}
+                Err(PlanError::Detached) => {}
                 Err(interruption) => return Err(interruption),
             }
             inserted.count += 1;
@@ -88,7 +88,7 @@ impl Insertion {
         process: &mut Process,
         directory: &PathBuffer,
         inserted: &Inserted,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         for &(index, inode) in &inserted.samples {
             let expected = match self.kind {
                 InsertionKind::StripedMkdir => Expected::Directory { inode },
@@ -107,7 +107,7 @@ impl Insertion {
 }
 
 impl Workload for Insertion {
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         let run_directory = make_run_directory(process).await?;
         let shared_directory = run_directory.join_name(get_shared_key(process.get_plan()));
         if self.is_shared() && process.index == 0 {
@@ -157,7 +157,7 @@ impl Workload for Insertion {
 async fn stat_growing_directory(
     process: &mut Process,
     directory: &PathBuffer,
-) -> Result<(), Interruption> {
+) -> Result<(), PlanError> {
     process.delay_closed_loop(0.5).await;
     let mut size = 0;
     loop {

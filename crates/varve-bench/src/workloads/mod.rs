@@ -17,7 +17,7 @@ pub(crate) use self::population::{Population, find_populations};
 pub(crate) use self::projects::list_project_directories;
 pub(crate) use self::reading::{Readdir, Stat};
 pub(crate) use self::removal::{Removal, RemovalKind};
-use crate::load::{Interruption, LoadPlan, Process};
+use crate::load::{LoadPlan, PlanError, Process};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, Operation};
 
@@ -32,7 +32,7 @@ fn get_shared_key(plan: &LoadPlan) -> u64 {
 }
 
 /// Makes the striped directory of this run. All processes call it.
-async fn make_run_directory(process: &mut Process) -> Result<PathBuffer, Interruption> {
+async fn make_run_directory(process: &mut Process) -> Result<PathBuffer, PlanError> {
     let parent = PathBuffer::new(BENCH_DIRECTORY);
     let path = parent.join_name(get_shared_key(process.get_plan()));
     if process.index == 0 {
@@ -51,7 +51,7 @@ async fn create_files(
     key: u64,
     file_count: u64,
     mut visit_file: impl FnMut(&PathBuffer, u64),
-) -> Result<(), Interruption> {
+) -> Result<(), PlanError> {
     let mut path = PathBuffer::default();
     for index in 0..file_count {
         path.set_child(directory, derive_key(key, index));
@@ -66,7 +66,7 @@ async fn verify_entry_count(
     process: &mut Process,
     directory: &PathBuffer,
     entry_count: u64,
-) -> Result<(), Interruption> {
+) -> Result<(), PlanError> {
     // Varve reports the count as the size, which avoids a listing of millions of entries.
     let (request, expected) = if process.get_plan().target.is_mounted() {
         (Operation::Readdir(&directory[..]), Expected::EntryCount(entry_count))

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::anyhow;
 
 use super::population::{Leaf, POPULATION_PARENT, Population};
-use crate::load::{Interruption, Process, Workload};
+use crate::load::{PlanError, Process, Workload};
 use crate::names::PathBuffer;
 use crate::operation::{Expected, Layout, Operation};
 
@@ -29,11 +29,7 @@ impl Populate {
         Self { population, next_file_index: AtomicU64::new(0), created_count: AtomicU64::new(0) }
     }
 
-    async fn make_root(
-        &self,
-        process: &mut Process,
-        root: &PathBuffer,
-    ) -> Result<(), Interruption> {
+    async fn make_root(&self, process: &mut Process, root: &PathBuffer) -> Result<(), PlanError> {
         process.make_shared_directory(POPULATION_PARENT.as_bytes(), Layout::STRIPED, 1).await?;
         let final_root = self.population.get_root();
         if process.issue(Operation::Stat(final_root), Expected::Any).await?.is_directory {
@@ -48,7 +44,7 @@ impl Populate {
         process: &mut Process,
         root: &PathBuffer,
         mut files: Range<u64>,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         let (mut known_keys, mut path) = (Vec::new(), PathBuffer::default());
         while !files.is_empty() {
             let leaf = self.population.find_leaf(files.start);
@@ -70,7 +66,7 @@ async fn make_leaf(
     root: &PathBuffer,
     leaf: &Leaf,
     known_keys: &[u64],
-) -> Result<PathBuffer, Interruption> {
+) -> Result<PathBuffer, PlanError> {
     let mut path = root.clone();
     for (level, key) in leaf.keys.iter().enumerate() {
         path.push_name(*key);
@@ -89,7 +85,7 @@ async fn make_leaf(
 }
 
 impl Workload for Populate {
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         // The tree gets its final name when it is complete, so readers never see a partial one.
         let plan = process.get_plan();
         let root = PathBuffer::new(&format!("{POPULATION_PARENT}/partial-{:x}", plan.run_key));

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use crate::load::{Interruption, Process};
+use crate::load::{PlanError, Process};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::Layout;
 
@@ -60,7 +60,7 @@ impl Projects {
         &self,
         process: &mut Process,
         busy_layout: Layout,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         if process.index == 0 {
             for parent in PARENTS {
                 process.make_shared_directory(parent.as_bytes(), Layout::STRIPED, 1).await?;

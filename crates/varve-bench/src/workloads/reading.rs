@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use super::{create_files, make_run_directory};
-use crate::load::{Interruption, LoadPlan, Process, Workload};
+use crate::load::{LoadPlan, PlanError, Process, Workload};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, ListingDigest, Operation};
 
@@ -44,7 +44,7 @@ impl Stat {
 }
 
 impl Workload for Stat {
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         let run_directory = make_run_directory(process).await?;
         let LoadPlan { run_key, client_count, .. } = *process.get_plan();
         // The processes of a client share a striped directory, named by the first one's key.
@@ -86,7 +86,7 @@ impl Readdir {
 }
 
 impl Workload for Readdir {
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         let key = process.key;
         let directory = make_run_directory(process).await?.join_name(key);
         let request = Operation::Mkdir(&directory[..], Layout::ParentDefault(1));

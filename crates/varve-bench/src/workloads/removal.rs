@@ -6,7 +6,7 @@ use std::time::Instant;
 use varve_proto::ServerId;
 
 use super::{get_shared_key, make_run_directory, verify_entry_count};
-use crate::load::{Interruption, LoadPlan, Process, Workload};
+use crate::load::{LoadPlan, PlanError, Process, Workload};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, Operation, OperationKind};
 
@@ -35,7 +35,7 @@ struct Directories {
 }
 
 impl Removal {
-    async fn make_directories(&self, process: &mut Process) -> Result<Directories, Interruption> {
+    async fn make_directories(&self, process: &mut Process) -> Result<Directories, PlanError> {
         let run_directory = make_run_directory(process).await?;
         let shared_key = get_shared_key(process.get_plan());
         let target = run_directory.join_name(shared_key);
@@ -63,7 +63,7 @@ impl Removal {
         process: &mut Process,
         directory: &PathBuffer,
         indexes: Range<u64>,
-    ) -> Result<Option<u64>, Interruption> {
+    ) -> Result<Option<u64>, PlanError> {
         let (mut path, mut first_inode) = (PathBuffer::default(), None);
         for index in indexes {
             path.set_child(directory, derive_key(process.key, index));
@@ -83,7 +83,7 @@ impl Removal {
         process: &mut Process,
         directories: &Directories,
         indexes: &mut Range<u64>,
-    ) -> Result<(), Interruption> {
+    ) -> Result<(), PlanError> {
         let [mut source, mut target] = [(); 2].map(|()| PathBuffer::default());
         while !indexes.is_empty() {
             let key = derive_key(process.key, indexes.start);
@@ -105,7 +105,7 @@ impl Removal {
         &self,
         process: &mut Process,
         directories: &Directories,
-    ) -> Result<u64, Interruption> {
+    ) -> Result<u64, PlanError> {
         let LoadPlan { rate, process_count, warm_up, duration, .. } = *process.get_plan();
         let process_rate = match rate {
             Some(rate) => rate / process_count as f64,
@@ -126,7 +126,7 @@ impl Removal {
 }
 
 impl Workload for Removal {
-    async fn run_process(&self, process: &mut Process) -> Result<(), Interruption> {
+    async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         let directories = self.make_directories(process).await?;
         let mut indexes = match self.entries_per_process {
             Some(entry_count) => 0..entry_count,

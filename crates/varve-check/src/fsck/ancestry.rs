@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use varve_namespace::Position;
+use varve_namespace::ParentLink;
 use varve_proto::{DirectoryHandle, InodeId, Name};
 
 use super::fact::StoredEntry;
@@ -15,7 +15,7 @@ use super::servers::Servers;
 pub(super) struct Ancestry {
     /// From positions, and from entries where the position is lost.
     parents: BTreeMap<InodeId, InodeId>,
-    positions: BTreeMap<InodeId, (DirectoryHandle, Position)>,
+    positions: BTreeMap<InodeId, (DirectoryHandle, ParentLink)>,
     /// By the inode that they name.
     entries: BTreeMap<InodeId, StoredEntry>,
 }

@@ -16,18 +16,18 @@ use varve_proto::{DirectoryHandle, ServerId, ServerSet};
 use super::driver::{FsckReport, Progress, check_namespace};
 use super::protocol::{ScanConnection, ScanRequest, ScanResponse, create_response_error};
 
-const CUT_ATTEMPT_COUNT: usize = 20;
+const SNAPSHOT_ATTEMPT_COUNT: usize = 20;
 
 /// The contents of `AdminRequest::Maintenance`. Unless stated, the response is `Done`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MaintenanceRequest {
-    /// Answered once the server is ready for the cut `id`, or by `CutAbandoned`.
-    BeginCut {
+    /// Answered once the server is ready for the cut `id`, or by `SnapshotAbandoned`.
+    BeginSnapshot {
         id: u64,
     },
-    /// Answered once this connection has a snapshot of the cut, or by `CutAbandoned`.
-    TakeCut,
-    CancelCut,
+    /// Answered once this connection has a snapshot of the cut, or by `SnapshotAbandoned`.
+    TakeSnapshot,
+    CancelSnapshot,
     /// Answered by `Scan`.
     Scan(ScanRequest),
     /// Answered by `Repaired`, once the repairs are durable.
@@ -52,7 +52,7 @@ pub enum MaintenanceRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MaintenanceResponse {
     Done,
-    CutAbandoned,
+    SnapshotAbandoned,
     Scan(ScanResponse),
     /// For each action, whether it was applied.
     Repaired(Vec<bool>),
@@ -168,22 +168,22 @@ impl Cluster {
 
     /// Gives each connection a snapshot, so that together they form a consistent cut.
     pub(super) async fn take_snapshots(&mut self) -> Result<()> {
-        for attempt_index in 0..CUT_ATTEMPT_COUNT {
+        for attempt_index in 0..SNAPSHOT_ATTEMPT_COUNT {
             let id = ClusterId::generate_random().0;
             let is_complete =
                 |responses: Vec<_>| responses.iter().all(|it| *it == MaintenanceResponse::Done);
-            if is_complete(self.broadcast_request(MaintenanceRequest::BeginCut { id }).await?)
-                && is_complete(self.broadcast_request(MaintenanceRequest::TakeCut).await?)
+            if is_complete(self.broadcast_request(MaintenanceRequest::BeginSnapshot { id }).await?)
+                && is_complete(self.broadcast_request(MaintenanceRequest::TakeSnapshot).await?)
             {
                 return Ok(());
             }
-            self.broadcast_request(MaintenanceRequest::CancelCut).await?;
+            self.broadcast_request(MaintenanceRequest::CancelSnapshot).await?;
             // The delay is random, because another fsck may have taken some of the servers.
             tokio::time::sleep(Duration::from_millis(id % (100 * (attempt_index as u64 + 1))))
                 .await;
         }
         bail!(
-            "no snapshot of all servers succeeded in {CUT_ATTEMPT_COUNT} attempts: checkpoints are too slow"
+            "no snapshot of all servers succeeded in {SNAPSHOT_ATTEMPT_COUNT} attempts: checkpoints are too slow"
         )
     }
 

@@ -4,7 +4,7 @@
 //! consistent inode sum to zero over all servers, so only buckets with another sum need their facts.
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Position, Xattrs};
+use varve_namespace::{ParentLink, Xattrs};
 use varve_proto::codec::append_encoded;
 use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, Node, Permissions, ServerId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -33,7 +33,7 @@ pub struct SharedAttributes {
 pub struct StoredStripe {
     pub server: ServerId,
     pub attributes: SharedAttributes,
-    pub position: Option<Position>,
+    pub position: Option<ParentLink>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

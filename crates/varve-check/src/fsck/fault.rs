@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Position, StripeCounts};
+use varve_namespace::{ParentLink, StripeCounts};
 use varve_proto::{
     DataStripe, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ServerId,
 };
@@ -63,7 +63,7 @@ pub enum Fault {
     },
     WrongParent {
         entry: StoredEntry,
-        position: Option<Position>,
+        position: Option<ParentLink>,
     },
     OrphanFile {
         file: FileHandle,
@@ -71,18 +71,18 @@ pub enum Fault {
     },
     OrphanDirectory {
         directory: DirectoryHandle,
-        position: Option<Position>,
+        position: Option<ParentLink>,
     },
     /// The rank is not above the directory's own bound, or is above its initial rank.
     InvalidRank {
         directory: DirectoryHandle,
-        position: Position,
+        position: ParentLink,
     },
     /// `ancestors` is the parent, whose rank is above the bound in `position`, and then its ancestors.
     RankOrder {
         directory: DirectoryHandle,
-        position: Position,
-        ancestors: Vec<(InodeId, Position)>,
+        position: ParentLink,
+        ancestors: Vec<(InodeId, ParentLink)>,
     },
     /// Each directory is in the next, and the last is in the first. `entry` names the first.
     Cycle {

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use varve_client::Client;
-use varve_namespace::{Action, DirectoryChanges, Position, Repair, Stripe};
+use varve_namespace::{Action, DirectoryChanges, ParentLink, Repair, Stripe};
 use varve_proto::{
     Credentials, DirectoryHandle, Errno, InodeId, LayoutRequest, Name, Node, Permissions, ServerId,
     ServerSet, Timestamp,
@@ -135,7 +135,7 @@ fn plan_entry(entry: &StoredEntry, old: Option<Node>, new: Option<Node>) -> (Ser
 fn plan_parent(
     directory: DirectoryHandle,
     parent: InodeId,
-    position: Option<Position>,
+    position: Option<ParentLink>,
 ) -> (ServerId, Action) {
     let move_count = position.map_or(0, |position| position.move_count);
     plan_repair(directory.inode.get_home(), Repair::SetParent { directory, parent, move_count })
@@ -176,7 +176,7 @@ fn plan_stripe_repairs(fault: &Fault) -> Plan {
             let stripe = Stripe {
                 default_stripe_count,
                 position: has_position
-                    .then(|| Position::with_highest_bound(parent, handle.initial_rank, 0)),
+                    .then(|| ParentLink::with_highest_bound(parent, handle.initial_rank, 0)),
                 xattrs: attributes.xattrs.clone().unwrap_or_default(),
                 ..Stripe::new(handle, permissions, Timestamp(time))
             };
@@ -295,8 +295,8 @@ impl Repairer<'_> {
     async fn repair_rank_order(
         &mut self,
         directory: DirectoryHandle,
-        position: Position,
-        ancestors: &[(InodeId, Position)],
+        position: ParentLink,
+        ancestors: &[(InodeId, ParentLink)],
     ) -> Result<()> {
         // A child of the root has this bound, and no rank is below it.
         if position.parent_rank_bound < i64::MIN / 2 {

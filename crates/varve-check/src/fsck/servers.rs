@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use varve_namespace::Position;
+use varve_namespace::ParentLink;
 use varve_proto::{DirectoryHandle, InodeId, ServerId};
 
 use super::fact::{StoredEntry, StoredStripe};
@@ -55,7 +55,7 @@ impl<C: ScanConnection> Servers<'_, C> {
     pub(super) async fn read_positions(
         &mut self,
         directories: &[InodeId],
-    ) -> Result<BTreeMap<InodeId, (DirectoryHandle, Position)>> {
+    ) -> Result<BTreeMap<InodeId, (DirectoryHandle, ParentLink)>> {
         let select_by_home =
             |server| directories.iter().copied().filter(|it| it.get_home() == server).collect();
         let stripes = self.read_stripes(select_by_home).await?.into_iter();

@@ -8,7 +8,7 @@ use std::process::Command;
 use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
 use varve_net::{
-    AdminRequest, ClusterConfig, Connection, Faults, HelloRefusal, Role, ServerAddress,
+    AdminRequest, ClusterConfig, Connection, Faults, HandshakeError, Role, ServerAddress,
     ServerEntry, generate_credentials,
 };
 use varve_proto::{DISK_VERSION, ServerId, WIRE_VERSION};
@@ -86,7 +86,7 @@ fn an_unknown_wire_version_is_refused_with_both_versions() {
         });
         assert_eq!(
             refusal,
-            Err(HelloRefusal::WireVersion { server: WIRE_VERSION, connector: 999 })
+            Err(HandshakeError::WireVersion { server: WIRE_VERSION, connector: 999 })
         );
     }
 }

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use varve_client::OpenOptions;
-use varve_proto::{Credentials, Errno, MAX_CUT_COUNT, MAX_FILE_BYTES};
+use varve_proto::{Credentials, Errno, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT};
 
 use crate::support::*;
 
@@ -146,7 +146,7 @@ async fn truncated_bytes_do_not_return_after_an_extension() {
     file.truncate(4 * MIB as u64 + 1).await.unwrap();
     expected.truncate(4 * MIB + 1);
     // More increasing cuts than an inode keeps.
-    for step in 1..=3 * MAX_CUT_COUNT {
+    for step in 1..=3 * MAX_TRUNCATION_COUNT {
         file.truncate((5 * MIB + step) as u64).await.unwrap();
         expected.resize(5 * MIB + step, 0);
     }
@@ -231,7 +231,7 @@ async fn abandoned_append_becomes_a_hole_after_the_hold_term() {
     let cluster = start_cluster(1);
     let client = connect_client(&cluster).await;
     let file = client.create_and_open("/log", 0o644).await.unwrap();
-    let holder = varve_proto::HolderId(1);
+    let holder = varve_proto::ClientId(1);
     let change =
         varve_proto::DataChange::ReserveAppend { epoch: 0, minimum_offset: 0, length: 3, holder };
     let start_time = std::time::Instant::now();

@@ -14,7 +14,7 @@ const MAX_REQUEST_RANGE_COUNT: usize = 4096;
 #[derive(Debug, Clone)]
 struct Extent {
     data: Bytes,
-    /// An append is ordered at its reservation, so a later truncation cuts it. Any other write is
+    /// An append is ordered at its reservation, so a later truncation truncations it. Any other write is
     /// repeated after the truncation.
     is_append: bool,
 }
@@ -72,7 +72,7 @@ impl WriteBuffer {
     }
 
     /// Discards appended bytes from offset `size` on.
-    pub(super) fn cut_appends(&mut self, size: u64) {
+    pub(super) fn truncate_appends(&mut self, size: u64) {
         self.append_end = self.append_end.min(size);
         self.split_extent(size);
         self.extents.retain(|&start, extent| start < size || !extent.is_append);
@@ -179,7 +179,7 @@ mod tests {
         buffer.insert_data(0, Bytes::from("aaaa"), true);
         buffer.insert_data(4, Bytes::from("ww"), false);
         buffer.insert_data(6, Bytes::from("bb"), true);
-        buffer.cut_appends(2);
+        buffer.truncate_appends(2);
         assert_eq!(read_bytes(&buffer, 0, 8), b"aa\0\0ww\0\0");
         assert_eq!(buffer.get_end_offset(), 6);
     }

@@ -10,9 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
 use tokio::sync::{mpsc, oneshot};
 use varve_net::{BulkFrame, TlsStream, read_bulk_frame, write_bulk_frames};
-use varve_proto::{
-    DataOutput, DataRefusal, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG,
-};
+use varve_proto::{DataError, DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG};
 
 /// Shows the server that an idle client is alive.
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(20);
@@ -22,7 +20,7 @@ const KEEPALIVE_PERIOD: Duration = Duration::from_secs(20);
 pub(super) enum RequestFailure {
     /// The connection ended, so the server may have lost its unsynced writes.
     Disconnected,
-    Refused(DataRefusal),
+    Refused(DataError),
 }
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::future::join_all;
 use varve_proto::{
-    ChangeOutput, DataChange, DataOutput, DataRefusal, DataRequest, DataState, DiskVersion, Errno,
+    ChangeOutput, DataChange, DataError, DataOutput, DataRequest, DataState, DiskVersion, Errno,
     ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, StripeVersions, Timestamp,
 };
 
@@ -202,7 +202,7 @@ impl OpenFile {
         last_write: u64,
         synced_stripes: &mut SyncedStripes,
     ) -> Result<(), Error> {
-        self.ensure_hold(writer).await?;
+        self.ensure_open_lease(writer).await?;
         let (Some(batch), data) = ({
             let state = self.state.lock();
             (state.flushing.clone(), state.data.clone())
@@ -275,7 +275,7 @@ impl OpenFile {
             let server = data.layout.stripes[index].server;
             match result {
                 Ok(Ok(version)) => synced_stripes.versions.raise_version(index, version),
-                Ok(Err(DataRefusal::StaleEpoch { .. })) => outcome = outcome.map(|_| false),
+                Ok(Err(DataError::StaleEpoch { .. })) => outcome = outcome.map(|_| false),
                 Ok(Err(refusal)) => outcome = Err(convert_refusal(server, refusal)),
                 Err(error) => outcome = outcome.and(Err(error)),
             }
@@ -323,7 +323,7 @@ async fn write_object(
 fn convert_sync_output(output: DataOutput) -> Result<DiskVersion, RequestFailure> {
     match output {
         DataOutput::Synced(version) => Ok(version),
-        output => Err(RequestFailure::Refused(DataRefusal::Failed(format!(
+        output => Err(RequestFailure::Refused(DataError::Failed(format!(
             "expected Synced, received {output:?}"
         )))),
     }

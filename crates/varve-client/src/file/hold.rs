@@ -13,13 +13,13 @@ use crate::{Client, Error};
 
 impl OpenFile {
     /// Returns once the file is certain not to have been reclaimed, and to have kept its locks.
-    pub(super) async fn ensure_hold(&self, client: &Client) -> Result<(), Error> {
+    pub(super) async fn ensure_open_lease(&self, client: &Client) -> Result<(), Error> {
         let send_time = client.get_engine().get_time();
         let had_locks = {
             let state = self.state.lock();
             if state.is_stale {
                 return Err(Errno::ESTALE.into());
-            } else if send_time < state.hold_expiry {
+            } else if send_time < state.open_lease_expiry {
                 return Ok(());
             }
             !state.granted_locks.is_empty()
@@ -34,7 +34,7 @@ impl OpenFile {
             drop(state);
             return Err(self.mark_stale());
         }
-        state.hold_expiry = state.hold_expiry.max(send_time + self.service.hold_term);
+        state.open_lease_expiry = state.open_lease_expiry.max(send_time + self.service.hold_term);
         Ok(())
     }
 
@@ -45,12 +45,12 @@ impl OpenFile {
         inodes: Vec<InodeId>,
     ) -> Result<(), Error> {
         let holder = self.service.pool.holder;
-        client.query(Query::RenewHolds { server, holder, inodes }).await.map(drop)
+        client.query(Query::RenewOpenLeases { server, holder, inodes }).await.map(drop)
     }
 }
 
 /// Renews the holds of `files`, whose home is `server`.
-pub(super) async fn renew_holds(server: ServerId, files: Vec<Arc<OpenFile>>) {
+pub(super) async fn renew_open_leases(server: ServerId, files: Vec<Arc<OpenFile>>) {
     for files in files.chunks(MAX_RENEWAL_INODE_COUNT) {
         let term = files[0].service.hold_term;
         let client = files[0].client.with_timeout(term / 3);
@@ -63,8 +63,8 @@ pub(super) async fn renew_holds(server: ServerId, files: Vec<Arc<OpenFile>>) {
         for file in files {
             let mut state = file.state.lock();
             // A hold that lapsed before the reply is revalidated at its next use.
-            if reply_time < state.hold_expiry {
-                state.hold_expiry = state.hold_expiry.max(send_time + term);
+            if reply_time < state.open_lease_expiry {
+                state.open_lease_expiry = state.open_lease_expiry.max(send_time + term);
             }
         }
     }

@@ -99,7 +99,7 @@ impl OpenFile {
             }
         };
         if request.mode.is_some() {
-            self.ensure_hold(client).await?;
+            self.ensure_open_lease(client).await?;
             // Before sending: after an unknown outcome, the close must still release the lock.
             self.state.lock().lock_owners.insert(key, file_number);
         } else {

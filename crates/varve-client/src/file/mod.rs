@@ -183,7 +183,7 @@ impl File {
     async fn set_size(&self, size: u64) -> Result<(), Error> {
         let (shared, client) = (&self.shared, &self.client);
         shared.wait_for_flush(client).await?;
-        shared.ensure_hold(client).await?;
+        shared.ensure_open_lease(client).await?;
         let old_size = self.get_size();
         let get_data = || shared.state.lock().data.clone();
         while let Err(error) = shared.change_data(client, DataChange::Truncate { size }).await {
@@ -191,14 +191,14 @@ impl File {
                 return Err(error);
             }
             shared.refresh_state(client).await?;
-            client.confirm_cuts(shared.inode, &get_data()).await?;
+            client.confirm_truncations(shared.inode, &get_data()).await?;
         }
         shared.refresh_state(client).await?;
         if old_size.saturating_sub(size) >= STRIPE_UNIT_BYTES {
             // Frees the space sooner than the reclaim worker, which repeats this if it fails.
             let (file, data) = (shared.clone(), get_data());
             let client = client.with_timeout(shared.service.hold_term / 3);
-            let confirm = async move { client.confirm_cuts(file.inode, &data).await };
+            let confirm = async move { client.confirm_truncations(file.inode, &data).await };
             shared.service.pool.runtime.spawn(confirm);
         }
         Ok(())
@@ -206,7 +206,7 @@ impl File {
 }
 
 async fn append_data(file: Arc<OpenFile>, client: Client, data: Bytes) -> Result<u64, Error> {
-    file.ensure_hold(&client).await?;
+    file.ensure_open_lease(&client).await?;
     let _order = file.append_order.lock().await;
     let (holder, length) = (file.service.pool.holder, data.len() as u64);
     loop {

@@ -1,7 +1,7 @@
 //! Direct access to data servers' objects, for checking and repair.
 
 use varve_proto::{
-    DataOutput, DataRefusal, DataRequest, DataStripe, DiskVersion, InodeId, ObjectSummary,
+    DataError, DataOutput, DataRequest, DataStripe, DiskVersion, InodeId, ObjectSummary,
 };
 
 use super::pool::convert_refusal;
@@ -56,7 +56,7 @@ impl Client {
         let pool = &self.get_data_service()?.pool;
         match pool.send_request(server, self.get_data_deadline(), &request).await? {
             Ok((output, _)) => Ok(Some(output)),
-            Err(DataRefusal::WrongDisk { .. }) => Ok(None),
+            Err(DataError::WrongDisk { .. }) => Ok(None),
             Err(refusal) => Err(convert_refusal(server, refusal)),
         }
     }

@@ -78,7 +78,7 @@ impl Client {
         let (service, inode) = (self.get_data_service()?, file.inode);
         let mut known_file = service.find_file(inode);
         if let Some(file) = &known_file {
-            match file.ensure_hold(self).await {
+            match file.ensure_open_lease(self).await {
                 Err(error) if error == Errno::ESTALE => known_file = None,
                 result => result?,
             }

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use varve_proto::{
-    Attributes, Cut, DataRefusal, DataState, Errno, FileLock, FileState, InodeId, LockClass,
-    MonotonicTime, ObjectReference, Timestamp,
+    Attributes, DataError, DataState, Errno, FileLock, FileState, InodeId, LockClass,
+    MonotonicTime, ObjectReference, Timestamp, Truncation,
 };
 
 use super::buffer::WriteBuffer;
@@ -69,7 +69,7 @@ pub(super) struct State {
 
     pub(super) read_ahead: ReadAheadUnits,
 
-    pub(super) hold_expiry: MonotonicTime,
+    pub(super) open_lease_expiry: MonotonicTime,
     /// The hold lapsed, and the file was reclaimed or its locks were taken.
     pub(super) is_stale: bool,
     /// The locks that this client certainly holds.
@@ -99,7 +99,7 @@ impl Drop for OpenFile {
 }
 
 impl State {
-    pub(super) fn new(client: Client, hold_expiry: MonotonicTime) -> Self {
+    pub(super) fn new(client: Client, open_lease_expiry: MonotonicTime) -> Self {
         Self {
             committed_size: 0,
             readable_size: 0,
@@ -119,7 +119,7 @@ impl State {
             losses: ErrorSequence::default(),
             stalls: ErrorSequence::default(),
             read_ahead: ReadAheadUnits::default(),
-            hold_expiry,
+            open_lease_expiry,
             is_stale: false,
             granted_locks: Vec::new(),
             lock_owners: FxHashMap::default(),
@@ -173,8 +173,11 @@ impl OpenFile {
             state.read_ahead.clear();
             match data.get_surviving_size(known.epoch) {
                 Some(size) => {
-                    state.active.cut_appends(size);
-                    state.flushing.iter_mut().for_each(|old| Arc::make_mut(old).cut_appends(size));
+                    state.active.truncate_appends(size);
+                    state
+                        .flushing
+                        .iter_mut()
+                        .for_each(|old| Arc::make_mut(old).truncate_appends(size));
                 }
                 None if state.get_buffers().any(WriteBuffer::has_appends) => {
                     self.discard_writes(&mut state, Errno::ESTALE.into());
@@ -233,7 +236,7 @@ impl OpenFile {
         stripe_index: usize,
         deadline: Deadline,
         exchange: impl Fn(Arc<DataConnection>, ObjectReference) -> Exchange,
-    ) -> Result<Result<T, DataRefusal>, Error>
+    ) -> Result<Result<T, DataError>, Error>
     where
         Exchange: Future<Output = Result<T, RequestFailure>>,
     {
@@ -247,7 +250,7 @@ impl OpenFile {
             }
             let current = self.state.lock().data.clone();
             if current.epoch != data.epoch {
-                let refusal = DataRefusal::StaleEpoch { current: current.epoch };
+                let refusal = DataError::StaleEpoch { current: current.epoch };
                 return Err(RequestFailure::Refused(refusal));
             }
             exchange(connection, locate_object(self.inode, &current, stripe_index).1).await.map(Ok)
@@ -320,13 +323,15 @@ pub(super) fn locate_object(
     stripe_index: usize,
 ) -> (u16, ObjectReference) {
     let stripe = data.layout.stripes[stripe_index];
-    let convert_cut =
-        |cut: &Cut| Cut { size: data.layout.get_object_size(stripe_index, cut.size), ..*cut };
-    let cuts = data.get_unconfirmed_cuts().map(convert_cut).collect();
+    let convert_truncation = |cut: &Truncation| Truncation {
+        size: data.layout.get_object_size(stripe_index, cut.size),
+        ..*cut
+    };
+    let truncations = data.get_unconfirmed_truncations().map(convert_truncation).collect();
     let DataState { epoch, confirmed_epoch, .. } = *data;
     let version = data.written_stripes.get_version(stripe_index);
     (
         stripe.server,
-        ObjectReference { disk: stripe.disk, inode, epoch, cuts, confirmed_epoch, version },
+        ObjectReference { disk: stripe.disk, inode, epoch, truncations, confirmed_epoch, version },
     )
 }

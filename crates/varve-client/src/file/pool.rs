@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use varve_net::{ConnectError, Connection, Purpose, ServerAddress, TlsStream};
 use varve_proto::{
-    DataLayout, DataRefusal, DataRequest, DataServerStatus, DataStripe, Errno, HolderId,
+    ClientId, DataError, DataLayout, DataRequest, DataServerStatus, DataStripe, Errno,
     MAX_DATA_STRIPE_COUNT, STRIPE_UNIT_BYTES,
 };
 
@@ -60,7 +60,7 @@ struct Server {
 pub(super) struct DataPool {
     pub(super) connector: Connector,
     pub(super) runtime: Handle,
-    pub(super) holder: HolderId,
+    pub(super) holder: ClientId,
     options: ClientOptions,
     /// Indexed by server. A server is connected from the first call that needs it.
     servers: Mutex<Vec<Option<Server>>>,
@@ -68,7 +68,7 @@ pub(super) struct DataPool {
 }
 
 impl DataPool {
-    pub(super) fn new(connector: Connector, options: ClientOptions, holder: HolderId) -> Self {
+    pub(super) fn new(connector: Connector, options: ClientOptions, holder: ClientId) -> Self {
         let random = Mutex::new(fastrand::Rng::with_seed(holder.0));
         let (runtime, servers) = (Handle::current(), Mutex::default());
         Self { connector, runtime, holder, options, servers, random }
@@ -116,7 +116,7 @@ impl DataPool {
         server: u16,
         deadline: Deadline,
         exchange: impl Fn(Arc<DataConnection>) -> Exchange,
-    ) -> Result<Result<T, DataRefusal>, Error>
+    ) -> Result<Result<T, DataError>, Error>
     where
         Exchange: Future<Output = Result<T, RequestFailure>>,
     {
@@ -158,7 +158,7 @@ impl DataPool {
         server: u16,
         deadline: Deadline,
         request: &DataRequest,
-    ) -> Result<Result<(varve_proto::DataOutput, bytes::Bytes), DataRefusal>, Error> {
+    ) -> Result<Result<(varve_proto::DataOutput, bytes::Bytes), DataError>, Error> {
         let send = |connection: Arc<DataConnection>| async move {
             connection.send_request(request, Vec::new()).await
         };
@@ -238,9 +238,9 @@ pub(super) fn create_timeout(server: u16) -> Error {
 }
 
 /// Returns the error for a refusal that a retry cannot cure.
-pub(super) fn convert_refusal(server: u16, refusal: DataRefusal) -> Error {
+pub(super) fn convert_refusal(server: u16, refusal: DataError) -> Error {
     match refusal {
-        DataRefusal::NoSpace => Errno::ENOSPC.into(),
+        DataError::NoSpace => Errno::ENOSPC.into(),
         refusal => Error::Rejected(format!("data server {server}: {refusal}").into()),
     }
 }
@@ -261,7 +261,7 @@ fn convert_link(server: u16, link: &Link) -> Result<DataServerStatus, Error> {
 /// The task that keeps one server connected.
 struct LinkKeeper {
     connector: Connector,
-    holder: HolderId,
+    holder: ClientId,
     server: u16,
     silence_timeout: Duration,
     link: watch::Sender<Link>,

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, Shared, try_join_all};
 use tokio::sync::OwnedSemaphorePermit;
 use varve_proto::{
-    DataRefusal, DataRequest, DataState, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES,
+    DataError, DataRequest, DataState, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES,
 };
 
 use super::buffer::split_into_units;
@@ -85,7 +85,7 @@ impl OpenFile {
         window_bytes: u64,
     ) -> Result<Bytes, Error> {
         let deadline = client.get_data_deadline();
-        self.ensure_hold(client).await?;
+        self.ensure_open_lease(client).await?;
         // A unit extends past `end`, where it could wait for an append that this read does not need.
         if window_bytes > 0
             && !self.state.lock().has_foreign_append(end.next_multiple_of(STRIPE_UNIT_BYTES))
@@ -180,7 +180,7 @@ impl OpenFile {
                 continue;
             };
             // A reclaimed object reads as a hole, so the hold must have outlasted the read.
-            self.ensure_hold(client).await?;
+            self.ensure_open_lease(client).await?;
             parts.extend(buffered_parts);
             return Ok(assemble_parts(start, end, parts));
         }
@@ -226,7 +226,7 @@ impl OpenFile {
         };
         match self.run_object_exchange(client, data, stripe_index, deadline, read_object).await? {
             Ok((_, bytes)) => Ok(Some((offset, bytes.slice(..length.min(bytes.len()))))),
-            Err(DataRefusal::StaleEpoch { .. }) => Ok(None),
+            Err(DataError::StaleEpoch { .. }) => Ok(None),
             Err(refusal) => Err(convert_refusal(server, refusal)),
         }
     }

@@ -1,11 +1,11 @@
-//! The work that a metadata server queues: deleting objects, and applying cuts.
+//! The work that a metadata server queues: deleting objects, and applying truncations.
 
 use std::io;
 
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use varve_proto::{
-    DataChange, DataLayout, DataRefusal, DataRequest, DataState, DataStripe, InodeId, ObjectRange,
+    DataChange, DataError, DataLayout, DataRequest, DataState, DataStripe, InodeId, ObjectRange,
     QueueReason,
 };
 
@@ -49,7 +49,9 @@ impl Client {
         let begin_work = |&(inode, reason): &(InodeId, QueueReason)| async move {
             let data = self.get_file_state(inode, 0).await.ok()?.data?;
             match reason {
-                QueueReason::Cut => self.confirm_cuts(inode, &data).await.ok().and(None),
+                QueueReason::Truncation => {
+                    self.confirm_truncations(inode, &data).await.ok().and(None)
+                }
                 QueueReason::Unlinked => Some((inode, self.begin_reclaim(inode, data).await?)),
             }
         };
@@ -73,27 +75,33 @@ impl Client {
         Some(data.layout)
     }
 
-    /// Applies the unconfirmed cuts of `data` on all its servers, and records that.
-    pub(super) async fn confirm_cuts(&self, inode: InodeId, data: &DataState) -> Result<(), Error> {
+    /// Applies the unconfirmed truncations of `data` on all its servers, and records that.
+    pub(super) async fn confirm_truncations(
+        &self,
+        inode: InodeId,
+        data: &DataState,
+    ) -> Result<(), Error> {
         let (pool, deadline) = (&self.get_data_service()?.pool, self.get_data_deadline());
-        let apply_cuts = |stripe_index| async move {
-            // A server applies an epoch's cuts before it serves any read in that epoch.
+        let apply_truncations = |stripe_index| async move {
+            // A server applies an epoch's truncations before it serves any read in that epoch.
             let (server, object) = locate_object(inode, data, stripe_index);
             let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
             match pool.send_request(server, deadline, &request).await? {
                 Ok(_)
                 | Err(
-                    DataRefusal::StaleEpoch { .. }
-                    | DataRefusal::MissingObject
-                    | DataRefusal::OutdatedObject
-                    | DataRefusal::WrongDisk { .. },
+                    DataError::StaleEpoch { .. }
+                    | DataError::MissingObject
+                    | DataError::OutdatedObject
+                    | DataError::WrongDisk { .. },
                 ) => Ok(()),
                 Err(refusal) => Err(convert_refusal(server, refusal)),
             }
         };
-        let results = join_all((0..data.layout.stripes.len()).map(apply_cuts)).await;
+        let results = join_all((0..data.layout.stripes.len()).map(apply_truncations)).await;
         results.into_iter().collect::<Result<(), Error>>()?;
-        self.change_file_data(inode, DataChange::ConfirmCuts { epoch: data.epoch }).await.map(drop)
+        self.change_file_data(inode, DataChange::ConfirmTruncations { epoch: data.epoch })
+            .await
+            .map(drop)
     }
 }
 
@@ -114,7 +122,7 @@ impl DataPool {
             let request = DataRequest::Delete { disk: stripe.disk, inodes };
             match self.send_request(stripe.server, deadline, &request).await {
                 // The objects of a replaced disk are gone with it.
-                Ok(Ok(_) | Err(DataRefusal::WrongDisk { .. })) => None,
+                Ok(Ok(_) | Err(DataError::WrongDisk { .. })) => None,
                 _ => Some(stripe),
             }
         };

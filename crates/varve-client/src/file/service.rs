@@ -11,9 +11,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 use varve_net::ClusterId;
-use varve_proto::{HolderId, InodeId, MonotonicTime, ServerId};
+use varve_proto::{ClientId, InodeId, MonotonicTime, ServerId};
 
-use super::hold::renew_holds;
+use super::hold::renew_open_leases;
 use super::open_file::{OpenFile, State};
 use super::pool::DataPool;
 use crate::{Client, ClientOptions, Connector};
@@ -36,7 +36,7 @@ pub(crate) struct DataService {
 impl DataService {
     /// Starts no task and no connection, so a client that opens no file pays nothing.
     pub(crate) fn new(connector: Connector, options: ClientOptions) -> Self {
-        let holder = HolderId(ClusterId::generate_random().0);
+        let holder = ClientId(ClusterId::generate_random().0);
         Self {
             hold_term: connector.get_cluster_config().get_hold_term(),
             pool: DataPool::new(connector, options, holder),
@@ -114,7 +114,7 @@ impl DataService {
             if now - state.dirty_time >= WRITEBACK_DELAY {
                 file.request_flush(&mut state);
             }
-            if !state.is_stale && state.hold_expiry - now < self.hold_term * 2 / 3 {
+            if !state.is_stale && state.open_lease_expiry - now < self.hold_term * 2 / 3 {
                 due_files.entry(file.inode.get_home()).or_default().push(file.clone());
             }
         }
@@ -130,7 +130,7 @@ async fn run_maintenance(service: Weak<DataService>, hold_term: Duration) {
         let Some(service) = service.upgrade() else { return };
         for (server, files) in service.maintain_files() {
             if renewals.get(&server).is_none_or(JoinHandle::is_finished) {
-                renewals.insert(server, tokio::spawn(renew_holds(server, files)));
+                renewals.insert(server, tokio::spawn(renew_open_leases(server, files)));
             }
         }
     }

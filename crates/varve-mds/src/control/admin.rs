@@ -24,7 +24,7 @@ impl Control {
                 break;
             }
         }
-        self.end_cut(&mut maintenance);
+        self.end_cluster_snapshot(&mut maintenance);
     }
 
     pub(super) async fn get_report(&self) -> Result<Report> {

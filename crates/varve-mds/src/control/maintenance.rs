@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use varve_check::fsck::{MaintenanceRequest, MaintenanceResponse, Scanner};
-use varve_core::{CutState, RepairStatus, Server};
+use varve_core::{ClusterSnapshotState, RepairStatus, Server};
 use varve_namespace::Action;
 
 use super::Control;
@@ -22,7 +22,7 @@ const REPAIR_BATCH_LENGTH: usize = 512;
 /// The state of one administration connection.
 #[derive(Default)]
 pub(super) struct MaintenanceState {
-    cut_id: Option<u64>,
+    snapshot_id: Option<u64>,
     scan: Option<(Snapshot, Scanner)>,
 }
 
@@ -52,9 +52,10 @@ impl Control {
         self.wait_until(move |server| server.is_log_durable(position)).await
     }
 
-    pub(super) fn end_cut(&self, state: &mut MaintenanceState) {
-        if let Some(id) = state.cut_id.take() {
-            self.inbox.push_event(Event::Call(Box::new(move |server| server.end_cut(id))));
+    pub(super) fn end_cluster_snapshot(&self, state: &mut MaintenanceState) {
+        if let Some(id) = state.snapshot_id.take() {
+            self.inbox
+                .push_event(Event::Call(Box::new(move |server| server.end_cluster_snapshot(id))));
         }
     }
 
@@ -65,21 +66,27 @@ impl Control {
     ) -> Result<MaintenanceResponse> {
         self.wait_until(|server| server.is_serving()).await?;
         let is_done = match request {
-            MaintenanceRequest::BeginCut { id } => {
-                self.end_cut(state);
-                *state = MaintenanceState { cut_id: Some(id), scan: None };
-                self.call_server(move |server| server.begin_cut(id)).await?;
-                self.wait_until(move |server| server.get_cut_state(id) != CutState::Waiting)
-                    .await?;
-                self.call_server(move |server| server.get_cut_state(id) == CutState::Ready).await?
+            MaintenanceRequest::BeginSnapshot { id } => {
+                self.end_cluster_snapshot(state);
+                *state = MaintenanceState { snapshot_id: Some(id), scan: None };
+                self.call_server(move |server| server.begin_cluster_snapshot(id)).await?;
+                self.wait_until(move |server| {
+                    server.get_cluster_snapshot_state(id) != ClusterSnapshotState::Waiting
+                })
+                .await?;
+                self.call_server(move |server| {
+                    server.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready
+                })
+                .await?
             }
-            MaintenanceRequest::TakeCut => self.take_cut(state).await?,
-            MaintenanceRequest::CancelCut => {
-                self.end_cut(state);
+            MaintenanceRequest::TakeSnapshot => self.take_cluster_snapshot(state).await?,
+            MaintenanceRequest::CancelSnapshot => {
+                self.end_cluster_snapshot(state);
                 true
             }
             MaintenanceRequest::Scan(request) => {
-                let (snapshot, mut scanner) = state.scan.take().context("Scan requires TakeCut")?;
+                let (snapshot, mut scanner) =
+                    state.scan.take().context("Scan requires TakeSnapshot")?;
                 let run_request =
                     move || (scanner.handle_request(&snapshot, request), (snapshot, scanner));
                 let (response, scan) = tokio::task::spawn_blocking(run_request).await?;
@@ -112,19 +119,25 @@ impl Control {
                 self.flush_log().await.map(|()| true)?
             }
         };
-        Ok(if is_done { MaintenanceResponse::Done } else { MaintenanceResponse::CutAbandoned })
+        Ok(if is_done { MaintenanceResponse::Done } else { MaintenanceResponse::SnapshotAbandoned })
     }
 
     /// Returns false if the cut was abandoned.
-    async fn take_cut(&self, state: &mut MaintenanceState) -> Result<bool> {
-        let Some(id) = state.cut_id else { bail!("TakeCut requires BeginCut") };
-        self.call_server(move |server| server.take_cut(id)).await?;
-        self.wait_until(move |server| server.get_cut_state(id) != CutState::Writing).await?;
+    async fn take_cluster_snapshot(&self, state: &mut MaintenanceState) -> Result<bool> {
+        let Some(id) = state.snapshot_id else { bail!("TakeSnapshot requires BeginSnapshot") };
+        self.call_server(move |server| server.take_cluster_snapshot(id)).await?;
+        self.wait_until(move |server| {
+            server.get_cluster_snapshot_state(id) != ClusterSnapshotState::Writing
+        })
+        .await?;
         let snapshot = Snapshot::new(self.get_store().context(STOPPING_MESSAGE)?);
         // Asked after the snapshot, so that no later checkpoint can be in it.
-        let is_written =
-            self.call_server(move |it| it.get_cut_state(id) == CutState::Written).await?;
-        self.end_cut(state);
+        let is_written = self
+            .call_server(move |it| {
+                it.get_cluster_snapshot_state(id) == ClusterSnapshotState::Written
+            })
+            .await?;
+        self.end_cluster_snapshot(state);
         state.scan = is_written.then(|| (snapshot.without_caching(), Scanner::new(self.server)));
         Ok(is_written)
     }

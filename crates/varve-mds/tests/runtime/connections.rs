@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use varve_net::{
-    ConnectError, Connection, Hello, HelloRefusal, Purpose, Role, ServerIdentity,
+    ConnectError, Connection, HandshakeError, Hello, Purpose, Role, ServerIdentity,
     is_peer_handshake, write_bytes,
 };
 use varve_proto::codec::{decode_next, encode_value};
@@ -32,7 +32,10 @@ async fn client_credentials_open_neither_peer_nor_admin_connections() {
     let cluster = Cluster::start(2).await;
     for purpose in [Purpose::Peer(ServerId(1)), Purpose::Admin] {
         let error = cluster.connect(0, Role::Client, purpose).await.unwrap_err();
-        assert!(matches!(error, ConnectError::Refused(HelloRefusal::ServerCredentialsRequired(_))));
+        assert!(matches!(
+            error,
+            ConnectError::Refused(HandshakeError::ServerCredentialsRequired(_))
+        ));
     }
 }
 

@@ -1,15 +1,15 @@
 //! Changes to a regular file's size, layout, epoch and locks, and its reclamation.
 
 use varve_proto::{
-    ChangeOutput, Credentials, Cut, DataChange, DataLayout, DataState, Errno, FileHandle, FileKind,
-    FileState, HolderId, InodeId, LockRequest, MAX_CUT_COUNT, MAX_FILE_BYTES, MODE_SETGID,
-    MODE_SETUID, PendingAppend, Timestamp,
+    ChangeOutput, ClientId, Credentials, DataChange, DataLayout, DataState, Errno, FileHandle,
+    FileKind, FileState, InodeId, LockRequest, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID,
+    MODE_SETUID, PendingAppend, Timestamp, Truncation,
 };
 
 use super::PlanResult;
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::planner::Planner;
-use crate::{Action, Holds, Inode, Namespace, ReadError};
+use crate::{Action, Inode, Namespace, OpenFileLeases, ReadError};
 
 impl Namespace {
     /// Answers `Query::GetFileState`.
@@ -104,11 +104,11 @@ impl Planner<'_> {
                 return Ok(ChangeOutput::Reserved { offset, readable_size });
             }
             DataChange::Truncate { size } => {
-                // An extension cuts too: a crashed writer may have left bytes past the size.
-                push_cut(data, size.min(inode.size.max(data.reserved_size)))?;
+                // An extension truncations too: a crashed writer may have left bytes past the size.
+                push_truncation(data, size.min(inode.size.max(data.reserved_size)))?;
                 set_size(inode, size, caller, time)?;
             }
-            DataChange::ConfirmCuts { epoch } => {
+            DataChange::ConfirmTruncations { epoch } => {
                 data.confirmed_epoch = data.confirmed_epoch.max(epoch.min(data.epoch));
             }
             DataChange::SetLock { holder, ref request } => set_lock(data, holds, holder, request)?,
@@ -153,16 +153,16 @@ fn set_size(
     Ok(())
 }
 
-fn push_cut(data: &mut DataState, size: u64) -> Result<(), Errno> {
-    data.cuts.retain(|cut| cut.size < size);
-    if data.cuts.len() >= MAX_CUT_COUNT {
-        if data.cuts[0].epoch > data.confirmed_epoch {
+fn push_truncation(data: &mut DataState, size: u64) -> Result<(), Errno> {
+    data.truncations.retain(|cut| cut.size < size);
+    if data.truncations.len() >= MAX_TRUNCATION_COUNT {
+        if data.truncations[0].epoch > data.confirmed_epoch {
             return Err(Errno::EBUSY);
         }
-        data.forgotten_epoch = data.cuts.remove(0).epoch;
+        data.forgotten_epoch = data.truncations.remove(0).epoch;
     }
     data.epoch += 1;
-    data.cuts.push(Cut { epoch: data.epoch, size });
+    data.truncations.push(Truncation { epoch: data.epoch, size });
     data.reserved_size = data.reserved_size.min(size);
     data.pending_appends.iter_mut().for_each(|append| append.end = append.end.min(size));
     data.pending_appends.retain(|append| append.start < append.end);
@@ -174,11 +174,11 @@ fn push_cut(data: &mut DataState, size: u64) -> Result<(), Errno> {
 
 fn set_lock(
     data: &mut DataState,
-    holds: &mut Holds,
-    holder: HolderId,
+    holds: &mut OpenFileLeases,
+    holder: ClientId,
     request: &LockRequest,
 ) -> Result<(), Errno> {
-    holds.renew_holds(holder, &[]);
+    holds.renew_open_leases(holder, &[]);
     data.locks.retain(|lock| holds.is_holder_alive(lock.holder));
     data.locks = request.apply_to_locks(holder, &data.locks)?;
     Ok(())

@@ -7,7 +7,7 @@ use varve_proto::{
 
 use super::PlanResult;
 use crate::planner::{EntryState, Planner};
-use crate::{Action, Interruption, NewDirectory};
+use crate::{Action, NewDirectory, PlanError};
 
 /// Least difference between the ranks of a new directory and its parent, in nanoseconds.
 const RANK_GAP: i64 = 1000;
@@ -46,7 +46,7 @@ impl Planner<'_> {
         &mut self,
         parent: &DirectoryHandle,
         layout: LayoutRequest,
-    ) -> Result<ServerSet, Interruption> {
+    ) -> Result<ServerSet, PlanError> {
         let all_servers = self.context.placement.get_all_servers();
         let stripe_count = match layout {
             LayoutRequest::Servers(servers)

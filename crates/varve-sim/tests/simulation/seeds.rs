@@ -42,7 +42,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "refused_for_overload",
     "refused_for_revocation",
     "rename_cycle_confirmed",
-    "replanned_after_objection",
+    "replanned_after_precondition_failure",
     "request_id_refused",
     "session_evicted",
     "session_expired",
