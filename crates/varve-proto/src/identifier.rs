@@ -8,7 +8,7 @@ use crate::limits::MAX_SERVER_COUNT;
 
 const SERVER_BITS: u32 = MAX_SERVER_COUNT.ilog2();
 
-/// Index of a metadata server, from 0.
+/// Index of a shard, from 0. With one replica, shard N is on metadata server N.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -22,6 +22,25 @@ impl ServerId {
 }
 
 impl fmt::Display for ServerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Index of a server process in the cluster file, from 0. It leads some shards and follows others.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct HostId(pub u8);
+
+impl HostId {
+    #[inline]
+    pub fn to_index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl fmt::Display for HostId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
     }
