@@ -1,14 +1,28 @@
 //! The identity under which a client's request runs.
 
+use rustc_hash::FxHashSet;
 use varve_proto::Credentials;
 use varve_proto::limits::MAX_GROUP_COUNT;
 
-use crate::{ConnectionId, ProtocolError, Server};
+use crate::{ConnectionId, ProtocolError};
 
-impl Server {
-    /// Exempts `connection` from root squash. It must have presented the server credentials.
-    pub fn mark_administrator(&mut self, connection: ConnectionId) {
+pub(crate) struct CallerPolicy {
+    root_squash: bool,
+    /// The connections that root squash does not apply to.
+    administrators: FxHashSet<ConnectionId>,
+}
+
+impl CallerPolicy {
+    pub(crate) fn new(root_squash: bool) -> Self {
+        Self { root_squash, administrators: FxHashSet::default() }
+    }
+
+    pub(crate) fn add_administrator(&mut self, connection: ConnectionId) {
         self.administrators.insert(connection);
+    }
+
+    pub(crate) fn remove_connection(&mut self, connection: ConnectionId) {
+        self.administrators.remove(&connection);
     }
 
     /// Checks the credentials that a client asserts, and applies root squash to them. Transaction
@@ -24,10 +38,7 @@ impl Server {
             let name = "the count of supplementary groups";
             return Err(ProtocolError::LimitExceeded { name, value, limit: MAX_GROUP_COUNT });
         }
-        if self.settings.root_squash
-            && caller.is_root()
-            && !self.administrators.contains(&connection)
-        {
+        if self.root_squash && caller.is_root() && !self.administrators.contains(&connection) {
             *caller = Credentials { job_id: caller.job_id, ..Credentials::NOBODY };
         }
         Ok(())

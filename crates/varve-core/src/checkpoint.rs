@@ -10,10 +10,12 @@ use varve_proto::{DISK_VERSION, InodeId, LogPosition, MonotonicTime, ServerId, T
 use varve_txn::EngineRecord;
 
 use crate::RootCopy;
+use crate::context::Context;
+use crate::database::Database;
 use crate::incarnation::Incarnations;
 use crate::session::Sessions;
 use crate::store::Completion;
-use crate::{LogRecord, Replacement, Server, StartError, StoreRequest, StoreResult};
+use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult};
 
 /// The part of a checkpoint that is not namespace.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -82,10 +84,12 @@ pub fn create_replacement_writes(
 ) -> WriteBatch {
     let mut state = ServerState::create_empty();
     state.sessions = Sessions::start_after(replacement.first_sequence);
-    state.incarnations.begin_incarnation(replacement.incarnation, replacement.get_mark().position);
-    let next_sequence = LogRecord::Engine(EngineRecord::NextSequence(replacement.first_sequence));
+    state
+        .incarnations
+        .begin_incarnation(replacement.incarnation, replacement.get_log_version().position);
+    let next_sequence = EngineRecord::NextSequence(replacement.first_sequence);
     for record in [next_sequence, replacement.create_settled_record(server)] {
-        append_encoded(&record, &mut state.records);
+        append_encoded(&LogRecord::Engine(record), &mut state.records);
     }
     let mut batch = WriteBatch::default();
     if let Some(RootCopy { stripe, entries }) = root {
@@ -106,6 +110,35 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Freezes the changes since the previous checkpoint, at the log's current end.
+    pub(crate) fn capture_state(context: &mut Context, sessions: &Sessions) -> Self {
+        let Database { namespace, engine, .. } = &mut context.database;
+        let (generation, evicted) = namespace.freeze_generation(context.settings.cache);
+        if !evicted.is_empty() {
+            context.store_requests.push_back(StoreRequest::Release(Box::new(evicted)));
+        }
+        let mut records = Vec::new();
+        for prepared in engine.iterate_prepared() {
+            prepared.record.append_tagged(&mut records);
+            // A commit cannot wait for a store read, so its keys must not be evicted.
+            for action in prepared.record.iterate_updates(context.id) {
+                namespace
+                    .pin_modified_key(action)
+                    .expect("a prepared transaction's keys are cached");
+            }
+        }
+        engine.export_records(|record| append_encoded(&LogRecord::Engine(record), &mut records));
+        let state = Box::new(ServerState {
+            disk_version: DISK_VERSION,
+            position: context.outbox.get_end_position(),
+            counts: namespace.get_counts(),
+            sessions: sessions.clone(),
+            incarnations: context.membership.get_incarnations().clone(),
+            records,
+        });
+        Self { generation, state }
+    }
+
     /// Once the writes are durable, the log below this position can be reused.
     pub fn get_position(&self) -> LogPosition {
         self.state.position
@@ -124,14 +157,13 @@ impl Checkpoint {
     }
 }
 
+/// Decides when to start a checkpoint, and hands it to the store.
 pub(crate) struct Checkpointer {
-    /// Position and start time of the latest checkpoint, complete or not.
+    /// The log position, the time and two counters at the start of the latest checkpoint.
     position: LogPosition,
-    pub(crate) start_time: MonotonicTime,
-    /// The server's count at that time. Without new reads or records, no checkpoint frees memory.
+    start_time: MonotonicTime,
     store_read_count: u64,
-    /// Updates applied since then.
-    pub(crate) update_count: u64,
+    update_count: u64,
     /// A checkpoint that waits for the log to be durable through its position.
     waiting: Option<Checkpoint>,
     is_in_progress: bool,
@@ -139,10 +171,10 @@ pub(crate) struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub(crate) fn new(position: LogPosition) -> Self {
+    pub(crate) fn new(position: LogPosition, start_time: MonotonicTime) -> Self {
         Self {
             position,
-            start_time: MonotonicTime::default(),
+            start_time,
             store_read_count: 0,
             update_count: 0,
             waiting: None,
@@ -150,99 +182,70 @@ impl Checkpointer {
             is_requested: false,
         }
     }
-}
 
-impl Server {
-    /// Causes a checkpoint that holds everything applied so far, after any that is in progress.
-    pub fn request_checkpoint(&mut self) {
-        self.checkpointer.is_requested = true;
-        self.advance_checkpoint();
+    pub(crate) fn request_checkpoint(&mut self) {
+        self.is_requested = true;
+    }
+
+    pub(crate) fn is_in_progress(&self) -> bool {
+        self.is_in_progress
     }
 
     /// Returns whether the changes since the last checkpoint have reached `factor` times their limit.
     #[inline]
-    pub(crate) fn is_checkpoint_due(&self, factor: u64) -> bool {
-        self.outbox.get_end_position().0 - self.checkpointer.position.0
-            >= self.settings.checkpoint_log_bytes.saturating_mul(factor)
-            || self.checkpointer.update_count
-                >= self.settings.checkpoint_update_count.saturating_mul(factor)
-            || self.namespace.get_active_bytes()
-                >= self.settings.checkpoint_cache_bytes.saturating_mul(factor as usize)
+    pub(crate) fn has_backlog(&self, context: &Context, factor: u64) -> bool {
+        let Context { settings, database, outbox, .. } = context;
+        let log_bytes = outbox.get_end_position().0 - self.position.0;
+        let update_count = database.get_update_count() - self.update_count;
+        let cache_bytes = database.namespace.get_active_bytes();
+        log_bytes >= settings.checkpoint_log_bytes.saturating_mul(factor)
+            || update_count >= settings.checkpoint_update_count.saturating_mul(factor)
+            || cache_bytes >= settings.checkpoint_cache_bytes.saturating_mul(factor as usize)
     }
 
     /// Returns whether the store lags so far that new work must wait for it.
     #[inline]
-    pub(crate) fn is_checkpoint_behind(&self, factor: u64) -> bool {
-        self.checkpointer.is_in_progress && self.is_checkpoint_due(factor)
+    pub(crate) fn is_behind(&self, context: &Context, factor: u64) -> bool {
+        self.is_in_progress && self.has_backlog(context, factor)
     }
 
-    pub(crate) fn is_checkpoint_in_progress(&self) -> bool {
-        self.checkpointer.is_in_progress
+    pub(crate) fn is_due(&self, context: &Context) -> bool {
+        let is_interval_over = context.outbox.get_last_transaction_end() > self.position
+            && context.now.monotonic - self.start_time >= context.settings.checkpoint_interval;
+        // Without new records or store reads, a checkpoint would free no memory.
+        let has_grown = context.outbox.get_end_position() > self.position
+            || context.counters.store_read_count > self.store_read_count;
+        self.is_requested || is_interval_over || (has_grown && self.has_backlog(context, 1))
     }
 
-    pub(crate) fn advance_checkpoint(&mut self) {
-        if !self.checkpointer.is_in_progress && !self.is_snapshot_blocking_checkpoints() {
-            let checkpointer = &self.checkpointer;
-            let has_changes = self.incarnations.last_transaction_end > checkpointer.position;
-            let is_old = has_changes
-                && self.now.monotonic - checkpointer.start_time
-                    >= self.settings.checkpoint_interval;
-            let has_grown = self.outbox.get_end_position() > checkpointer.position
-                || self.counters.store_read_count > self.checkpointer.store_read_count;
-            if checkpointer.is_requested || is_old || (has_grown && self.is_checkpoint_due(1)) {
-                self.start_checkpoint();
-            }
-        }
-        let durable = self.outbox.get_durable_position();
-        if let Some(checkpoint) =
-            self.checkpointer.waiting.take_if(|checkpoint| checkpoint.get_position() <= durable)
-        {
-            self.store_requests.push_back(StoreRequest::Checkpoint(checkpoint));
-        }
-    }
-
-    pub(crate) fn start_checkpoint(&mut self) {
-        let (generation, evicted) = self.namespace.freeze_generation(self.settings.cache);
-        if !evicted.is_empty() {
-            self.store_requests.push_back(StoreRequest::Release(Box::new(evicted)));
-        }
-        let mut records = Vec::new();
-        for prepared in self.engine.iterate_prepared() {
-            prepared.record.append_tagged(&mut records);
-            // Apply cannot wait for the store. The generation just frozen has these keys.
-            for action in prepared.record.iterate_updates(self.id) {
-                self.namespace
-                    .pin_modified_key(action)
-                    .expect("a prepared transaction's keys are cached");
-            }
-        }
-        self.engine
-            .export_records(|record| append_encoded(&LogRecord::Engine(record), &mut records));
-        let position = self.outbox.get_end_position();
-        let state = Box::new(ServerState {
-            disk_version: DISK_VERSION,
-            position,
-            counts: self.namespace.get_counts(),
-            sessions: self.sessions.clone(),
-            incarnations: self.incarnations.clone(),
-            records,
-        });
-        self.checkpointer = Checkpointer {
-            position,
-            start_time: self.now.monotonic,
-            store_read_count: self.counters.store_read_count,
-            update_count: 0,
-            waiting: Some(Checkpoint { generation, state }),
+    pub(crate) fn start_checkpoint(&mut self, context: &mut Context, sessions: &Sessions) {
+        assert!(!self.is_in_progress, "the checkpoint at {:?} is in progress", self.position);
+        let checkpoint = Checkpoint::capture_state(context, sessions);
+        *self = Self {
+            position: checkpoint.get_position(),
+            start_time: context.now.monotonic,
+            store_read_count: context.counters.store_read_count,
+            update_count: context.database.get_update_count(),
+            waiting: Some(checkpoint),
             is_in_progress: true,
             is_requested: false,
         };
-        self.outbox.request_flush();
+        context.outbox.request_flush();
     }
 
-    pub(crate) fn finish_checkpoint(&mut self) {
-        self.counters.checkpoint_count += 1;
-        self.namespace.mark_generation_written();
-        self.checkpointer.is_in_progress = false;
-        self.advance_checkpoint();
+    pub(crate) fn submit_when_durable(&mut self, context: &mut Context) {
+        let durable = context.outbox.get_durable_position();
+        if let Some(checkpoint) =
+            self.waiting.take_if(|checkpoint| checkpoint.get_position() <= durable)
+        {
+            context.store_requests.push_back(StoreRequest::Checkpoint(checkpoint));
+        }
+    }
+
+    pub(crate) fn finish_checkpoint(&mut self, context: &mut Context) {
+        assert!(self.is_in_progress && self.waiting.is_none(), "no checkpoint was submitted");
+        context.counters.checkpoint_count += 1;
+        context.database.namespace.mark_generation_written();
+        self.is_in_progress = false;
     }
 }

@@ -2,29 +2,31 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_namespace::{
     Action, Plan, PlanContext, PlanError, PreconditionFailure, RemoteStateHints, Step,
     ValidationContext, plan_change,
 };
-use varve_proto::codec::decode_value;
 use varve_proto::{
     ChangeBody, ChangeOutput, ChangeReply, Errno, MonotonicTime, Node, Permissions, Refusal,
     RequestId, ServerId, ServerMessage, ServerSet, Timestamp, TransactionId,
 };
 use varve_txn::coverage::record_mark;
-use varve_txn::{Header, LockSet, Outcome, Release};
+use varve_txn::{Decision, Header, LockSet, Outcome, SendPolicy};
 
-use crate::decision::Prepared;
+use crate::context::Context;
+use crate::database::Prepared;
 use crate::latency::RequestTimer;
 use crate::message::AbortReason;
 use crate::placement::Placer;
-use crate::session::check_request_id;
+use crate::rank_update::RankUpdateTask;
+use crate::session::Sessions;
 use crate::task::Task;
-use crate::{ConnectionId, ProtocolError, RequestRecord, Server, TransactionRecord};
+use crate::{ConnectionId, RequestRecord, TransactionRecord};
 
-/// Copies of one request that wait for its answer. Older ones are forgotten beyond this count.
-const MAX_COPY_COUNT: usize = 1024;
+/// Bound on `RunningRequest::reply_targets`. Beyond it, the oldest target is dropped.
+const MAX_REPLY_TARGET_COUNT: usize = 1024;
 const FIRST_BACKOFF: Duration = Duration::from_micros(250);
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
 
@@ -32,362 +34,458 @@ pub(crate) struct ChangeTask {
     id: RequestId,
     digest: u64,
     pub(crate) body: ChangeBody,
-    pub(crate) facts: RemoteStateHints,
+    pub(crate) hints: RemoteStateHints,
     first_time: Timestamp,
     pub(crate) deadline: MonotonicTime,
     pub(crate) retry_count: u32,
-    /// The refusal that aborted the last attempt, and its sender.
-    refusal: Option<(ServerId, AbortReason)>,
+    /// The participant that aborted the last attempt, and its reason.
+    abort_vote: Option<(ServerId, AbortReason)>,
 }
 
-/// A request that has no answer yet.
-pub(crate) struct RunningRequest {
-    /// A copy arrived after the ID expired. It gets `Expired`, but only once the attempt has ended,
-    /// because that answer promises that nothing takes effect later.
-    pub(crate) is_expired: bool,
-    /// The request has one copy, which came as `ChangeWithLease`.
-    pub(crate) requests_lease: bool,
-    pub(crate) digest: u64,
-    /// The connection and tag of each copy.
-    pub(crate) copies: SmallVec<[(ConnectionId, u64); 1]>,
-    /// `None` if the request arrived before a restart.
-    pub(crate) timer: Option<RequestTimer>,
-}
-
-type Answer = Result<ChangeReply, Refusal>;
-
-fn create_response(tag: u64, answer: Answer) -> ServerMessage {
-    match answer {
-        Ok(reply) => ServerMessage::Changed { tag, reply },
-        Err(refusal) => ServerMessage::Refused { tag, refusal },
-    }
-}
-
-impl Server {
-    pub(crate) fn receive_change(
-        &mut self,
-        connection: ConnectionId,
-        tag: u64,
-        id: RequestId,
-        bytes: &[u8],
-        requests_lease: bool,
-    ) -> Result<(), ProtocolError> {
-        let mut body: ChangeBody = decode_value(bytes)?;
-        check_request_id(id)?;
-        self.activity.count_change(&body.credentials, &body.change);
-        self.admit_caller(connection, &mut body.credentials)?;
-        if body.change.get_coordinator() != self.id {
-            return Err(ProtocolError::WrongServer(self.id));
-        }
-        if let Some((directory, name)) = body.change.get_released_entry() {
-            self.leases.release_entry(connection, directory.inode, name.get_hash());
-        }
-        let digest = RequestRecord::compute_digest(bytes);
-        let answer = match self.running_requests.get_mut(&id) {
-            Some(running) if running.digest == digest => {
-                record_mark("duplicate_joined_running_request");
-                running
-                    .copies
-                    .retain(|(connection, _)| self.outbox.is_client_connected(*connection));
-                if running.copies.len() == MAX_COPY_COUNT {
-                    running.copies.remove(0);
-                }
-                running.copies.push((connection, tag));
-                running.requests_lease = false;
-                running.is_expired = self.sessions.find_answer(id, digest, self.now.monotonic)
-                    == Some(Err(Refusal::Expired));
-                return Ok(());
-            }
-            Some(_) => Some(Err(Refusal::ArgumentMismatch)),
-            None => self.sessions.find_answer(id, digest, self.now.monotonic),
-        };
-        if let Some(answer) = answer {
-            record_mark(if answer.is_ok() {
-                "duplicate_got_stored_reply"
-            } else {
-                "request_id_refused"
-            });
-            self.outbox.send_to_client(connection, &create_response(tag, answer), Release::Durable);
-            return Ok(());
-        }
-        let timer = Some(RequestTimer::from_change(&body.change, self.now.monotonic));
-        self.running_requests.insert(
-            id,
-            RunningRequest {
-                is_expired: false,
-                requests_lease,
-                digest,
-                copies: [(connection, tag)].into(),
-                timer,
-            },
-        );
-        let (first_time, deadline) =
-            (self.now.wall, self.now.monotonic + self.settings.request_timeout);
-        let facts = RemoteStateHints::default();
-        self.attempt_change(Box::new(ChangeTask {
-            id,
-            digest,
-            body,
-            facts,
-            first_time,
-            deadline,
-            retry_count: 0,
-            refusal: None,
-        }));
-        Ok(())
-    }
-
-    /// Answers every copy of the running request `id`.
-    #[inline]
-    pub(crate) fn answer_request(&mut self, id: RequestId, answer: Answer, release: Release) {
-        self.send_change_answer(id, answer, release, None);
-    }
-
-    /// Answers the request of `record`, if any. Call in the step that applies `record`.
-    #[inline]
-    pub(crate) fn answer_commit(&mut self, record: &TransactionRecord, release: Release) {
-        if let Some((request, reply)) = record.get_reply() {
-            self.send_change_answer(request.id, Ok(reply), release, Some(record));
-        }
-    }
-
-    #[inline]
-    fn send_change_answer(
-        &mut self,
-        id: RequestId,
-        answer: Answer,
-        release: Release,
-        applied_record: Option<&TransactionRecord>,
-    ) {
-        if let Ok(reply) = answer {
-            self.counters.change_count += 1;
-            self.counters.cross_server_change_count +=
-                u64::from(reply.result.is_ok() && reply.participant_count > 1);
-        }
-        let Some(running) = self.running_requests.remove(&id) else { return };
-        if let Some(timer) = running.timer {
-            self.record_reply(timer, answer.map_or(1, |reply| reply.participant_count), release);
-        }
-        let (answer, release) = match running.is_expired {
-            true => (Err(Refusal::Expired), Release::Durable),
-            false => (answer, release),
-        };
-        for (connection, tag) in running.copies {
-            let response = if running.requests_lease
-                && let (Ok(reply), Some(record)) = (answer, applied_record)
-                && let Some(parent_permissions) = self.grant_new_entry(connection, record)
-            {
-                ServerMessage::ChangedWithLease { tag, reply, parent_permissions }
-            } else {
-                create_response(tag, answer)
-            };
-            self.outbox.send_to_client(connection, &response, release);
-        }
-    }
-
-    /// Grants the entry that `record` has made, if it is a mkdir. Returns the parent's permissions.
-    ///
-    /// Nothing has run since `record` was applied, so no other transaction holds the entry or the
-    /// parent's permissions. A stored reply has no such guarantee, and never carries a grant.
-    fn grant_new_entry(
-        &mut self,
-        connection: ConnectionId,
-        record: &TransactionRecord,
-    ) -> Option<Permissions> {
-        let mut updates = record.iterate_updates(self.id);
-        let Some(Action::SetEntry {
-            directory,
-            name,
-            old: None,
-            new: Some(Node::Directory(_)),
-            ..
-        }) = updates.next()
-        else {
-            return None;
-        };
-        let permissions = self.namespace.get_stripe(directory).ok()?.permissions;
-        let is_granted = self.leases.grant_entry(
-            connection,
-            directory.inode,
-            name.get_hash(),
-            self.now.monotonic,
-        );
-        is_granted.then_some(permissions).inspect(|_| record_mark("granted_with_mkdir"))
-    }
-
-    pub(crate) fn refuse_change(&mut self, task: &ChangeTask, server: ServerId) {
-        self.answer_request(task.id, Err(Refusal::Unavailable { server }), Release::Now);
-    }
-
-    pub(crate) fn resume_change(&mut self, task: Box<ChangeTask>) {
-        // The request may have been acknowledged, or its session closed, during the wait.
-        match self.sessions.find_answer(task.id, task.digest, self.now.monotonic) {
-            Some(answer) => self.answer_request(task.id, answer, Release::Durable),
-            None => self.attempt_change(task),
-        }
-    }
-
-    fn attempt_change(&mut self, task: Box<ChangeTask>) {
-        let context = PlanContext {
-            id: self.engine.get_next_id(),
-            time: self.now.wall,
-            validation: ValidationContext {
-                caller: &task.body.credentials,
-                is_full: self.membership.is_full(self.id),
-            },
-            facts: &task.facts,
-            placement: &mut Placer {
-                server: self.id,
-                membership: &self.membership,
-                window_usage: self.engine.get_window_usage(),
-                now: self.now.monotonic,
-                peer_timeout: self.settings.peer_timeout,
-                random: &mut self.random,
-            },
-        };
-        let Plan { result, steps, locks } =
-            plan_change(&mut self.namespace, context, &task.body.change);
-        if let Some(conflict) = self.locks.find_conflict(&locks, self.now.monotonic) {
-            let deadline = task.deadline;
-            return match self.find_blocking_server(&conflict, deadline) {
-                Some(server) => self.refuse_change(&task, server),
-                None => self.wait_for_lock(Task::Change(task), &conflict, deadline),
-            };
-        }
-        let result = match result {
-            Ok(output) => Ok(output),
-            Err(PlanError::Errno(errno)) => Err(errno),
-            Err(PlanError::Miss(key)) => return self.wait_for_load(Task::Change(task), key),
-            Err(PlanError::Unavailable(server)) => return self.refuse_change(&task, server),
-            Err(PlanError::RankTooLow { moved, rank }) => {
-                return self.start_repair(task, moved, rank);
-            }
-        };
-        let participants =
-            steps.iter().fold(ServerSet::from(self.id), |servers, step| servers | step.servers);
-        let header = match self.engine.create_header(participants) {
-            Ok(header) => header,
-            // A refusal would discard what earlier attempts learned, and they occupy the window too.
-            Err(server) if task.retry_count > 0 => return self.retry_change(task, server),
-            Err(server) => return self.refuse_change(&task, server),
-        };
-        let record = self.create_record(&task, header, steps, result);
-        if let Some(wait) =
-            self.leases.revoke_for_record(&record, self.id, self.now.monotonic, &mut self.outbox)
-        {
-            if self.now.monotonic >= task.deadline {
-                return self.refuse_change(&task, self.id);
-            }
-            let waiter = self.tasks.suspend_task(Task::Change(task), wait.deadline);
-            return self.leases.add_waiter(&wait, waiter);
-        }
-        if record.is_local() {
-            self.commit_local(&record, &locks);
-        } else {
-            self.outbox.append_transaction(&record);
-            self.hold_prepared(record, locks, Some(task));
-        }
-    }
-
+impl ChangeTask {
     #[inline]
     fn create_record(
         &self,
-        task: &ChangeTask,
+        time: Timestamp,
         header: Header,
         steps: Vec<Step>,
         result: Result<ChangeOutput, Errno>,
     ) -> TransactionRecord {
         TransactionRecord {
             header,
-            time: self.now.wall,
-            age: self.now.wall.0.wrapping_sub(task.first_time.0),
-            request: Some(RequestRecord { id: task.id, digest: task.digest, result }),
-            caller: task.body.credentials.clone(),
+            time,
+            age: time.0.wrapping_sub(self.first_time.0),
+            request: Some(RequestRecord { id: self.id, digest: self.digest, result }),
+            caller: self.body.credentials.clone(),
             steps,
+        }
+    }
+}
+
+/// A client's change, after its checks and root squash.
+pub(crate) struct ChangeRequest {
+    pub(crate) connection: ConnectionId,
+    pub(crate) tag: u64,
+    pub(crate) id: RequestId,
+    pub(crate) digest: u64,
+    pub(crate) body: ChangeBody,
+    pub(crate) requests_lease: bool,
+}
+
+/// A request that has no reply yet.
+struct RunningRequest {
+    /// A duplicate arrived after the ID expired. It gets `Expired` only once the attempt has ended,
+    /// because that reply guarantees that the request has no later effect.
+    is_expired: bool,
+    /// The request has arrived once, as `ChangeWithLease`.
+    requests_lease: bool,
+    digest: u64,
+    /// The connection and tag of the request and of each duplicate.
+    reply_targets: SmallVec<[(ConnectionId, u64); 1]>,
+    /// `None` if the request arrived before a restart.
+    timer: Option<RequestTimer>,
+}
+
+/// Executes each request at most once: its ID is in `running_requests` until `sessions` has its reply.
+pub(crate) struct Coordinator {
+    pub(crate) sessions: Sessions,
+    running_requests: FxHashMap<RequestId, RunningRequest>,
+    /// For placement and backoff.
+    random: fastrand::Rng,
+}
+
+type ChangeResult = Result<ChangeReply, Refusal>;
+
+fn create_response(tag: u64, result: ChangeResult) -> ServerMessage {
+    match result {
+        Ok(reply) => ServerMessage::Changed { tag, reply },
+        Err(refusal) => ServerMessage::Refused { tag, refusal },
+    }
+}
+
+impl Coordinator {
+    pub(crate) fn new(sessions: Sessions, seed: u64) -> Self {
+        Self {
+            sessions,
+            running_requests: FxHashMap::default(),
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub(crate) fn get_running_count(&self) -> usize {
+        self.running_requests.len()
+    }
+
+    /// Makes retries of `request`, whose transaction is in doubt after a restart, wait for it.
+    pub(crate) fn restore_running_request(&mut self, request: &RequestRecord) {
+        let running = RunningRequest {
+            is_expired: false,
+            requests_lease: false,
+            digest: request.digest,
+            reply_targets: SmallVec::new(),
+            timer: None,
+        };
+        self.running_requests.insert(request.id, running);
+    }
+
+    #[inline]
+    pub(crate) fn receive_change(&mut self, context: &mut Context, request: ChangeRequest) {
+        let ChangeRequest { connection, tag, id, digest, body, requests_lease } = request;
+        if let Some((directory, name)) = body.change.get_released_entry() {
+            context.leases.release_entry(connection, directory.inode, name.get_hash());
+        }
+        let result = match self.running_requests.get_mut(&id) {
+            Some(running) if running.digest == digest => {
+                record_mark("duplicate_joined_running_request");
+                running
+                    .reply_targets
+                    .retain(|(connection, _)| context.outbox.is_client_connected(*connection));
+                if running.reply_targets.len() == MAX_REPLY_TARGET_COUNT {
+                    running.reply_targets.remove(0);
+                }
+                running.reply_targets.push((connection, tag));
+                running.requests_lease = false;
+                running.is_expired = self.sessions.find_result(id, digest, context.now.monotonic)
+                    == Some(Err(Refusal::Expired));
+                return;
+            }
+            Some(_) => Some(Err(Refusal::ArgumentMismatch)),
+            None => self.sessions.find_result(id, digest, context.now.monotonic),
+        };
+        if let Some(result) = result {
+            record_mark(if result.is_ok() {
+                "duplicate_got_stored_reply"
+            } else {
+                "request_id_refused"
+            });
+            context.outbox.send_to_client(
+                connection,
+                &create_response(tag, result),
+                SendPolicy::AfterSync,
+            );
+            return;
+        }
+        let timer = Some(RequestTimer::from_change(&body.change, context.now.monotonic));
+        self.running_requests.insert(
+            id,
+            RunningRequest {
+                is_expired: false,
+                requests_lease,
+                digest,
+                reply_targets: [(connection, tag)].into(),
+                timer,
+            },
+        );
+        self.attempt_change(
+            context,
+            Box::new(ChangeTask {
+                id,
+                digest,
+                body,
+                hints: RemoteStateHints::default(),
+                first_time: context.now.wall,
+                deadline: context.now.monotonic + context.settings.request_timeout,
+                retry_count: 0,
+                abort_vote: None,
+            }),
+        );
+    }
+
+    /// Sends `result` to every reply target of the running request `id`.
+    #[inline]
+    fn complete_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        result: ChangeResult,
+        policy: SendPolicy,
+    ) {
+        self.send_replies(context, id, result, policy, None);
+    }
+
+    #[inline]
+    fn commit_local(&mut self, context: &mut Context, record: &TransactionRecord, locks: &LockSet) {
+        context.database.commit_local(record, locks, &mut context.outbox);
+        self.complete_commit(context, record, SendPolicy::AfterSync);
+    }
+
+    /// Continues the change whose transaction `decision` has just unlocked.
+    #[inline]
+    pub(crate) fn handle_decision(
+        &mut self,
+        context: &mut Context,
+        decision: Decision<Box<Prepared>>,
+    ) {
+        let Decision { outcome, payload: prepared } = decision;
+        match outcome {
+            // The commit point has passed: the record is durable on every participant.
+            Outcome::Commit => {
+                self.complete_commit(context, &prepared.record, SendPolicy::Immediate)
+            }
+            Outcome::Abort => self.handle_abort(context, *prepared),
+        }
+    }
+
+    /// Stores and sends the reply of `record`. No other task has run since `record` was applied.
+    #[inline]
+    fn complete_commit(
+        &mut self,
+        context: &mut Context,
+        record: &TransactionRecord,
+        policy: SendPolicy,
+    ) {
+        if let Some((request, reply)) = record.get_reply() {
+            self.sessions.store_reply(request.id, Some((request.digest, reply)));
+            self.send_replies(context, request.id, Ok(reply), policy, Some(record));
+        }
+    }
+
+    #[inline]
+    fn send_replies(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        result: ChangeResult,
+        policy: SendPolicy,
+        applied_record: Option<&TransactionRecord>,
+    ) {
+        if let Ok(reply) = result {
+            context.counters.change_count += 1;
+            context.counters.cross_server_change_count +=
+                u64::from(reply.result.is_ok() && reply.participant_count > 1);
+        }
+        let Some(running) = self.running_requests.remove(&id) else { return };
+        if let Some(timer) = running.timer {
+            context.record_reply(timer, result.map_or(1, |reply| reply.participant_count), policy);
+        }
+        let (result, policy) = if running.is_expired {
+            (Err(Refusal::Expired), SendPolicy::AfterSync)
+        } else {
+            (result, policy)
+        };
+        for (connection, tag) in running.reply_targets {
+            let response = if running.requests_lease
+                && let (Ok(reply), Some(record)) = (result, applied_record)
+                && let Some(parent_permissions) = grant_new_entry(context, connection, record)
+            {
+                ServerMessage::ChangedWithLease { tag, reply, parent_permissions }
+            } else {
+                create_response(tag, result)
+            };
+            context.outbox.send_to_client(connection, &response, policy);
+        }
+    }
+
+    pub(crate) fn refuse_change(
+        &mut self,
+        context: &mut Context,
+        task: &ChangeTask,
+        server: ServerId,
+    ) {
+        self.complete_request(
+            context,
+            task.id,
+            Err(Refusal::Unavailable { server }),
+            SendPolicy::Immediate,
+        );
+    }
+
+    pub(crate) fn resume_change(&mut self, context: &mut Context, task: Box<ChangeTask>) {
+        // The request may have been acknowledged, or its session closed, during the wait.
+        match self.sessions.find_result(task.id, task.digest, context.now.monotonic) {
+            Some(result) => self.complete_request(context, task.id, result, SendPolicy::AfterSync),
+            None => self.attempt_change(context, task),
+        }
+    }
+
+    fn attempt_change(&mut self, context: &mut Context, task: Box<ChangeTask>) {
+        let plan_context = PlanContext {
+            id: context.database.engine.get_next_id(),
+            time: context.now.wall,
+            validation: ValidationContext {
+                caller: &task.body.credentials,
+                is_full: context.membership.is_full(context.id),
+            },
+            facts: &task.hints,
+            placement: &mut Placer {
+                server: context.id,
+                membership: &context.membership,
+                window_usage: context.database.engine.get_window_usage(),
+                now: context.now.monotonic,
+                peer_timeout: context.settings.peer_timeout,
+                random: &mut self.random,
+            },
+        };
+        let Plan { result, steps, locks } =
+            plan_change(&mut context.database.namespace, plan_context, &task.body.change);
+        if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)
+        {
+            let deadline = task.deadline;
+            return match context.find_blocking_server(&conflict, deadline) {
+                Some(server) => self.refuse_change(context, &task, server),
+                None => context.wait_for_lock(Task::Change(task), &conflict, deadline),
+            };
+        }
+        let result = match result {
+            Ok(output) => Ok(output),
+            Err(PlanError::Errno(errno)) => Err(errno),
+            Err(PlanError::Miss(key)) => return context.wait_for_load(Task::Change(task), key),
+            Err(PlanError::Unavailable(server)) => {
+                return self.refuse_change(context, &task, server);
+            }
+            Err(PlanError::RankTooLow { moved, rank }) => {
+                return RankUpdateTask::start_update(context, self, task, moved, rank);
+            }
+        };
+        let participants =
+            steps.iter().fold(ServerSet::from(context.id), |servers, step| servers | step.servers);
+        let header = match context.database.engine.create_header(participants) {
+            Ok(header) => header,
+            // A refusal would discard what earlier attempts learned, and they occupy the window too.
+            Err(server) if task.retry_count > 0 => return self.retry_change(context, task, server),
+            Err(server) => return self.refuse_change(context, &task, server),
+        };
+        let record = task.create_record(context.now.wall, header, steps, result);
+        if let Some(wait) = context.revoke_leases(&record) {
+            if context.now.monotonic >= task.deadline {
+                return self.refuse_change(context, &task, context.id);
+            }
+            let waiter = context.tasks.suspend_task(Task::Change(task), wait.deadline);
+            return context.leases.add_waiter(&wait, waiter);
+        }
+        if record.is_local() {
+            self.commit_local(context, &record, &locks);
+        } else {
+            context.outbox.append_transaction(&record);
+            context.database.add_prepared(record, locks, Some(task), &mut context.outbox);
         }
     }
 
     /// Ends a change with `errno`, which is logged like a success so that a retry gets it too.
-    pub(crate) fn fail_change(&mut self, task: &ChangeTask, errno: Errno) {
-        let record = self.create_record(task, self.create_local_header(), Vec::new(), Err(errno));
-        self.commit_local(&record, &LockSet::default());
-    }
-
-    pub(crate) fn create_local_header(&self) -> Header {
-        Header { id: self.engine.get_next_id(), participants: self.id.into(), witness: None }
-    }
-
-    pub(crate) fn handle_refusal(&mut self, peer: ServerId, id: TransactionId, cause: AbortReason) {
-        let Some(prepared) = self.engine.get_prepared(id) else { return };
-        if let Some(task) = &mut prepared.task {
-            task.refusal = Some((peer, cause));
-        }
-        self.engine.learn_outcome(id, Outcome::Abort, &mut self.outbox);
+    pub(crate) fn fail_change(&mut self, context: &mut Context, task: &ChangeTask, errno: Errno) {
+        let header = context.database.create_local_header();
+        let record = task.create_record(context.now.wall, header, Vec::new(), Err(errno));
+        self.commit_local(context, &record, &LockSet::default());
     }
 
     /// Continues a change whose transaction was aborted. No other task has run since its unlock.
-    pub(crate) fn handle_abort(&mut self, prepared: Prepared) {
+    fn handle_abort(&mut self, context: &mut Context, prepared: Prepared) {
+        context.counters.abort_count += 1;
         let Prepared { record, task, .. } = prepared;
-        let blocker =
-            (record.header.participants - self.membership.reachable).get_first().unwrap_or(self.id);
+        let blocker = (record.header.participants - context.membership.get_reachable())
+            .get_first()
+            .unwrap_or(context.id);
         let Some(mut task) = task else {
             // The arguments were lost in a restart. The client sends them again.
             if let Some(request) = &record.request {
-                self.answer_request(
+                self.complete_request(
+                    context,
                     request.id,
                     Err(Refusal::Unavailable { server: blocker }),
-                    Release::Now,
+                    SendPolicy::Immediate,
                 );
             }
             return;
         };
-        let (peer, step_index, failure) = match task.refusal.take() {
+        let (peer, step_index, failure) = match task.abort_vote.take() {
             Some((peer, AbortReason::PreconditionFailure { step_index, failure }))
                 if step_index < record.steps.len() =>
             {
                 (peer, step_index, failure)
             }
-            Some((_, AbortReason::Busy { server })) => return self.retry_change(task, server),
-            Some((peer, _)) => return self.retry_change(task, peer),
-            None => return self.retry_change(task, blocker),
+            Some((_, AbortReason::Busy { server })) => {
+                return self.retry_change(context, task, server);
+            }
+            Some((peer, _)) => return self.retry_change(context, task, peer),
+            None => return self.retry_change(context, task, blocker),
         };
-        if let Some(errno) = task.facts.record_precondition_failure(
+        if let Some(errno) = task.hints.record_precondition_failure(
             &record.steps,
             step_index,
             peer,
-            self.id,
+            context.id,
             failure,
         ) {
-            return self.fail_change(&task, errno);
+            return self.fail_change(context, &task, errno);
         }
         record_mark("replanned_after_precondition_failure");
         match (failure, &record.steps[step_index].action) {
             (PreconditionFailure::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
-                self.start_repair(task, directory.inode, rank)
+                RankUpdateTask::start_update(context, self, task, directory.inode, rank)
             }
-            _ => self.replan_change(task, peer),
+            _ => self.replan_change(context, task, peer),
         }
     }
 
-    /// Plans again at once, unless facts keep changing.
-    pub(crate) fn replan_change(&mut self, mut task: Box<ChangeTask>, blocker: ServerId) {
+    /// Plans again with new hints: at once for the first three retries, and then after a backoff.
+    pub(crate) fn replan_change(
+        &mut self,
+        context: &mut Context,
+        mut task: Box<ChangeTask>,
+        blocker: ServerId,
+    ) {
         if task.retry_count >= 3 {
-            return self.retry_change(task, blocker);
+            return self.retry_change(context, task, blocker);
         }
         task.retry_count += 1;
-        self.resume_change(task);
+        self.resume_change(context, task);
     }
 
     /// Plans again after a randomized exponential backoff, or reports `blocker` at the deadline.
-    fn retry_change(&mut self, mut task: Box<ChangeTask>, blocker: ServerId) {
-        if self.now.monotonic >= task.deadline || !self.membership.reachable.contains(blocker) {
-            return self.refuse_change(&task, blocker);
+    fn retry_change(
+        &mut self,
+        context: &mut Context,
+        mut task: Box<ChangeTask>,
+        blocker: ServerId,
+    ) {
+        if context.now.monotonic >= task.deadline || !context.membership.is_reachable(blocker) {
+            return self.refuse_change(context, &task, blocker);
         }
         let backoff = (FIRST_BACKOFF * (1 << task.retry_count.min(10))).min(MAX_BACKOFF);
         task.retry_count += 1;
-        self.tasks.suspend_task(
+        context.tasks.suspend_task(
             Task::Change(task),
-            self.now.monotonic + backoff.mul_f32(0.5 + self.random.f32()),
+            context.now.monotonic + backoff.mul_f32(0.5 + self.random.f32()),
         );
     }
+}
+
+/// Grants the entry that `record` has made, if it is a mkdir. Returns the parent's permissions.
+///
+/// Nothing has run since `record` was applied, so no other transaction holds the entry or the
+/// parent's permissions. A stored reply has no such guarantee, and never carries a grant.
+fn grant_new_entry(
+    context: &mut Context,
+    connection: ConnectionId,
+    record: &TransactionRecord,
+) -> Option<Permissions> {
+    let mut updates = record.iterate_updates(context.id);
+    let Some(Action::SetEntry {
+        directory, name, old: None, new: Some(Node::Directory(_)), ..
+    }) = updates.next()
+    else {
+        return None;
+    };
+    let permissions = context.database.namespace.get_stripe(directory).ok()?.permissions;
+    let is_granted = context.leases.grant_entry(
+        connection,
+        directory.inode,
+        name.get_hash(),
+        context.now.monotonic,
+    );
+    is_granted.then_some(permissions).inspect(|_| record_mark("granted_with_mkdir"))
+}
+
+/// Aborts transaction `id`, on which `peer` has voted to abort.
+pub(crate) fn handle_refusal(
+    context: &mut Context,
+    peer: ServerId,
+    id: TransactionId,
+    cause: AbortReason,
+) {
+    let Some(prepared) = context.database.engine.get_prepared(id) else { return };
+    if let Some(task) = &mut prepared.task {
+        task.abort_vote = Some((peer, cause));
+    }
+    context.database.engine.learn_outcome(id, Outcome::Abort, &mut context.outbox);
 }

@@ -1,7 +1,7 @@
 //! Errors that end a connection, a start or the server.
 
 use varve_proto::codec::DecodeError;
-use varve_proto::{DISK_VERSION, LogPosition, ServerId};
+use varve_proto::{DISK_VERSION, LogPosition, ServerId, ServerSet, TransactionId};
 
 /// A frame that breaks the protocol. The driver closes its connection; nothing stored is affected.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -12,6 +12,10 @@ pub enum ProtocolError {
     WrongServer(ServerId),
     #[error("{name} is {value}, above the limit of {limit}")]
     LimitExceeded { name: &'static str, value: usize, limit: usize },
+    #[error("transaction {id} came from server {peer}, but its participants are {participants:?}")]
+    MisroutedRecord { id: TransactionId, peer: ServerId, participants: ServerSet },
+    #[error("step {step_index} of transaction {id} has an action that only a coordinator performs")]
+    CoordinatorOnlyStep { id: TransactionId, step_index: usize },
     #[error("invalid message: {0}")]
     Invalid(&'static str),
 }

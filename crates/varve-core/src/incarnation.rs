@@ -18,12 +18,8 @@ pub struct LogVersion {
 pub(crate) struct Incarnations {
     /// Each incarnation of this server with the position at which it began, oldest first.
     history: Vec<LogVersion>,
-    /// The latest logged mark of each peer.
-    peer_marks: BTreeMap<ServerId, LogVersion>,
-    /// Marks stop here. Peers log the marks that they receive, so counting those records too
-    /// would keep an idle cluster writing forever.
-    #[serde(skip)]
-    pub(crate) last_transaction_end: LogPosition,
+    /// The latest logged version of each peer.
+    peer_versions: BTreeMap<ServerId, LogVersion>,
 }
 
 impl Incarnations {
@@ -35,36 +31,46 @@ impl Incarnations {
         self.history.push(LogVersion { incarnation, position });
     }
 
-    /// Returns this server's mark, once its current incarnation is durable.
-    pub(crate) fn get_own_mark(&self, durable: LogPosition) -> Option<LogVersion> {
+    /// Returns the version to send in heartbeats, once the current incarnation is durable. Its
+    /// position is at most `last_transaction_end`: peers log each version that they receive, so a
+    /// position that counted those records would keep an idle cluster writing.
+    pub(crate) fn get_own_version(
+        &self,
+        durable: LogPosition,
+        last_transaction_end: LogPosition,
+    ) -> Option<LogVersion> {
         let start = self.history.last().filter(|start| start.position < durable)?;
         Some(LogVersion {
             incarnation: start.incarnation,
-            position: durable.min(self.last_transaction_end),
+            position: durable.min(last_transaction_end),
         })
     }
 
-    pub(crate) fn get_peer_mark(&self, peer: ServerId) -> Option<LogVersion> {
-        self.peer_marks.get(&peer).copied()
+    pub(crate) fn get_peer_version(&self, peer: ServerId) -> Option<LogVersion> {
+        self.peer_versions.get(&peer).copied()
     }
 
-    /// Returns one more than the highest index of a peer that has a logged mark.
+    /// Returns one more than the highest index of a peer that has a logged version.
     pub(crate) fn get_seen_server_count(&self) -> usize {
-        self.peer_marks.last_key_value().map_or(0, |(peer, _)| peer.to_index() + 1)
+        self.peer_versions.last_key_value().map_or(0, |(peer, _)| peer.to_index() + 1)
     }
 
-    pub(crate) fn set_peer_mark(&mut self, peer: ServerId, mark: LogVersion) {
-        self.peer_marks.insert(peer, mark);
+    pub(crate) fn set_peer_version(&mut self, peer: ServerId, version: LogVersion) {
+        self.peer_versions.insert(peer, version);
     }
 
     /// Checks that this disk holds the state that `peer` has seen.
-    pub(crate) fn check_mark(&self, peer: ServerId, mark: LogVersion) -> Result<(), FatalError> {
-        let index = self.history.iter().rposition(|start| start.incarnation == mark.incarnation);
-        let index =
-            index.ok_or(FatalError::UnknownIncarnation { peer, incarnation: mark.incarnation })?;
+    pub(crate) fn check_version(
+        &self,
+        peer: ServerId,
+        version: LogVersion,
+    ) -> Result<(), FatalError> {
+        let index = self.history.iter().rposition(|start| start.incarnation == version.incarnation);
+        let index = index
+            .ok_or(FatalError::UnknownIncarnation { peer, incarnation: version.incarnation })?;
         match self.history.get(index + 1) {
-            Some(next) if next.position < mark.position => {
-                Err(FatalError::LogTooShort { peer, seen: mark.position, end: next.position })
+            Some(next) if next.position < version.position => {
+                Err(FatalError::LogTooShort { peer, seen: version.position, end: next.position })
             }
             _ => Ok(()),
         }

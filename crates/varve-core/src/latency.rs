@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use varve_proto::{Change, LogPosition, MonotonicTime, Query};
-use varve_txn::Release;
+use varve_txn::SendPolicy;
 
-use crate::Server;
+use crate::outbox::Outbox;
 
 /// Exclusive upper bound of the first bucket. Each further bound is twice the one before.
 const FIRST_BOUND_NANOSECONDS: u64 = 250_000;
@@ -133,31 +133,31 @@ impl Latencies {
             self.histograms[index].record_latency(start_time, now);
         }
     }
-}
 
-impl Server {
-    /// Ends `timer` when the reply that was just sent with `release` may leave.
+    /// Ends `timer` when the reply that was just sent with `policy` may leave.
     #[inline]
     pub(crate) fn record_reply(
         &mut self,
         timer: RequestTimer,
         participant_count: u8,
-        release: Release,
+        policy: SendPolicy,
+        now: MonotonicTime,
+        outbox: &Outbox,
     ) {
         let class_count = PARTICIPANT_LABELS.len();
         let class = usize::from(participant_count).clamp(1, class_count) - 1;
         let index = timer.operation as usize * class_count + class;
-        let position = self.outbox.get_end_position();
-        if release == Release::Now || position == self.outbox.get_durable_position() {
-            self.latencies.histograms[index].record_latency(timer.start_time, self.now.monotonic);
+        let position = outbox.get_end_position();
+        if policy == SendPolicy::Immediate || position == outbox.get_durable_position() {
+            self.histograms[index].record_latency(timer.start_time, now);
         } else {
-            self.latencies.held_samples.push_back((position, index, timer.start_time));
+            self.held_samples.push_back((position, index, timer.start_time));
         }
     }
 
     /// Returns the histograms that have samples.
-    pub fn get_latency_histograms(&self) -> Vec<LatencyHistogram> {
-        let histograms = self.latencies.histograms.iter();
+    pub(crate) fn get_histograms(&self) -> Vec<LatencyHistogram> {
+        let histograms = self.histograms.iter();
         histograms.filter(|histogram| histogram.get_count() > 0).cloned().collect()
     }
 }

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use varve_proto::limits::{GRANT_LIFETIME, LEASE_TERM};
 use varve_proto::{InodeId, MonotonicTime, ServerId, ServerMessage};
 use varve_txn::coverage::record_mark;
-use varve_txn::{Release, WaiterId};
+use varve_txn::{SendPolicy, WaiterId};
 
 use crate::outbox::Outbox;
 use crate::{ConnectionId, TransactionRecord};
@@ -253,7 +253,7 @@ impl Leases {
             outbox.send_to_client(
                 connection,
                 &ServerMessage::Revoke { directory, name_hash: scope },
-                Release::Now,
+                SendPolicy::Immediate,
             );
         }
         leases.remove_completed(&self.holders, now);

@@ -1,17 +1,20 @@
 //! The metadata server as a deterministic state machine: events in, effects out.
 //!
 //! It has no I/O, clock, thread or unseeded randomness, so the real runtime and the simulator
-//! drive the same code. A driver restores a [`Server`] with [`Replay`], and then repeats: set the
-//! time, hand over frames and completions, and take the log batch, frames and store requests.
+//! drive the same code. [`Replay`] restores a [`Server`], whose documentation states the contract.
+//!
+//! `Server` only dispatches events. Each part owns its state, and takes the shared `Context` and
+//! any other part that it needs as arguments.
 
 mod activity;
 mod caller;
 mod checkpoint;
+mod cluster_snapshot;
+mod context;
 mod coordinator;
-mod cut;
-mod decision;
+mod database;
+mod directory_read;
 mod error;
-mod gather;
 mod incarnation;
 mod latency;
 mod lease;
@@ -21,10 +24,9 @@ mod membership;
 mod message;
 mod outbox;
 mod participant;
-mod pending_work;
 mod placement;
 mod query;
-mod rank_repair;
+mod rank_update;
 mod record;
 mod replay;
 mod server;
@@ -36,7 +38,8 @@ mod task;
 mod watch;
 
 pub use checkpoint::{Checkpoint, ServerState, create_initial_writes, create_replacement_writes};
-pub use cut::{CheckpointSummary, ClusterSnapshotState};
+pub use cluster_snapshot::{CheckpointSummary, ClusterSnapshotState};
+pub use context::Now;
 pub use error::{FatalError, ProtocolError, StartError};
 pub use incarnation::LogVersion;
 pub use latency::LatencyHistogram;
@@ -45,7 +48,7 @@ pub use message::PeerMessage;
 pub use outbox::{ConnectionId, Destination};
 pub use record::{LogRecord, RequestRecord, TransactionRecord};
 pub use replay::Replay;
-pub use server::{Now, Server};
+pub use server::Server;
 pub use settings::{Config, Settings};
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 pub use varve_namespace::{CacheLimits, ScanVisitor, StoreReader, WriteBatch, scan_queue};

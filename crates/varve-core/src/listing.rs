@@ -9,8 +9,9 @@ use varve_proto::{
 };
 use varve_txn::coverage::record_mark;
 
+use crate::context::Context;
 use crate::query::{Origin, QueryTask};
-use crate::{PageRead, Server, SnapshotId, StoreRequest};
+use crate::{PageRead, SnapshotId, StoreRequest};
 
 /// Entries that all snapshots together may hold in memory.
 const MAX_OVERLAY_COUNT: usize = 2 << 20;
@@ -35,76 +36,83 @@ fn get_key(listing: &ListingId) -> (InodeId, u64) {
     (listing.directory.inode, listing.version)
 }
 
-impl Server {
+impl Listings {
     /// Opens the current version of a stripe for `reader_count` more readers.
     pub(crate) fn open_listing(
         &mut self,
+        context: &mut Context,
         listing: &ListingId,
         permissions: Permissions,
         reader_count: u32,
     ) {
-        if let Some(open) = self.listings.open.get_mut(&get_key(listing)) {
+        if let Some(open) = self.open.get_mut(&get_key(listing)) {
             open.reader_count = open.reader_count.saturating_add(reader_count);
-            open.last_use = self.now.monotonic;
+            open.last_use = context.now.monotonic;
             return;
         }
-        while self.listings.open.len() >= self.settings.listing_count
-            || self.listings.overlay_count > MAX_OVERLAY_COUNT
+        while self.open.len() >= context.settings.listing_count
+            || self.overlay_count > MAX_OVERLAY_COUNT
         {
             let Some((&key, _)) =
-                self.listings.open.iter().min_by_key(|(_, open)| (open.last_use, open.snapshot))
+                self.open.iter().min_by_key(|(_, open)| (open.last_use, open.snapshot))
             else {
                 break;
             };
             record_mark("listing_evicted");
-            self.remove_listing(key);
+            self.remove_listing(context, key);
         }
-        self.listings.last_snapshot += 1;
-        let snapshot = SnapshotId(self.listings.last_snapshot);
-        let stripe = Arc::new(self.namespace.create_stripe_snapshot(listing.directory.inode));
-        self.listings.overlay_count += stripe.get_overlay_count();
-        self.store_requests.push_back(StoreRequest::OpenSnapshot(snapshot));
+        self.last_snapshot += 1;
+        let snapshot = SnapshotId(self.last_snapshot);
+        let stripe =
+            Arc::new(context.database.namespace.create_stripe_snapshot(listing.directory.inode));
+        self.overlay_count += stripe.get_overlay_count();
+        context.store_requests.push_back(StoreRequest::OpenSnapshot(snapshot));
         let open = OpenListing {
             snapshot,
             stripe,
             permissions,
             reader_count,
-            last_use: self.now.monotonic,
+            last_use: context.now.monotonic,
         };
-        self.listings.open.insert(get_key(listing), open);
+        self.open.insert(get_key(listing), open);
     }
 
-    pub(crate) fn close_listing(&mut self, listing: &ListingId, reader_count: u32) {
-        let Some(open) = self.listings.open.get_mut(&get_key(listing)) else { return };
+    pub(crate) fn close_listing(
+        &mut self,
+        context: &mut Context,
+        listing: &ListingId,
+        reader_count: u32,
+    ) {
+        let Some(open) = self.open.get_mut(&get_key(listing)) else { return };
         open.reader_count = open.reader_count.saturating_sub(reader_count);
         if open.reader_count == 0 {
-            self.remove_listing(get_key(listing));
+            self.remove_listing(context, get_key(listing));
         }
     }
 
-    fn remove_listing(&mut self, key: (InodeId, u64)) {
-        let Some(open) = self.listings.open.remove(&key) else { return };
-        self.listings.overlay_count -= open.stripe.get_overlay_count();
-        self.store_requests.push_back(StoreRequest::CloseSnapshot(open.snapshot));
-        if open.stripe.get_overlay_count() > self.settings.page_entry_count {
-            self.store_requests.push_back(StoreRequest::Release(Box::new(open.stripe)));
+    fn remove_listing(&mut self, context: &mut Context, key: (InodeId, u64)) {
+        let Some(open) = self.open.remove(&key) else { return };
+        self.overlay_count -= open.stripe.get_overlay_count();
+        context.store_requests.push_back(StoreRequest::CloseSnapshot(open.snapshot));
+        if open.stripe.get_overlay_count() > context.settings.page_entry_count {
+            context.store_requests.push_back(StoreRequest::Release(Box::new(open.stripe)));
         }
     }
 
-    pub(crate) fn expire_listings(&mut self) {
-        let idle =
-            self.listings.open.iter().filter(|(_, open)| {
-                self.now.monotonic - open.last_use > self.settings.listing_timeout
-            });
+    pub(crate) fn expire_listings(&mut self, context: &mut Context) {
+        let idle = self.open.iter().filter(|(_, open)| {
+            context.now.monotonic - open.last_use > context.settings.listing_timeout
+        });
         let mut keys: Vec<_> = idle.map(|(&key, _)| key).collect();
         keys.sort_unstable();
-        keys.into_iter().for_each(|key| self.remove_listing(key));
+        keys.into_iter().for_each(|key| self.remove_listing(context, key));
     }
 
     /// Hands a page read to a store thread. The snapshot's version was durable when the client
     /// learned of it, so the answer need not wait for the log.
     pub(crate) fn start_page_read(
         &mut self,
+        context: &mut Context,
         task: &QueryTask,
         listing: &ListingId,
         cursor: &ListingCursor,
@@ -112,8 +120,8 @@ impl Server {
         let Origin::Client { connection, tag, timer } = task.origin else {
             unreachable!("a peer asks only for attributes")
         };
-        if !self.listings.open.contains_key(&get_key(listing)) {
-            let permissions = match self.namespace.get_stripe(&listing.directory) {
+        if !self.open.contains_key(&get_key(listing)) {
+            let permissions = match context.database.namespace.get_stripe(&listing.directory) {
                 Ok(stripe)
                     if stripe.version == listing.version && stripe.inline_entries.is_none() =>
                 {
@@ -123,19 +131,19 @@ impl Server {
                 _ => return Err(Errno::ESTALE.into()),
             };
             record_mark("listing_reopened");
-            self.open_listing(listing, permissions, 1);
+            self.open_listing(context, listing, permissions, 1);
         }
-        let open = self.listings.open.get_mut(&get_key(listing)).expect("the listing is open");
+        let open = self.open.get_mut(&get_key(listing)).expect("the listing is open");
         open.permissions.check_access(&task.caller, ACCESS_READ)?;
-        open.last_use = self.now.monotonic;
-        self.store_requests.push_back(StoreRequest::ReadPage(PageRead {
+        open.last_use = context.now.monotonic;
+        context.store_requests.push_back(StoreRequest::ReadPage(PageRead {
             connection,
             tag,
             timer,
             snapshot: open.snapshot,
             stripe: open.stripe.clone(),
             cursor: cursor.clone(),
-            entry_count: self.settings.page_entry_count,
+            entry_count: context.settings.page_entry_count,
         }));
         Ok(())
     }

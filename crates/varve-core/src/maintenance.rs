@@ -1,18 +1,19 @@
 //! Changes that an administrator makes: repairs, and the replacement of a peer's lost disk.
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Action, Step, Stripe, ValidationContext};
-use varve_proto::{Credentials, LogPosition, Name, Node, ServerId};
+use varve_namespace::{Action, Stripe, ValidationContext};
+use varve_proto::{LogPosition, Name, Node, ServerId};
 use varve_txn::{EngineRecord, SettledRange};
 
-use crate::{LogRecord, LogVersion, Server, TransactionRecord};
+use crate::LogVersion;
+use crate::context::Context;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RepairStatus {
     Applied,
     /// The precondition does not hold.
     Refused,
-    /// A lock, a lease or a store read is in the way. Try again shortly.
+    /// The repair must wait for a lock, a lease or a store read. The caller retries.
     Pending,
 }
 
@@ -26,15 +27,15 @@ pub struct Replacement {
 }
 
 impl Replacement {
-    pub(crate) fn get_mark(&self) -> LogVersion {
+    pub(crate) fn get_log_version(&self) -> LogVersion {
         LogVersion { incarnation: self.incarnation, position: LogPosition::default() }
     }
 
     /// Returns the record that makes a server forget the lost disk's transactions.
-    pub(crate) fn create_settled_record(&self, server: ServerId) -> LogRecord {
+    pub(crate) fn create_settled_record(&self, server: ServerId) -> EngineRecord {
         let announcement =
             SettledRange { start: 0, end: self.first_sequence, exceptions: Vec::new() };
-        LogRecord::Engine(EngineRecord::Settled { coordinator: server, announcement })
+        EngineRecord::Settled { coordinator: server, announcement }
     }
 }
 
@@ -56,78 +57,37 @@ pub struct LostPeerStatus {
     pub sequence_bound: u64,
 }
 
-impl Server {
-    /// Makes the log due for a flush, and returns the position that [`Self::is_log_durable`] awaits.
-    pub fn request_log_flush(&mut self) -> LogPosition {
-        self.outbox.request_flush();
-        self.outbox.get_end_position()
+/// Commits `action` on this server alone, as root.
+pub(crate) fn attempt_repair(context: &mut Context, action: &Action) -> RepairStatus {
+    let record = context.database.create_internal_record(action.clone(), context.now.wall);
+    let locks = record.collect_locks(context.id);
+    if context.database.locks.find_conflict(&locks, context.now.monotonic).is_some() {
+        return RepairStatus::Pending;
     }
-
-    pub fn is_log_durable(&self, position: LogPosition) -> bool {
-        self.outbox.get_durable_position() >= position
-    }
-
-    /// Commits `action` on this server alone, as root. The caller waits for the log afterwards.
-    pub fn attempt_repair(&mut self, action: &Action) -> RepairStatus {
-        let step = Step { servers: self.id.into(), action: action.clone(), expected_errno: None };
-        let record = TransactionRecord {
-            header: self.create_local_header(),
-            time: self.now.wall,
-            age: 0,
-            request: None,
-            caller: Credentials::default(),
-            steps: vec![step],
-        };
-        let (locks, now) = (record.collect_locks(self.id), self.now.monotonic);
-        if !self.is_accepting_client_frames() || self.locks.find_conflict(&locks, now).is_some() {
+    let validation = ValidationContext { caller: &record.caller, is_full: false };
+    match context.database.namespace.validate_step(&record.steps[0], validation) {
+        Ok(None) => {}
+        Ok(Some(_)) => return RepairStatus::Refused,
+        Err(key) => {
+            context.start_load(key, None);
             return RepairStatus::Pending;
         }
-        let context = ValidationContext { caller: &record.caller, is_full: false };
-        match self.namespace.validate_step(&record.steps[0], context) {
-            Ok(None) => {}
-            Ok(Some(_)) => return RepairStatus::Refused,
-            Err(key) => {
-                self.start_load(key);
-                return RepairStatus::Pending;
-            }
-        }
-        if self.leases.revoke_for_record(&record, self.id, now, &mut self.outbox).is_some() {
-            return RepairStatus::Pending;
-        }
-        self.commit_local(&record, &locks);
-        self.run_ready_work();
-        RepairStatus::Applied
     }
-
-    pub fn get_lost_peer_status(&self, peer: ServerId) -> LostPeerStatus {
-        let has_acceptor =
-            |record: &&TransactionRecord| record.header.get_queried_servers().contains(peer);
-        let records = self.engine.iterate_prepared().map(|prepared| &prepared.record);
-        LostPeerStatus {
-            is_connected: self.membership.is_connected(peer),
-            undecided_count: records.filter(has_acceptor).count() as u64,
-            sequence_bound: self.engine.get_sequence_bound(peer),
-        }
+    if context.revoke_leases(&record).is_some() {
+        return RepairStatus::Pending;
     }
+    context.database.commit_local(&record, &locks, &mut context.outbox);
+    RepairStatus::Applied
+}
 
-    /// Step 1: from now on, only a disk that records `replacement` can be `peer`. Returns false,
-    /// and changes nothing, if `peer` is connected.
-    pub fn fence_peer(&mut self, peer: ServerId, replacement: Replacement) -> bool {
-        let is_absent = peer != self.id && !self.membership.is_connected(peer);
-        if is_absent {
-            self.membership.forget_mark(peer);
-            self.log_record(LogRecord::PeerSeen { peer, mark: replacement.get_mark() });
-        }
-        is_absent
-    }
-
-    /// Step 2, once all survivors have durably fenced `peer`: recovery no longer waits for it.
-    pub fn settle_without_peer(&mut self, peer: ServerId) {
-        self.engine.mark_disk_lost(peer);
-    }
-
-    /// Step 3, once no survivor has an undecided transaction with `peer`.
-    pub fn forget_peer_transactions(&mut self, peer: ServerId, replacement: Replacement) {
-        self.log_record(replacement.create_settled_record(peer));
+pub(crate) fn get_lost_peer_status(context: &Context, peer: ServerId) -> LostPeerStatus {
+    let engine = &context.database.engine;
+    let undecided = engine
+        .iterate_prepared()
+        .filter(|prepared| prepared.record.header.get_queried_servers().contains(peer));
+    LostPeerStatus {
+        is_connected: context.membership.is_connected(peer),
+        undecided_count: undecided.count() as u64,
+        sequence_bound: engine.get_sequence_bound(peer),
     }
 }

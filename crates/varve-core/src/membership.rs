@@ -5,12 +5,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{MonotonicTime, ServerId, ServerSet};
-use varve_txn::Release;
+use varve_txn::SendPolicy;
 use varve_txn::coverage::record_mark;
 
-use crate::{Destination, LogRecord, LogVersion, PeerMessage, ProtocolError, Server};
+use crate::incarnation::Incarnations;
+use crate::outbox::Outbox;
+use crate::{Config, Destination, FatalError, LogRecord, LogVersion, PeerMessage, ProtocolError};
 
-/// Period of logging a peer's advancing mark, and of measuring the request rate.
+/// Period of logging a peer's log version, and of measuring the request rate.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A server is slow if a log write is pending, and the latency is at least this, at each of
@@ -32,11 +34,11 @@ pub struct Usage {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// The latest mark of the receiver that the sender has seen.
-    pub remembered: Option<LogVersion>,
-    /// Sent only once the sender has passed the receiver's `remembered`, so that an old disk
-    /// cannot overwrite the evidence against it.
-    pub mark: Option<LogVersion>,
+    /// The latest version of the receiver's log that the sender has seen.
+    pub last_seen_version: Option<LogVersion>,
+    /// The sender's own version. It is sent only once the sender has checked the receiver's
+    /// `last_seen_version`, so that an old disk cannot overwrite the version that exposes it.
+    pub version: Option<LogVersion>,
     pub is_serving: bool,
     pub usage: Usage,
 }
@@ -45,26 +47,31 @@ pub struct Heartbeat {
 struct Peer {
     last_frame_time: MonotonicTime,
     usage: Usage,
-    /// May be newer than the logged mark.
-    mark: Option<LogVersion>,
-    mark_log_time: MonotonicTime,
+    /// May be newer than the logged version.
+    version: Option<LogVersion>,
+    version_log_time: MonotonicTime,
 }
 
 pub(crate) struct Membership {
+    server: ServerId,
+    heartbeat_interval: Duration,
+    peer_timeout: Duration,
+    start_timeout: Duration,
+    incarnations: Incarnations,
     /// Servers 0 to the highest index that is configured or has ever connected. It only grows, and
     /// may lag behind a growing cluster, so a server outside it counts as unreachable.
-    pub(crate) all_servers: ServerSet,
+    all_servers: ServerSet,
     /// The servers with which this one exchanges work, itself included. Empty unless it is serving.
-    pub(crate) reachable: ServerSet,
+    reachable: ServerSet,
     connected: ServerSet,
-    /// Connected peers whose memory of this server matches the disk.
+    /// Connected peers whose `Heartbeat::last_seen_version` has passed `check_version`.
     verified: ServerSet,
     /// Verified peers that are serving.
     serving: ServerSet,
     /// By server index. This server's own element holds its usage.
     peers: Vec<Peer>,
-    pub(crate) total_bytes: u64,
-    /// When a starting server stops waiting for silent peers.
+    total_bytes: u64,
+    /// When a starting server stops waiting for unresponsive peers.
     start_deadline: MonotonicTime,
     /// Peers for which a starting server does not wait.
     absent: ServerSet,
@@ -75,9 +82,16 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
-    pub(crate) fn new(server: ServerId, server_count: usize) -> Self {
+    pub(crate) fn new(config: &Config, incarnations: Incarnations) -> Self {
         Self {
-            all_servers: ServerSet::from_count(server_count.max(server.to_index() + 1)),
+            server: config.server,
+            heartbeat_interval: config.settings.heartbeat_interval,
+            peer_timeout: config.settings.peer_timeout,
+            start_timeout: config.settings.start_timeout,
+            incarnations,
+            all_servers: ServerSet::from_count(
+                config.server_count.max(config.server.to_index() + 1),
+            ),
             reachable: ServerSet::EMPTY,
             connected: ServerSet::EMPTY,
             verified: ServerSet::EMPTY,
@@ -92,13 +106,41 @@ impl Membership {
         }
     }
 
+    #[inline]
+    pub(crate) fn get_all_servers(&self) -> ServerSet {
+        self.all_servers
+    }
+
+    #[inline]
+    pub(crate) fn get_reachable(&self) -> ServerSet {
+        self.reachable
+    }
+
+    #[inline]
+    pub(crate) fn is_reachable(&self, server: ServerId) -> bool {
+        self.reachable.contains(server)
+    }
+
+    #[inline]
+    pub(crate) fn is_serving(&self) -> bool {
+        self.is_reachable(self.server)
+    }
+
+    pub(crate) fn get_serving_peers(&self) -> ServerSet {
+        self.serving
+    }
+
     pub(crate) fn is_connected(&self, peer: ServerId) -> bool {
         self.connected.contains(peer)
     }
 
-    /// Makes the logged mark of `peer` the one that heartbeats present.
-    pub(crate) fn forget_mark(&mut self, peer: ServerId) {
-        self.peers.get_mut(peer.to_index()).and_then(|peer| peer.mark.take());
+    pub(crate) fn get_incarnations(&self) -> &Incarnations {
+        &self.incarnations
+    }
+
+    /// For replay.
+    pub(crate) fn get_incarnations_mut(&mut self) -> &mut Incarnations {
+        &mut self.incarnations
     }
 
     pub(crate) fn get_last_frame_time(&self, peer: ServerId) -> MonotonicTime {
@@ -109,6 +151,14 @@ impl Membership {
         self.peers[server.to_index()].usage
     }
 
+    fn get_own_usage(&mut self) -> &mut Usage {
+        &mut self.peers[self.server.to_index()].usage
+    }
+
+    pub(crate) fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
     #[inline]
     pub(crate) fn is_full(&self, server: ServerId) -> bool {
         self.get_usage(server).is_full
@@ -117,228 +167,256 @@ impl Membership {
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
         self.next_heartbeat.min(self.start_deadline)
     }
-}
 
-impl Server {
-    pub fn set_disk_space(&mut self, free_bytes: u64, total_bytes: u64) {
-        let usage = &mut self.membership.peers[self.id.to_index()].usage;
+    pub(crate) fn set_disk_space(&mut self, free_bytes: u64, total_bytes: u64, is_full: bool) {
+        let usage = self.get_own_usage();
         usage.free_bytes = free_bytes;
-        usage.is_full = free_bytes < self.settings.reserve_bytes;
-        self.membership.total_bytes = total_bytes;
+        usage.is_full = is_full;
+        self.total_bytes = total_bytes;
     }
 
-    /// Closes this server to new directories, or opens it. The driver stores the setting.
-    pub fn set_closed(&mut self, is_closed: bool) {
-        self.membership.peers[self.id.to_index()].usage.is_closed = is_closed;
-        self.send_heartbeats(self.membership.connected);
+    pub(crate) fn set_closed(&mut self, is_closed: bool, outbox: &mut Outbox) {
+        self.get_own_usage().is_closed = is_closed;
+        self.send_heartbeats(self.connected, outbox);
     }
 
-    /// Records that the cluster has at least `server_count` servers.
-    pub fn raise_server_count(&mut self, server_count: usize) {
-        self.membership.all_servers =
-            self.membership.all_servers | ServerSet::from_count(server_count);
+    pub(crate) fn raise_server_count(&mut self, server_count: usize) {
+        self.all_servers = self.all_servers | ServerSet::from_count(server_count);
     }
 
-    /// Reports peers that were already silent for the start timeout while the log was replayed.
-    /// The start waits for such a peer only if it connects.
-    pub fn set_absent_peers(&mut self, peers: ServerSet) {
-        self.membership.absent = peers - self.membership.connected;
+    pub(crate) fn set_absent_peers(&mut self, peers: ServerSet) {
+        self.absent = peers - self.connected;
     }
 
-    /// Reports a new connection to `peer`, another server of the cluster, which may be new.
-    pub fn connect_peer(&mut self, peer: ServerId) {
+    pub(crate) fn connect_peer(&mut self, peer: ServerId, outbox: &mut Outbox) {
         assert!(
-            peer != self.id && peer.to_index() < MAX_SERVER_COUNT,
+            peer != self.server && peer.to_index() < MAX_SERVER_COUNT,
             "server {peer} is not a peer"
         );
         self.raise_server_count(peer.to_index() + 1);
-        self.disconnect_peer(peer);
-        self.membership.connected.insert(peer);
-        self.membership.absent.remove(peer);
-        self.outbox.set_connected(Destination::Peer(peer), true);
-        self.send_heartbeats(peer.into());
-        self.send_snapshot_marker(peer.into());
+        self.connected.insert(peer);
+        self.absent.remove(peer);
+        outbox.set_connected(Destination::Peer(peer), true);
+        self.send_heartbeats(peer.into(), outbox);
     }
 
-    pub fn disconnect_peer(&mut self, peer: ServerId) {
-        let membership = &mut self.membership;
-        if !membership.connected.contains(peer) {
-            return;
-        }
-        for servers in
-            [&mut membership.connected, &mut membership.verified, &mut membership.serving]
-        {
-            servers.remove(peer);
-        }
-        self.outbox.set_connected(Destination::Peer(peer), false);
-        self.update_reachability(peer);
+    pub(crate) fn disconnect_peer(&mut self, peer: ServerId, outbox: &mut Outbox) {
+        self.connected.remove(peer);
+        self.verified.remove(peer);
+        self.serving.remove(peer);
+        outbox.set_connected(Destination::Peer(peer), false);
     }
 
     #[inline]
-    pub(crate) fn record_peer_frame(&mut self, peer: ServerId) -> Result<(), ProtocolError> {
-        if !self.membership.connected.contains(peer) {
+    pub(crate) fn record_frame(
+        &mut self,
+        peer: ServerId,
+        now: MonotonicTime,
+    ) -> Result<(), ProtocolError> {
+        if !self.connected.contains(peer) {
             return Err(ProtocolError::Invalid("a frame came from a peer that is not connected"));
         }
-        self.membership.peers[peer.to_index()].last_frame_time = self.now.monotonic;
-        if !self.membership.reachable.contains(peer) {
-            self.update_reachability(peer);
+        self.peers[peer.to_index()].last_frame_time = now;
+        Ok(())
+    }
+
+    /// Recomputes whether `peer` is reachable, and returns whether that has changed.
+    pub(crate) fn update_reachability(&mut self, peer: ServerId, now: MonotonicTime) -> bool {
+        let was_reachable = self.is_reachable(peer);
+        let is_reachable = self.is_serving()
+            && self.serving.contains(peer)
+            && now - self.get_last_frame_time(peer) < self.peer_timeout;
+        if is_reachable {
+            self.reachable.insert(peer);
+        } else {
+            self.reachable.remove(peer);
+        }
+        is_reachable != was_reachable
+    }
+
+    fn get_own_version(&self, outbox: &Outbox) -> Option<LogVersion> {
+        self.incarnations
+            .get_own_version(outbox.get_durable_position(), outbox.get_last_transaction_end())
+    }
+
+    fn send_heartbeats(&self, peers: ServerSet, outbox: &mut Outbox) {
+        let own_version = self.get_own_version(outbox);
+        for peer in peers.iter() {
+            let logged_version = self.incarnations.get_peer_version(peer);
+            let heartbeat = Heartbeat {
+                last_seen_version: self.peers[peer.to_index()].version.or(logged_version),
+                version: own_version.filter(|_| self.is_serving() && self.verified.contains(peer)),
+                is_serving: self.is_serving(),
+                usage: self.get_usage(self.server),
+            };
+            outbox.send_to_peers(peer, &PeerMessage::Heartbeat(heartbeat), SendPolicy::Immediate);
+        }
+    }
+
+    /// Updates the usage and sends heartbeats, once per `heartbeat_interval`. Returns whether it
+    /// did. `request_count` is the total since the start.
+    pub(crate) fn send_due_heartbeats(
+        &mut self,
+        request_count: u64,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if now < self.next_heartbeat {
+            return false;
+        }
+        self.next_heartbeat = now + self.heartbeat_interval;
+        let (sample_time, sample_count) = self.rate_sample;
+        if now - sample_time >= SAMPLE_INTERVAL {
+            self.get_own_usage().request_rate =
+                ((request_count - sample_count) as f64 / (now - sample_time).as_secs_f64()) as u64;
+            self.rate_sample = (now, request_count);
+        }
+        let is_slow = outbox.get_durable_position() < outbox.get_end_position()
+            && outbox.get_log_latency() >= SLOW_LOG_LATENCY;
+        self.slow_sample_count = if is_slow { self.slow_sample_count.saturating_add(1) } else { 0 };
+        self.get_own_usage().is_slow = self.slow_sample_count >= SLOW_SAMPLE_COUNT;
+        self.send_heartbeats(self.connected, outbox);
+        true
+    }
+
+    /// Fails if `heartbeat` proves that this server's disk is old.
+    pub(crate) fn handle_heartbeat(
+        &mut self,
+        peer: ServerId,
+        heartbeat: &Heartbeat,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) -> Result<(), FatalError> {
+        if let Some(version) = heartbeat.last_seen_version
+            && let Err(error) = self.incarnations.check_version(peer, version)
+        {
+            // A starting peer may itself be on a wrong disk, and must not stop every serving one.
+            // If it passes its own check, it sends the version again before any transaction.
+            if self.is_serving() && !heartbeat.is_serving {
+                record_mark("evidence_of_starting_peer_deferred");
+                return Ok(());
+            }
+            record_mark("old_disk_refused");
+            return Err(error);
+        }
+        self.peers[peer.to_index()].usage = heartbeat.usage;
+        if let Some(version) = heartbeat.version {
+            self.record_peer_version(peer, version, now, outbox);
+        }
+        if !self.verified.contains(peer) {
+            self.verified.insert(peer);
+            self.send_heartbeats(peer.into(), outbox);
+        }
+        if heartbeat.is_serving {
+            self.serving.insert(peer);
         }
         Ok(())
     }
 
-    fn update_reachability(&mut self, peer: ServerId) {
-        let silence = self.now.monotonic - self.membership.peers[peer.to_index()].last_frame_time;
-        let is_reachable = self.is_serving()
-            && self.membership.serving.contains(peer)
-            && silence < self.settings.peer_timeout;
-        if is_reachable == self.membership.reachable.contains(peer) {
-            return;
-        }
-        if is_reachable {
-            self.membership.reachable.insert(peer);
-            self.engine.handle_peer_up(peer, &mut self.outbox);
-        } else {
-            self.membership.reachable.remove(peer);
-            self.engine.handle_peer_down(peer, &mut self.outbox);
-            self.tasks.wake_callers(peer);
-        }
-        self.run_ready_work();
-    }
-
-    fn send_heartbeats(&mut self, peers: ServerSet) {
-        let own_mark = self.incarnations.get_own_mark(self.outbox.get_durable_position());
-        for peer in peers.iter() {
-            let heartbeat = Heartbeat {
-                remembered: self.membership.peers[peer.to_index()]
-                    .mark
-                    .or(self.incarnations.get_peer_mark(peer)),
-                mark: own_mark
-                    .filter(|_| self.is_serving() && self.membership.verified.contains(peer)),
-                is_serving: self.is_serving(),
-                usage: self.membership.get_usage(self.id),
-            };
-            self.outbox.send_to_peers(peer, &PeerMessage::Heartbeat(heartbeat), Release::Now);
-        }
-    }
-
-    pub(crate) fn handle_heartbeat(&mut self, peer: ServerId, heartbeat: &Heartbeat) {
-        if let Some(Err(error)) =
-            heartbeat.remembered.map(|mark| self.incarnations.check_mark(peer, mark))
-        {
-            // A starting peer may itself be on a wrong disk, and must not stop every serving one.
-            // If it passes its own check, it repeats the evidence before it sends any work.
-            if self.is_serving() && !heartbeat.is_serving {
-                return record_mark("evidence_of_starting_peer_deferred");
-            }
-            record_mark("old_disk_refused");
-            self.fatal_error = Some(error);
-            self.membership.reachable = ServerSet::EMPTY;
-            return;
-        }
-        self.membership.peers[peer.to_index()].usage = heartbeat.usage;
-        if let Some(mark) = heartbeat.mark {
-            self.remember_mark(peer, mark);
-        }
-        if !self.membership.verified.contains(peer) {
-            self.membership.verified.insert(peer);
-            self.send_heartbeats(peer.into());
-        }
-        if heartbeat.is_serving {
-            self.membership.serving.insert(peer);
-        }
-        self.start_serving_when_ready();
-        self.update_reachability(peer);
-    }
-
-    fn remember_mark(&mut self, peer: ServerId, mark: LogVersion) {
-        let (state, logged) =
-            (&mut self.membership.peers[peer.to_index()], self.incarnations.get_peer_mark(peer));
-        state.mark = Some(mark);
-        let is_new_incarnation = logged.is_none_or(|logged| logged.incarnation != mark.incarnation);
+    /// Logs a new incarnation at once, and a new position at most once per `SAMPLE_INTERVAL`.
+    fn record_peer_version(
+        &mut self,
+        peer: ServerId,
+        version: LogVersion,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        let logged = self.incarnations.get_peer_version(peer);
+        let state = &mut self.peers[peer.to_index()];
+        state.version = Some(version);
+        let is_new_incarnation =
+            logged.is_none_or(|logged| logged.incarnation != version.incarnation);
         if is_new_incarnation
-            || (logged != Some(mark) && self.now.monotonic - state.mark_log_time >= SAMPLE_INTERVAL)
+            || (logged != Some(version) && now - state.version_log_time >= SAMPLE_INTERVAL)
         {
-            state.mark_log_time = self.now.monotonic;
-            self.log_record(LogRecord::PeerSeen { peer, mark });
+            state.version_log_time = now;
+            self.log_peer_version(peer, version, outbox);
         }
     }
 
-    pub(crate) fn begin_start_check(&mut self) {
+    fn log_peer_version(&mut self, peer: ServerId, version: LogVersion, outbox: &mut Outbox) {
+        self.incarnations.set_peer_version(peer, version);
+        outbox.append_record(&LogRecord::PeerSeen { peer, mark: version });
+    }
+
+    /// Makes `version` the `last_seen_version` for `peer`. Returns false if `peer` is connected.
+    pub(crate) fn fence_peer(
+        &mut self,
+        peer: ServerId,
+        version: LogVersion,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if peer == self.server || self.is_connected(peer) {
+            return false;
+        }
+        if let Some(state) = self.peers.get_mut(peer.to_index()) {
+            state.version = None;
+        }
+        self.log_peer_version(peer, version, outbox);
+        true
+    }
+
+    /// Logs the start of `incarnation`, and begins to wait for the peers' heartbeats.
+    pub(crate) fn start_incarnation(
+        &mut self,
+        incarnation: u64,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        self.incarnations.begin_incarnation(incarnation, outbox.get_end_position());
+        outbox.append_record(&LogRecord::Started { incarnation });
+        outbox.mark_transaction_end();
+        outbox.request_flush();
         self.raise_server_count(self.incarnations.get_seen_server_count());
-        self.membership.start_deadline = self.now.monotonic + self.settings.start_timeout;
-        self.membership.rate_sample.0 = self.now.monotonic;
+        self.start_deadline = now + self.start_timeout;
+        self.rate_sample.0 = now;
     }
 
-    pub(crate) fn start_serving_when_ready(&mut self) {
-        if self.is_serving() || self.fatal_error.is_some() {
-            return;
+    /// Starts serving once the `Started` record is durable and every peer is verified, absent or
+    /// timed out. Returns whether this call started it.
+    pub(crate) fn try_start_serving(&mut self, now: MonotonicTime, outbox: &mut Outbox) -> bool {
+        if self.is_serving() {
+            return false;
         }
-        let membership = &mut self.membership;
-        if self.now.monotonic >= membership.start_deadline
-            || (membership.verified | membership.absent | self.id.into())
-                .contains_all(membership.all_servers)
+        if now >= self.start_deadline
+            || (self.verified | self.absent | self.server.into()).contains_all(self.all_servers)
         {
-            membership.start_deadline = MonotonicTime::NEVER;
+            self.start_deadline = MonotonicTime::NEVER;
         }
-        if membership.start_deadline != MonotonicTime::NEVER
-            || self.incarnations.get_own_mark(self.outbox.get_durable_position()).is_none()
-        {
-            return;
+        if self.start_deadline != MonotonicTime::NEVER || self.get_own_version(outbox).is_none() {
+            return false;
         }
-        membership.reachable.insert(self.id);
-        self.send_heartbeats(self.membership.connected);
-        for peer in self.membership.serving.iter() {
-            self.update_reachability(peer);
-        }
+        self.reachable.insert(self.server);
+        self.send_heartbeats(self.connected, outbox);
+        true
     }
 
-    fn sample_log_latency(&mut self) {
-        let is_slow = self.outbox.get_durable_position() < self.outbox.get_end_position()
-            && self.outbox.get_log_latency() >= SLOW_LOG_LATENCY;
-        let count = &mut self.membership.slow_sample_count;
-        *count = if is_slow { count.saturating_add(1) } else { 0 };
-        self.membership.peers[self.id.to_index()].usage.is_slow = *count >= SLOW_SAMPLE_COUNT;
-    }
-
-    /// Sends heartbeats when they are due, and finds silent peers.
-    pub(crate) fn check_peers(&mut self) {
-        self.start_serving_when_ready();
-        let now = self.now.monotonic;
-        if now < self.membership.next_heartbeat {
-            return;
-        }
-        self.membership.next_heartbeat = now + self.settings.heartbeat_interval;
-        let (sample_time, sample_count) = self.membership.rate_sample;
-        if now - sample_time >= SAMPLE_INTERVAL {
-            let count = self.counters.change_count + self.counters.query_count;
-            self.membership.peers[self.id.to_index()].usage.request_rate =
-                ((count - sample_count) as f64 / (now - sample_time).as_secs_f64()) as u64;
-            self.membership.rate_sample = (now, count);
-        }
-        self.sample_log_latency();
-        self.send_heartbeats(self.membership.connected);
-        for peer in self.membership.serving.iter() {
-            self.update_reachability(peer);
-        }
+    pub(crate) fn stop_serving(&mut self) {
+        self.reachable = ServerSet::EMPTY;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, ServerState, Settings};
+    use crate::Settings;
 
     #[test]
     fn start_waits_for_every_peer_that_is_not_absent() {
         let is_waiting = |absent: &[u8], connected: &[u8]| {
             let config =
                 Config { server: ServerId(0), server_count: 3, settings: Settings::default() };
-            let mut server = Server::new(config, ServerState::create_empty());
-            server.begin_start_check();
-            server.set_absent_peers(absent.iter().copied().map(ServerId).collect());
-            connected.iter().for_each(|&peer| server.connect_peer(ServerId(peer)));
-            server.start_serving_when_ready();
-            server.membership.start_deadline != MonotonicTime::NEVER
+            let now = MonotonicTime::default();
+            let mut outbox = Outbox::new(config.server, Default::default(), &config.settings);
+            let mut membership = Membership::new(&config, Incarnations::default());
+            membership.start_incarnation(1, now, &mut outbox);
+            let position = outbox.take_log_batch(&mut Vec::new());
+            outbox.set_durable_position(position);
+            membership.set_absent_peers(absent.iter().copied().map(ServerId).collect());
+            for &peer in connected {
+                membership.connect_peer(ServerId(peer), &mut outbox);
+            }
+            !membership.try_start_serving(now, &mut outbox)
         };
         assert!(!is_waiting(&[1, 2], &[]));
         assert!(is_waiting(&[1], &[]));

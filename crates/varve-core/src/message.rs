@@ -79,7 +79,7 @@ pub enum PeerMessage {
         /// `position` is `None` because the directory does not exist, and so never will.
         is_removed: bool,
     },
-    /// The sender has started its checkpoint for this consistent cut.
+    /// The sender has started its checkpoint for the cluster snapshot `id`.
     SnapshotMarker {
         id: u64,
     },

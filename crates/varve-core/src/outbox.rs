@@ -11,7 +11,7 @@ use serde::Serialize;
 use varve_proto::codec::append_encoded;
 use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{LogPosition, MonotonicTime, ServerId, ServerMessage, ServerSet};
-use varve_txn::{Effects, EngineMessage, EngineRecord, Release};
+use varve_txn::{Effects, EngineMessage, EngineRecord, SendPolicy};
 
 use crate::{LogRecord, PeerMessage, Settings, TransactionRecord};
 
@@ -114,6 +114,8 @@ pub(crate) struct Outbox {
     durable: LogPosition,
     /// Something waits for the log to be durable through this position.
     awaited: LogPosition,
+    /// The end of the last transaction record or `Started` record.
+    last_transaction_end: LogPosition,
     now: MonotonicTime,
     lazy_flush_delay: Duration,
     batch_start_time: MonotonicTime,
@@ -146,6 +148,7 @@ impl Outbox {
             taken: position,
             durable: position,
             awaited: position,
+            last_transaction_end: position,
             now: MonotonicTime::default(),
             lazy_flush_delay: settings.lazy_flush_delay,
             batch_start_time: MonotonicTime::default(),
@@ -172,6 +175,15 @@ impl Outbox {
         self.durable
     }
 
+    pub(crate) fn get_last_transaction_end(&self) -> LogPosition {
+        self.last_transaction_end
+    }
+
+    #[inline]
+    pub(crate) fn mark_transaction_end(&mut self) {
+        self.last_transaction_end = self.get_end_position();
+    }
+
     /// Advances past replayed records, which are durable.
     pub(crate) fn skip_replayed(&mut self, byte_count: usize) {
         self.taken.0 += byte_count as u64;
@@ -188,6 +200,10 @@ impl Outbox {
         self.batch.extend_from_slice(bytes);
     }
 
+    pub(crate) fn append_received_transaction(&mut self, record: &TransactionRecord) {
+        record.append_tagged(&mut self.batch);
+    }
+
     /// Appends this coordinator's record, and ships it to the other participants once it is
     /// durable. A record in any participant's log thus proves that the coordinator has it.
     #[inline]
@@ -199,7 +215,7 @@ impl Outbox {
             self.hold_message(
                 Recipients::Voters(record.header.get_voters()),
                 self.batch.len() - start,
-                Release::Durable,
+                SendPolicy::AfterSync,
             );
         }
     }
@@ -210,26 +226,31 @@ impl Outbox {
     }
 
     #[inline]
-    fn hold_message(&mut self, recipients: Recipients, byte_count: usize, release: Release) {
+    fn hold_message(&mut self, recipients: Recipients, byte_count: usize, policy: SendPolicy) {
         self.held.push_back(HeldMessage {
             position: self.get_end_position(),
             recipients,
             byte_count,
         });
-        if release == Release::Durable {
+        if policy == SendPolicy::AfterSync {
             self.request_flush();
         }
     }
 
     #[inline]
-    fn send_message(&mut self, recipients: Recipients, message: &impl Serialize, release: Release) {
+    fn send_message(
+        &mut self,
+        recipients: Recipients,
+        message: &impl Serialize,
+        policy: SendPolicy,
+    ) {
         let start = self.held_bytes.len();
         append_encoded(message, &mut self.held_bytes);
-        if release == Release::Now || self.durable == self.get_end_position() {
+        if policy == SendPolicy::Immediate || self.durable == self.get_end_position() {
             self.queues.push_bytes(recipients, &self.held_bytes[start..]);
             self.held_bytes.truncate(start);
         } else {
-            self.hold_message(recipients, self.held_bytes.len() - start, release);
+            self.hold_message(recipients, self.held_bytes.len() - start, policy);
         }
     }
 
@@ -238,9 +259,9 @@ impl Outbox {
         &mut self,
         peers: impl Into<ServerSet>,
         message: &PeerMessage,
-        release: Release,
+        policy: SendPolicy,
     ) {
-        self.send_message(Recipients::Peers(peers.into()), message, release);
+        self.send_message(Recipients::Peers(peers.into()), message, policy);
     }
 
     #[inline]
@@ -248,9 +269,9 @@ impl Outbox {
         &mut self,
         connection: ConnectionId,
         message: &ServerMessage,
-        release: Release,
+        policy: SendPolicy,
     ) {
-        self.send_message(Recipients::Client(connection), message, release);
+        self.send_message(Recipients::Client(connection), message, policy);
     }
 
     pub(crate) fn send_encoded_to_client(&mut self, connection: ConnectionId, bytes: &[u8]) {
@@ -259,8 +280,8 @@ impl Outbox {
 
     /// Returns when a message may leave that depends on the log through `position`.
     #[inline]
-    pub(crate) fn get_release(&self, position: LogPosition) -> Release {
-        if position <= self.durable { Release::Now } else { Release::Durable }
+    pub(crate) fn get_send_policy(&self, position: LogPosition) -> SendPolicy {
+        if position <= self.durable { SendPolicy::Immediate } else { SendPolicy::AfterSync }
     }
 
     pub(crate) fn set_durable_position(&mut self, position: LogPosition) {
@@ -311,9 +332,11 @@ impl Outbox {
                 self.queues.peers[peer.to_index()] = is_connected.then(Queue::default)
             }
             Destination::Client(connection) if is_connected => {
-                drop(self.queues.clients.insert(connection, Queue::default()))
+                self.queues.clients.insert(connection, Queue::default());
             }
-            Destination::Client(connection) => drop(self.queues.clients.remove(&connection)),
+            Destination::Client(connection) => {
+                self.queues.clients.remove(&connection);
+            }
         }
     }
 
@@ -358,8 +381,8 @@ impl Effects for Outbox {
         &mut self,
         servers: ServerSet,
         message: EngineMessage,
-        release: Release,
+        policy: SendPolicy,
     ) {
-        self.send_to_peers(servers, &PeerMessage::Engine(message), release);
+        self.send_to_peers(servers, &PeerMessage::Engine(message), policy);
     }
 }

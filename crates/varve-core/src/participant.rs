@@ -3,15 +3,20 @@
 use varve_namespace::{Action, PreconditionFailure, StoreKey, ValidationContext};
 use varve_proto::{Errno, MonotonicTime, ServerId};
 use varve_txn::coverage::record_mark;
-use varve_txn::{Conflict, LockMode, LockSet, Release};
+use varve_txn::{Conflict, LockMode, LockSet, SendPolicy};
 
+use crate::checkpoint::Checkpointer;
+use crate::context::Context;
 use crate::message::AbortReason;
 use crate::task::Task;
-use crate::{PeerMessage, ProtocolError, Server, TransactionRecord};
+use crate::{PeerMessage, ProtocolError, TransactionRecord};
 
-/// Above the steps of any operation.
+/// Above the step count of every operation.
 const MAX_STEP_COUNT: usize = 32;
+/// Prepares are refused when the changes that await a checkpoint reach this multiple of the limit.
+const OVERLOAD_BACKLOG_FACTOR: u64 = 4;
 
+/// A received transaction record on which this server has not voted.
 pub(crate) struct PrepareTask {
     record: TransactionRecord,
     arrival_time: MonotonicTime,
@@ -21,143 +26,149 @@ pub(crate) struct PrepareTask {
 enum PrepareError {
     Lock(Conflict, MonotonicTime),
     Load(StoreKey),
-    Refusal(AbortReason),
+    Abort(AbortReason),
 }
 
-impl Server {
-    /// `bytes` is the encoding of `record`, as a log record.
+impl PrepareTask {
+    /// Fails if `record` is not one that `peer` could have planned for this server.
     #[inline]
-    pub(crate) fn receive_prepare(
-        &mut self,
+    pub(crate) fn new(
+        context: &Context,
         peer: ServerId,
         record: TransactionRecord,
-        bytes: &[u8],
-    ) -> Result<(), ProtocolError> {
+    ) -> Result<Self, ProtocolError> {
         let header = record.header;
         if header.id.coordinator != peer
-            || !header.get_voters().contains(self.id)
+            || !header.get_voters().contains(context.id)
             || !header.participants.contains(peer)
         {
-            return Err(ProtocolError::Invalid(
-                "a transaction record does not name its sender and its receiver",
-            ));
+            let participants = header.participants;
+            return Err(ProtocolError::MisroutedRecord { id: header.id, peer, participants });
         }
-        if record.steps.len() > MAX_STEP_COUNT
-            || record.iterate_steps(self.id).any(|(_, step)| step.action.is_local())
+        if record.steps.len() > MAX_STEP_COUNT {
+            return Err(ProtocolError::LimitExceeded {
+                name: "the step count of a transaction",
+                value: record.steps.len(),
+                limit: MAX_STEP_COUNT,
+            });
+        }
+        if let Some((step_index, _)) =
+            record.iterate_steps(context.id).find(|(_, step)| step.action.is_local())
         {
-            return Err(ProtocolError::Invalid("a transaction record has steps of no operation"));
+            return Err(ProtocolError::CoordinatorOnlyStep { id: header.id, step_index });
         }
-        self.attempt_prepare(PrepareTask { record, arrival_time: self.now.monotonic }, Some(bytes));
-        Ok(())
+        Ok(Self { record, arrival_time: context.now.monotonic })
     }
 
-    pub(crate) fn resume_prepare(&mut self, task: PrepareTask) {
-        self.attempt_prepare(task, None);
-    }
-
+    /// Votes, or suspends the task. `encoded_record` is the record in its log encoding.
     #[inline]
-    fn attempt_prepare(&mut self, task: PrepareTask, bytes: Option<&[u8]>) {
-        let id = task.record.header.id;
-        if !self.engine.is_vote_open(id) {
+    pub(crate) fn attempt_prepare(
+        self,
+        context: &mut Context,
+        checkpointer: &Checkpointer,
+        encoded_record: Option<&[u8]>,
+    ) {
+        let id = self.record.header.id;
+        if !context.database.engine.is_vote_open(id) {
             return record_mark("late_prepare_ignored");
         }
-        let locks = task.record.collect_locks(self.id);
-        match self.check_record(&task, &locks) {
+        let locks = self.record.collect_locks(context.id);
+        match self.check_record(context, checkpointer, &locks) {
             Ok(()) => {
-                match bytes {
-                    Some(bytes) => self.outbox.append_encoded_record(bytes),
-                    None => self
-                        .outbox
-                        .append_record(&crate::LogRecord::Transaction(task.record.clone())),
+                match encoded_record {
+                    Some(bytes) => context.outbox.append_encoded_record(bytes),
+                    None => context.outbox.append_received_transaction(&self.record),
                 }
-                self.counters.prepare_count += 1;
-                self.hold_prepared(task.record, locks, None);
+                context.counters.prepare_count += 1;
+                context.database.add_prepared(self.record, locks, None, &mut context.outbox);
             }
             Err(PrepareError::Lock(conflict, deadline)) => {
-                self.wait_for_lock(Task::Prepare(Box::new(task)), &conflict, deadline)
+                context.wait_for_lock(Task::Prepare(Box::new(self)), &conflict, deadline)
             }
-            Err(PrepareError::Load(key)) => self.wait_for_load(Task::Prepare(Box::new(task)), key),
-            Err(PrepareError::Refusal(cause)) => {
-                self.engine.log_refusal(id, &mut self.outbox);
-                self.outbox.send_to_peers(
-                    id.coordinator,
-                    &PeerMessage::Refusal { sequence: id.sequence, cause },
-                    Release::Durable,
-                );
+            Err(PrepareError::Load(key)) => {
+                context.wait_for_load(Task::Prepare(Box::new(self)), key)
+            }
+            Err(PrepareError::Abort(cause)) => {
+                context.database.engine.log_refusal(id, &mut context.outbox);
+                let vote = PeerMessage::Refusal { sequence: id.sequence, cause };
+                context.outbox.send_to_peers(id.coordinator, &vote, SendPolicy::AfterSync);
             }
         }
     }
 
     #[inline]
-    fn check_record(&mut self, task: &PrepareTask, locks: &LockSet) -> Result<(), PrepareError> {
-        // A coordinator that went down while its record waited cannot release the locks.
-        let coordinator = task.record.header.id.coordinator;
-        if !self.membership.reachable.contains(coordinator) {
+    fn check_record(
+        &self,
+        context: &mut Context,
+        checkpointer: &Checkpointer,
+        locks: &LockSet,
+    ) -> Result<(), PrepareError> {
+        // An unreachable coordinator sends no outcome, so the keys would stay locked until recovery.
+        if !context.membership.is_reachable(self.record.header.id.coordinator) {
             record_mark("refused_for_dead_coordinator");
-            return Err(PrepareError::Refusal(AbortReason::Busy { server: self.id }));
+            return Err(PrepareError::Abort(AbortReason::Busy { server: context.id }));
         }
-        if let Some(conflict) = self.locks.find_conflict(locks, self.now.monotonic) {
-            let deadline = self.get_lock_deadline(task, &conflict);
-            let Some(server) = self.find_blocking_server(&conflict, deadline) else {
+        if let Some(conflict) = context.database.locks.find_conflict(locks, context.now.monotonic) {
+            let deadline = self.get_lock_deadline(context, &conflict);
+            let Some(server) = context.find_blocking_server(&conflict, deadline) else {
                 return Err(PrepareError::Lock(conflict, deadline));
             };
             record_mark("refused_for_lock");
-            return Err(PrepareError::Refusal(AbortReason::Busy { server }));
+            return Err(PrepareError::Abort(AbortReason::Busy { server }));
         }
-        if self.is_checkpoint_behind(4) {
+        if checkpointer.is_behind(context, OVERLOAD_BACKLOG_FACTOR) {
             record_mark("refused_for_overload");
-            return Err(PrepareError::Refusal(AbortReason::Busy { server: self.id }));
+            return Err(PrepareError::Abort(AbortReason::Busy { server: context.id }));
         }
-        let context = ValidationContext {
-            caller: &task.record.caller,
-            is_full: self.membership.is_full(self.id),
-        };
-        for (step_index, step) in task.record.iterate_steps(self.id) {
-            if let Some(failure) =
-                self.namespace.validate_step(step, context).map_err(PrepareError::Load)?
-            {
-                return Err(PrepareError::Refusal(AbortReason::PreconditionFailure {
-                    step_index,
-                    failure,
-                }));
-            }
-        }
-        // Replay applies what is prepared, so a record that cannot be applied would stop every start.
-        if let Some(step_index) = find_interfering_step(&task.record, self.id) {
-            let failure = PreconditionFailure::Errno(Errno::EIO);
-            return Err(PrepareError::Refusal(AbortReason::PreconditionFailure {
-                step_index,
-                failure,
-            }));
-        }
-        if self
-            .leases
-            .revoke_for_record(&task.record, self.id, self.now.monotonic, &mut self.outbox)
-            .is_some()
-        {
+        self.validate_steps(context)?;
+        if context.revoke_leases(&self.record).is_some() {
             record_mark("refused_for_revocation");
-            return Err(PrepareError::Refusal(AbortReason::Revoking));
+            return Err(PrepareError::Abort(AbortReason::Revoking));
         }
         Ok(())
     }
 
-    /// Wait-die. The transaction holds locks on other servers, so only the older of two may wait
-    /// long. The younger still waits briefly: most often the holder is already committed, and its
-    /// outcome is on the way.
-    fn get_lock_deadline(&self, task: &PrepareTask, conflict: &Conflict) -> MonotonicTime {
-        let is_directory_closed =
-            conflict.held_mode == LockMode::Shared || conflict.reserved_until.is_some();
-        let timeout = if is_directory_closed && has_two_entries_in_one_directory(&task.record) {
-            // Whoever closed this stripe waits for the other one, which this transaction holds.
-            return task.arrival_time;
-        } else if is_directory_closed
-            || self.locks.is_older_than_holders(conflict.key, task.record.get_priority())
-        {
-            self.settings.prepare_timeout
-        } else {
-            self.get_drain_timeout() / 4
+    #[inline]
+    fn validate_steps(&self, context: &mut Context) -> Result<(), PrepareError> {
+        let create_error = |step_index, failure| {
+            PrepareError::Abort(AbortReason::PreconditionFailure { step_index, failure })
         };
-        task.arrival_time + timeout
+        let validation = ValidationContext {
+            caller: &self.record.caller,
+            is_full: context.membership.is_full(context.id),
+        };
+        let namespace = &mut context.database.namespace;
+        for (step_index, step) in self.record.iterate_steps(context.id) {
+            let failure = namespace.validate_step(step, validation).map_err(PrepareError::Load)?;
+            if let Some(failure) = failure {
+                return Err(create_error(step_index, failure));
+            }
+        }
+        // Each step was validated alone, but a commit applies them in sequence.
+        match find_interfering_step(&self.record, context.id) {
+            Some(index) => Err(create_error(index, PreconditionFailure::Errno(Errno::EIO))),
+            None => Ok(()),
+        }
+    }
+
+    /// Applies wait-die: the transaction holds locks on other servers, so it waits long only if it
+    /// is older than the holders. A younger one waits briefly, because the holder's outcome is
+    /// usually in transit.
+    fn get_lock_deadline(&self, context: &Context, conflict: &Conflict) -> MonotonicTime {
+        let is_frozen_or_reserved =
+            conflict.held_mode == LockMode::Shared || conflict.reserved_until.is_some();
+        if is_frozen_or_reserved && has_two_entries_in_one_directory(&self.record) {
+            // The task that blocks this stripe waits for the other one, which this transaction holds.
+            return self.arrival_time;
+        }
+        let priority = self.record.get_priority();
+        if is_frozen_or_reserved
+            || context.database.locks.is_older_than_holders(conflict.key, priority)
+        {
+            self.arrival_time + context.settings.prepare_timeout
+        } else {
+            self.arrival_time + context.get_drain_timeout() / 4
+        }
     }
 }
 

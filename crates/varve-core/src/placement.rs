@@ -73,12 +73,12 @@ impl Placer<'_> {
 impl Placement for Placer<'_> {
     #[inline]
     fn get_all_servers(&self) -> ServerSet {
-        self.membership.all_servers
+        self.membership.get_all_servers()
     }
 
     fn get_closed_servers(&self) -> ServerSet {
         let is_closed = |&server: &ServerId| self.membership.get_usage(server).is_closed;
-        self.membership.all_servers.iter().filter(is_closed).collect()
+        self.membership.get_all_servers().iter().filter(is_closed).collect()
     }
 
     fn choose_servers(
@@ -86,8 +86,8 @@ impl Placement for Placer<'_> {
         stripe_count: i16,
         parent: &DirectoryHandle,
     ) -> Result<ServerSet, PlanError> {
-        let open_servers = self.membership.all_servers - self.get_closed_servers();
-        let reachable = self.membership.reachable & open_servers;
+        let open_servers = self.membership.get_all_servers() - self.get_closed_servers();
+        let reachable = self.membership.get_reachable() & open_servers;
         let mut candidates: ServerSet =
             reachable.iter().filter(|&server| !self.membership.is_full(server)).collect();
         candidates = self.exclude_slow_servers(candidates, stripe_count);

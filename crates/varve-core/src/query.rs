@@ -6,19 +6,61 @@ use varve_proto::{
     QueryOutput, Refusal, ServerId, ServerMessage,
 };
 use varve_txn::coverage::record_mark;
-use varve_txn::{LockMode, LockSet, Release, WaiterId};
+use varve_txn::{LockMode, LockSet, SendPolicy, WaiterId};
 
+use crate::context::Context;
+use crate::directory_read::DirectoryReads;
 use crate::latency::RequestTimer;
+use crate::listing::Listings;
 use crate::message::ReadFailure;
+use crate::stripe_read::StripeReads;
 use crate::task::Task;
 use crate::watch::Watch;
-use crate::{ConnectionId, PeerMessage, Server};
+use crate::{ConnectionId, PeerMessage};
 
-/// Who asked. A peer asks only for attributes.
+/// The sender of a query. A peer sends only `Query::GetAttributes`.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Origin {
     Client { connection: ConnectionId, tag: u64, timer: RequestTimer },
     Peer { server: ServerId, tag: u64 },
+}
+
+impl Origin {
+    #[inline]
+    pub(crate) fn send_response(
+        self,
+        context: &mut Context,
+
+        result: Result<QueryOutput, ReadFailure>,
+        policy: SendPolicy,
+    ) {
+        match self {
+            Self::Client { connection, tag, timer } => {
+                context.record_reply(timer, 1, policy);
+                let message = match result {
+                    Ok(output) => ServerMessage::Answered { tag, result: Ok(output) },
+                    Err(ReadFailure::Errno(errno)) => {
+                        ServerMessage::Answered { tag, result: Err(errno) }
+                    }
+                    Err(ReadFailure::Unavailable(server)) => {
+                        ServerMessage::Refused { tag, refusal: Refusal::Unavailable { server } }
+                    }
+                };
+                context.outbox.send_to_client(connection, &message, policy);
+            }
+            Self::Peer { server, tag } => {
+                let result = result.map(|output| match output {
+                    QueryOutput::Attributes(attributes) => attributes,
+                    _ => unreachable!("a peer asks only for attributes"),
+                });
+                context.outbox.send_to_peers(
+                    server,
+                    &PeerMessage::AttributesResponse { tag, result },
+                    policy,
+                );
+            }
+        }
+    }
 }
 
 pub(crate) struct QueryTask {
@@ -36,13 +78,13 @@ pub(crate) struct RemoteStat {
     watch: Watch,
 }
 
-/// What a query comes to, provided that the keys it read are not locked.
-enum Progress {
+/// The result of `evaluate_query`. It is valid only if the keys that were read are unlocked.
+enum QueryStep {
     Done(QueryOutput),
     /// The entry's inode must be read at its home.
-    Fetch(Node),
+    FetchAttributes(Node),
     /// The stripes must be read at one instant.
-    Gather(DirectoryHandle),
+    ReadDirectory(DirectoryHandle),
     /// A store thread sends the answer.
     Delegated,
 }
@@ -61,109 +103,134 @@ fn convert_inode_errno(errno: Errno) -> Errno {
     if errno == Errno::ENOENT { Errno::EIO } else { errno }
 }
 
-impl Server {
-    #[inline]
-    pub(crate) fn start_query(&mut self, origin: Origin, caller: Credentials, query: Query) {
-        self.run_query(QueryTask {
-            origin,
-            caller,
-            query,
-            deadline: self.now.monotonic + self.settings.request_timeout,
-        });
-    }
+/// The state of the queries that take more than one step.
+#[derive(Default)]
+pub(crate) struct Reads {
+    pub(crate) directories: DirectoryReads,
+    pub(crate) stripes: StripeReads,
+    pub(crate) listings: Listings,
+}
 
-    pub(crate) fn receive_attributes_request(&mut self, server: ServerId, tag: u64, node: Node) {
-        self.start_query(
-            Origin::Peer { server, tag },
-            Credentials::default(),
-            Query::GetAttributes { node },
+impl Reads {
+    #[inline]
+    pub(crate) fn start_query(
+        &mut self,
+        context: &mut Context,
+        origin: Origin,
+        caller: Credentials,
+        query: Query,
+    ) {
+        self.run_query(
+            context,
+            QueryTask {
+                origin,
+                caller,
+                query,
+                deadline: context.now.monotonic + context.settings.request_timeout,
+            },
         );
     }
 
-    pub(crate) fn run_query(&mut self, task: QueryTask) {
+    pub(crate) fn run_query(&mut self, context: &mut Context, task: QueryTask) {
         let mut locks = LockSet::default();
-        let progress = self.evaluate_query(&task, &mut locks);
-        if let Some(conflict) = self.locks.find_conflict(&locks, self.now.monotonic) {
+        let step = self.evaluate_query(context, &task, &mut locks);
+        if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)
+        {
             let deadline = task.deadline;
-            return match self.find_blocking_server(&conflict, deadline) {
-                Some(server) => self.send_answer(
-                    task.origin,
+            return match context.find_blocking_server(&conflict, deadline) {
+                Some(server) => task.origin.send_response(
+                    context,
                     Err(ReadFailure::Unavailable(server)),
-                    Release::Now,
+                    SendPolicy::Immediate,
                 ),
-                None => self.wait_for_lock(Task::Query(Box::new(task)), &conflict, deadline),
+                None => context.wait_for_lock(Task::Query(Box::new(task)), &conflict, deadline),
             };
         }
-        let result = match progress {
-            Ok(Progress::Done(output)) => Ok(self.grant_lease(&task, output)),
-            Ok(Progress::Fetch(node)) => return self.start_remote_stat(task, node, locks),
-            Ok(Progress::Gather(directory)) => return self.read_directory(task, &directory),
-            Ok(Progress::Delegated) => return,
+        let result = match step {
+            Ok(QueryStep::Done(output)) => Ok(grant_lease(context, &task, output)),
+            Ok(QueryStep::FetchAttributes(node)) => {
+                return start_remote_stat(context, task, node, locks);
+            }
+            Ok(QueryStep::ReadDirectory(directory)) => {
+                return self.directories.read_directory(
+                    context,
+                    &mut self.listings,
+                    task,
+                    &directory,
+                );
+            }
+            Ok(QueryStep::Delegated) => return,
             Err(ReadError::Miss(key)) => {
-                return self.wait_for_load(Task::Query(Box::new(task)), key);
+                return context.wait_for_load(Task::Query(Box::new(task)), key);
             }
             Err(ReadError::Errno(errno)) => Err(ReadFailure::Errno(errno)),
         };
-        self.send_answer(task.origin, result, self.get_read_release(&locks));
-    }
-
-    /// Returns when the result of a read under `locks` may leave.
-    #[inline]
-    pub(crate) fn get_read_release(&self, locks: &LockSet) -> Release {
-        self.outbox.get_release(self.recent_writes.get_dependency(locks))
+        task.origin.send_response(context, result, context.get_read_policy(&locks));
     }
 
     /// Reads without regard to locks, and adds the keys that it read to `locks`.
     #[inline]
     fn evaluate_query(
         &mut self,
+        context: &mut Context,
         task: &QueryTask,
         locks: &mut LockSet,
-    ) -> Result<Progress, ReadError> {
+    ) -> Result<QueryStep, ReadError> {
         let caller = &task.caller;
         let mut add_read = |inode| locks.insert(get_inode_lock(inode), LockMode::Read);
         let output = match &task.query {
             Query::Lookup { parent, name, stats_file, .. } => {
                 *locks = get_lookup_locks(parent, name);
-                let (node, permissions) = self.namespace.find_entry(caller, parent, name)?;
+                let (node, permissions) =
+                    context.database.namespace.find_entry(caller, parent, name)?;
                 let node = node.ok_or(Errno::ENOENT)?;
                 if *stats_file && !node.is_directory() {
-                    return self.evaluate_stat(node, locks);
+                    return evaluate_stat(context, node, locks);
                 }
                 QueryOutput::Entry { node, lease: Some(permissions) }
             }
             Query::Stat { parent, name } => {
                 *locks = get_lookup_locks(parent, name);
-                let node =
-                    self.namespace.find_entry(caller, parent, name)?.0.ok_or(Errno::ENOENT)?;
-                return self.evaluate_stat(node, locks);
+                let node = context
+                    .database
+                    .namespace
+                    .find_entry(caller, parent, name)?
+                    .0
+                    .ok_or(Errno::ENOENT)?;
+                return evaluate_stat(context, node, locks);
             }
             Query::GetAttributes { node: Node::File(file) } => {
                 add_read(file.inode);
-                QueryOutput::Attributes(self.namespace.get_inode(*file)?.get_attributes(file.inode))
+                QueryOutput::Attributes(
+                    context.database.namespace.get_inode(*file)?.get_attributes(file.inode),
+                )
             }
             Query::GetAttributes { node: Node::Directory(directory) }
             | Query::OpenListing { directory } => {
                 add_read(directory.inode);
-                task.check_directory_access(&self.namespace.get_stripe(directory)?.permissions)?;
-                return Ok(Progress::Gather(*directory));
+                task.check_directory_access(
+                    &context.database.namespace.get_stripe(directory)?.permissions,
+                )?;
+                return Ok(QueryStep::ReadDirectory(*directory));
             }
             Query::GetPermissions { node } => {
                 add_read(node.get_inode());
-                QueryOutput::Permissions(self.namespace.get_permissions(node)?)
+                QueryOutput::Permissions(context.database.namespace.get_permissions(node)?)
             }
             Query::ReadLink { file } => {
                 add_read(file.inode);
-                let extension = self.namespace.get_inode(*file)?.extension.as_ref();
+                let extension = context.database.namespace.get_inode(*file)?.extension.as_ref();
                 let extension =
                     extension.filter(|_| file.kind == FileKind::Symlink).ok_or(Errno::EINVAL)?;
                 QueryOutput::Bytes(extension.symlink_target.clone())
             }
             Query::GetXattr { node, name } => {
                 add_read(node.get_inode());
-                let permissions = self.namespace.get_permissions(node)?;
+                let permissions = context.database.namespace.get_permissions(node)?;
                 QueryOutput::Bytes(
-                    self.namespace
+                    context
+                        .database
+                        .namespace
                         .get_xattrs(node)?
                         .get_value(caller, node, &permissions, name)?
                         .to_vec(),
@@ -171,142 +238,48 @@ impl Server {
             }
             Query::ListXattrs { node } => {
                 add_read(node.get_inode());
-                QueryOutput::Bytes(self.namespace.get_xattrs(node)?.list_names(caller))
+                QueryOutput::Bytes(context.database.namespace.get_xattrs(node)?.list_names(caller))
             }
             Query::ReadListing { listing, cursor } => {
-                self.start_page_read(task, listing, cursor)?;
-                return Ok(Progress::Delegated);
+                self.listings.start_page_read(context, task, listing, cursor)?;
+                return Ok(QueryStep::Delegated);
             }
             Query::GetFileState { inode, access } => {
                 add_read(*inode);
                 QueryOutput::FileState(
-                    self.namespace.get_file_state(caller, *inode, *access)?.into(),
+                    context.database.namespace.get_file_state(caller, *inode, *access)?.into(),
                 )
             }
             Query::RenewOpenLeases { holder, inodes, .. } => {
-                self.namespace.holds.renew_open_leases(*holder, inodes);
+                context.database.namespace.holds.renew_open_leases(*holder, inodes);
                 QueryOutput::Done
-            }
-            Query::GetActivity { .. } => {
-                QueryOutput::Activity(Box::new(self.activity.get_activity(self.now.monotonic)))
             }
             Query::LocateDirectory { inode } => {
                 add_read(*inode);
                 locks.insert(get_position_lock(*inode), LockMode::Read);
-                let parent = self.namespace.get_position(*inode)?.parent;
-                QueryOutput::Location { directory: self.namespace.get_handle(*inode)?, parent }
+                let parent = context.database.namespace.get_position(*inode)?.parent;
+                QueryOutput::Location {
+                    directory: context.database.namespace.get_handle(*inode)?,
+                    parent,
+                }
             }
-            Query::GetStatus { .. } => QueryOutput::Status(Box::new(self.get_status())),
+            Query::GetStatus { .. } | Query::GetActivity { .. } => {
+                unreachable!("`Server::receive_query` answers monitoring queries")
+            }
         };
-        Ok(Progress::Done(output))
-    }
-
-    #[inline]
-    fn evaluate_stat(&mut self, node: Node, locks: &mut LockSet) -> Result<Progress, ReadError> {
-        match node {
-            Node::File(file) if file.inode.get_home() == self.id => {
-                locks.insert(get_inode_lock(file.inode), LockMode::Read);
-                match self.namespace.get_inode(file) {
-                    Ok(inode) => Ok(Progress::Done(QueryOutput::Attributes(
-                        inode.get_attributes(file.inode),
-                    ))),
-                    Err(ReadError::Errno(errno)) => Err(convert_inode_errno(errno).into()),
-                    Err(miss) => Err(miss),
-                }
-            }
-            _ => Ok(Progress::Fetch(node)),
-        }
-    }
-
-    /// Keeps the lease in a lookup's output only if it is asked for and granted.
-    #[inline]
-    fn grant_lease(&mut self, task: &QueryTask, mut output: QueryOutput) -> QueryOutput {
-        if let QueryOutput::Entry { node, lease } = &mut output {
-            let is_granted = match (&task.query, task.origin) {
-                (
-                    Query::Lookup { parent, name, requests_lease: true, .. },
-                    Origin::Client { connection, .. },
-                ) => {
-                    node.is_directory()
-                        && self.leases.grant_entry(
-                            connection,
-                            parent.inode,
-                            name.get_hash(),
-                            self.now.monotonic,
-                        )
-                }
-                _ => false,
-            };
-            lease.take_if(|_| !is_granted);
-        }
-        output
-    }
-
-    #[inline]
-    pub(crate) fn send_answer(
-        &mut self,
-        origin: Origin,
-        result: Result<QueryOutput, ReadFailure>,
-        release: Release,
-    ) {
-        match origin {
-            Origin::Client { connection, tag, timer } => {
-                self.record_reply(timer, 1, release);
-                let message = match result {
-                    Ok(output) => ServerMessage::Answered { tag, result: Ok(output) },
-                    Err(ReadFailure::Errno(errno)) => {
-                        ServerMessage::Answered { tag, result: Err(errno) }
-                    }
-                    Err(ReadFailure::Unavailable(server)) => {
-                        ServerMessage::Refused { tag, refusal: Refusal::Unavailable { server } }
-                    }
-                };
-                self.outbox.send_to_client(connection, &message, release);
-            }
-            Origin::Peer { server, tag } => {
-                let result = result.map(|output| match output {
-                    QueryOutput::Attributes(attributes) => attributes,
-                    _ => unreachable!("a peer asks only for attributes"),
-                });
-                self.outbox.send_to_peers(
-                    server,
-                    &PeerMessage::AttributesResponse { tag, result },
-                    release,
-                );
-            }
-        }
-    }
-
-    fn start_remote_stat(&mut self, task: QueryTask, node: Node, locks: LockSet) {
-        let home = node.get_inode().get_home();
-        if !self.membership.reachable.contains(home) {
-            return self.send_answer(
-                task.origin,
-                Err(ReadFailure::Unavailable(home)),
-                Release::Now,
-            );
-        }
-        // The home times out first, because it knows better which server blocks the read.
-        let deadline =
-            self.now.monotonic + self.settings.request_timeout + self.settings.peer_timeout;
-        let stat = RemoteStat { task, home, watch: self.watches.start_watch(locks) };
-        let tag = self.tasks.suspend_task(Task::RemoteStat(Box::new(stat)), deadline).0;
-        self.outbox.send_to_peers(
-            home,
-            &PeerMessage::AttributesRequest { tag, node },
-            Release::Now,
-        );
+        Ok(QueryStep::Done(output))
     }
 
     pub(crate) fn handle_attributes_response(
         &mut self,
+        context: &mut Context,
         waiter: WaiterId,
         result: Result<Attributes, ReadFailure>,
     ) {
         if let Some(Task::RemoteStat(stat)) =
-            self.tasks.take_task(waiter, |task| matches!(task, Task::RemoteStat(_)))
+            context.tasks.take_task(waiter, |task| matches!(task, Task::RemoteStat(_)))
         {
-            self.finish_remote_stat(*stat, Some(result));
+            self.finish_remote_stat(context, *stat, Some(result));
         }
     }
 
@@ -314,29 +287,90 @@ impl Server {
     /// both held at the instant of that read.
     pub(crate) fn finish_remote_stat(
         &mut self,
+        context: &mut Context,
         stat: RemoteStat,
         result: Option<Result<Attributes, ReadFailure>>,
     ) {
         let RemoteStat { task, home, watch } = stat;
-        let is_entry_stable = self.end_watch(&watch);
+        let is_entry_stable = context.database.end_watch(&watch);
         let result = match result.unwrap_or(Err(ReadFailure::Unavailable(home))) {
             Err(ReadFailure::Unavailable(server)) => Err(ReadFailure::Unavailable(server)),
-            _ if !is_entry_stable && self.now.monotonic >= task.deadline => {
-                Err(ReadFailure::Unavailable(self.id))
+            _ if !is_entry_stable && context.now.monotonic >= task.deadline => {
+                Err(ReadFailure::Unavailable(context.id))
             }
             _ if !is_entry_stable => {
                 record_mark("stat_entry_changed");
-                return self.run_query(task);
+                return self.run_query(context, task);
             }
             Ok(attributes) => Ok(QueryOutput::Attributes(attributes)),
             Err(ReadFailure::Errno(errno)) => Err(ReadFailure::Errno(convert_inode_errno(errno))),
         };
-        self.send_answer(task.origin, result, self.get_read_release(&watch.locks));
+        task.origin.send_response(context, result, context.get_read_policy(&watch.locks));
     }
+}
 
-    /// Returns whether the watched keys are unchanged and unlocked.
-    pub(crate) fn end_watch(&mut self, watch: &Watch) -> bool {
-        self.watches.end_watch(watch)
-            && self.locks.find_conflict(&watch.locks, self.now.monotonic).is_none()
+#[inline]
+fn evaluate_stat(
+    context: &mut Context,
+    node: Node,
+    locks: &mut LockSet,
+) -> Result<QueryStep, ReadError> {
+    match node {
+        Node::File(file) if file.inode.get_home() == context.id => {
+            locks.insert(get_inode_lock(file.inode), LockMode::Read);
+            match context.database.namespace.get_inode(file) {
+                Ok(inode) => {
+                    Ok(QueryStep::Done(QueryOutput::Attributes(inode.get_attributes(file.inode))))
+                }
+                Err(ReadError::Errno(errno)) => Err(convert_inode_errno(errno).into()),
+                Err(miss) => Err(miss),
+            }
+        }
+        _ => Ok(QueryStep::FetchAttributes(node)),
     }
+}
+
+/// Keeps the lease in a lookup's output only if it is asked for and granted.
+#[inline]
+fn grant_lease(context: &mut Context, task: &QueryTask, mut output: QueryOutput) -> QueryOutput {
+    if let QueryOutput::Entry { node, lease } = &mut output {
+        let is_granted = match (&task.query, task.origin) {
+            (
+                Query::Lookup { parent, name, requests_lease: true, .. },
+                Origin::Client { connection, .. },
+            ) => {
+                node.is_directory()
+                    && context.leases.grant_entry(
+                        connection,
+                        parent.inode,
+                        name.get_hash(),
+                        context.now.monotonic,
+                    )
+            }
+            _ => false,
+        };
+        lease.take_if(|_| !is_granted);
+    }
+    output
+}
+
+fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: LockSet) {
+    let home = node.get_inode().get_home();
+    if !context.membership.is_reachable(home) {
+        return task.origin.send_response(
+            context,
+            Err(ReadFailure::Unavailable(home)),
+            SendPolicy::Immediate,
+        );
+    }
+    // The home times out first, because it knows better which server blocks the read.
+    let deadline =
+        context.now.monotonic + context.settings.request_timeout + context.settings.peer_timeout;
+    let stat = RemoteStat { task, home, watch: context.database.start_watch(locks) };
+    let tag = context.tasks.suspend_task(Task::RemoteStat(Box::new(stat)), deadline).0;
+    context.outbox.send_to_peers(
+        home,
+        &PeerMessage::AttributesRequest { tag, node },
+        SendPolicy::Immediate,
+    );
 }

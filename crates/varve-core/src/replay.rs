@@ -6,20 +6,44 @@ use varve_proto::{LogPosition, ServerId};
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockSet, Outcome};
 
-use crate::coordinator::RunningRequest;
-use crate::decision::Prepared;
-use crate::{Config, LogRecord, Now, Server, ServerState, StartError, TransactionRecord};
+use crate::checkpoint::Checkpointer;
+use crate::context::Context;
+use crate::coordinator::Coordinator;
+use crate::database::{Database, Prepared};
+use crate::latency::Latencies;
+use crate::lease::Leases;
+use crate::membership::Membership;
+use crate::outbox::Outbox;
+use crate::session::Sessions;
+use crate::{
+    Checkpoint, Config, LogRecord, Now, Server, ServerState, StartError, TransactionRecord,
+};
 
 /// A server that is being restored.
 pub struct Replay {
-    server: Box<Server>,
+    context: Box<Context>,
+    sessions: Sessions,
+    checkpoint_position: LogPosition,
 }
 
 impl Replay {
     pub fn load_checkpoint(config: Config, store: &dyn StoreReader) -> Result<Self, StartError> {
-        let mut state = ServerState::read_from_store(store)?;
-        let records = std::mem::take(&mut state.records);
-        let mut replay = Self { server: Box::new(Server::new(config, state)) };
+        let ServerState { position, counts, sessions, incarnations, records, .. } =
+            ServerState::read_from_store(store)?;
+        let context = Box::new(Context {
+            id: config.server,
+            now: Now::default(),
+            database: Database::new(config.server, counts, config.settings.engine.clone()),
+            membership: Membership::new(&config, incarnations),
+            leases: Leases::new(config.settings.grant_count),
+            tasks: Default::default(),
+            outbox: Outbox::new(config.server, position, &config.settings),
+            store_requests: Default::default(),
+            counters: Default::default(),
+            latencies: Latencies::new(),
+            settings: config.settings,
+        });
+        let mut replay = Self { context, sessions, checkpoint_position: position };
         let mut records = records.as_slice();
         while !records.is_empty() {
             replay.apply_record(decode_next(&mut records)?, store)?;
@@ -46,7 +70,7 @@ impl Replay {
 
     /// Caches prefetched values of the store. A key that replay has changed keeps its value.
     pub fn insert_values(&mut self, values: Vec<LoadedValue>) {
-        let namespace = &mut self.server.namespace;
+        let namespace = &mut self.context.database.namespace;
         for value in values {
             namespace.insert_loaded(value, namespace.get_generation_number());
         }
@@ -54,7 +78,7 @@ impl Replay {
 
     /// Returns the position of the next record to replay.
     pub fn get_position(&self) -> LogPosition {
-        self.server.outbox.get_end_position()
+        self.context.outbox.get_end_position()
     }
 
     /// Replays whole records, which must be durable and start at `get_position`.
@@ -66,7 +90,7 @@ impl Replay {
         while !records.is_empty() {
             let byte_count = records.len();
             self.apply_record(decode_next(&mut records)?, store)?;
-            self.server.outbox.skip_replayed(byte_count - records.len());
+            self.context.outbox.skip_replayed(byte_count - records.len());
         }
         Ok(())
     }
@@ -76,9 +100,10 @@ impl Replay {
         record: LogRecord,
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
+        let Context { database, membership, outbox, .. } = &mut *self.context;
         match record {
             LogRecord::Transaction(record) if record.is_local() => {
-                self.server.engine.consume_id(record.header.id);
+                database.engine.consume_id(record.header.id);
                 self.apply_transaction(&record, store)?;
             }
             LogRecord::Transaction(record) => {
@@ -88,16 +113,28 @@ impl Replay {
                     since: Default::default(),
                     task: None,
                 };
-                self.server.engine.restore_prepared(prepared.record.header, Box::new(prepared));
+                database.engine.restore_prepared(prepared.record.header, Box::new(prepared));
             }
-            record => {
-                self.server.apply_record(&record);
-                if let Some(decision) = self.server.engine.pop_decision()
+            LogRecord::Engine(record) => {
+                database.engine.apply_record(&record);
+                if let Some(decision) = database.engine.pop_decision()
                     && decision.outcome == Outcome::Commit
                 {
                     self.apply_transaction(&decision.payload.record, store)?;
                 }
             }
+            LogRecord::Started { incarnation } => {
+                let position = outbox.get_end_position();
+                membership.get_incarnations_mut().begin_incarnation(incarnation, position);
+            }
+            LogRecord::PeerSeen { peer, mark } => {
+                membership.get_incarnations_mut().set_peer_version(peer, mark)
+            }
+            LogRecord::SessionOpened(session) => {
+                self.sessions.insert_session(session, Default::default())
+            }
+            LogRecord::SessionExpired(session) => self.sessions.remove_session(session),
+            LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
         }
         Ok(())
     }
@@ -108,7 +145,12 @@ impl Replay {
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
         self.load_modified_keys(record, store)?;
-        self.server.apply_transaction(record);
+        self.context.database.apply_updates(record);
+        if record.header.id.coordinator == self.context.id
+            && let Some((request, reply)) = record.get_reply()
+        {
+            self.sessions.store_reply(request.id, Some((request.digest, reply)));
+        }
         Ok(())
     }
 
@@ -117,14 +159,33 @@ impl Replay {
         record: &TransactionRecord,
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
-        let namespace = &mut self.server.namespace;
-        for action in record.iterate_updates(self.server.id) {
+        let namespace = &mut self.context.database.namespace;
+        for action in record.iterate_updates(self.context.id) {
             if let Err(key) = namespace.pin_modified_key(action) {
                 let value = LoadedValue::decode(&key, store.get_value(&key.encode())?.as_deref())?;
                 namespace.insert_loaded(value, namespace.get_generation_number());
             }
         }
         Ok(())
+    }
+
+    /// Returns a checkpoint of everything replayed so far. Nothing is logged.
+    pub fn into_checkpoint(mut self, store: &dyn StoreReader) -> Result<Checkpoint, StartError> {
+        self.load_in_doubt(store)?;
+        Ok(Checkpoint::capture_state(&mut self.context, &self.sessions))
+    }
+
+    /// Caches the keys that the transactions without an outcome modify, and returns their records.
+    fn load_in_doubt(
+        &mut self,
+        store: &dyn StoreReader,
+    ) -> Result<Vec<TransactionRecord>, StartError> {
+        let prepared = self.context.database.engine.iterate_prepared();
+        let records: Vec<_> = prepared.map(|prepared| prepared.record.clone()).collect();
+        for record in &records {
+            self.load_modified_keys(record, store)?;
+        }
+        Ok(records)
     }
 
     /// Begins the incarnation `incarnation`, a random number. The server waits for no peer to
@@ -135,74 +196,26 @@ impl Replay {
         incarnation: u64,
         store: &dyn StoreReader,
     ) -> Result<Server, StartError> {
-        let in_doubt: Vec<_> =
-            self.server.engine.iterate_prepared().map(|prepared| prepared.record.clone()).collect();
+        let in_doubt = self.load_in_doubt(store)?;
+        let mut context = *self.context;
+        let mut coordinator = Coordinator::new(self.sessions, !incarnation);
+        let Database { engine, locks, .. } = &mut context.database;
         for record in &in_doubt {
             record_mark("in_doubt_after_restart");
-            self.load_modified_keys(record, store)?;
-            let server = &mut *self.server;
             let prepared =
-                server.engine.get_prepared(record.header.id).expect("the transaction is prepared");
-            prepared.locks = record.collect_locks(server.id);
+                engine.get_prepared(record.header.id).expect("the transaction is prepared");
+            prepared.locks = record.collect_locks(context.id);
             prepared.since = now.monotonic;
-            server.locks.acquire_locks(&prepared.locks, prepared.get_holder());
-            if let Some(request) =
-                record.request.as_ref().filter(|_| record.header.id.coordinator == server.id)
+            locks.acquire_locks(&prepared.locks, prepared.get_holder());
+            if record.header.id.coordinator == context.id
+                && let Some(request) = &record.request
             {
-                server.running_requests.insert(
-                    request.id,
-                    RunningRequest {
-                        requests_lease: false,
-                        is_expired: false,
-                        digest: request.digest,
-                        copies: Default::default(),
-                        timer: None,
-                    },
-                );
+                coordinator.restore_running_request(request);
             }
         }
-        let mut server = *self.server;
-        server.counters.in_doubt_at_start_count = in_doubt.len() as u64;
-        server.set_time(now);
-        server.start_time = now.monotonic;
-        server.namespace.holds =
-            varve_namespace::OpenFileLeases::new(server.settings.hold_term, now.monotonic);
-        server.checkpointer.start_time = now.monotonic;
-        server.random = fastrand::Rng::with_seed(!incarnation);
-        server.tasks.last_id = incarnation >> 16;
-        server.engine.start_incarnation(incarnation);
-        if server.incarnations.has_history() {
-            server.leases.wait_for_earlier_leases(now.monotonic);
-        }
-        server.log_record(LogRecord::Started { incarnation });
-        server.incarnations.last_transaction_end = server.outbox.get_end_position();
-        server.outbox.request_flush();
-        server.begin_start_check();
-        Ok(server)
-    }
-}
-
-impl Server {
-    /// Applies and appends a record other than a transaction.
-    pub(crate) fn log_record(&mut self, record: LogRecord) {
-        self.apply_record(&record);
-        self.outbox.append_record(&record);
-    }
-
-    /// Applies a record other than a transaction, which starts at the log's current end.
-    fn apply_record(&mut self, record: &LogRecord) {
-        match *record {
-            LogRecord::Transaction(_) => unreachable!("a transaction is applied at its outcome"),
-            LogRecord::Engine(ref record) => self.engine.apply_record(record),
-            LogRecord::Started { incarnation } => {
-                self.incarnations.begin_incarnation(incarnation, self.outbox.get_end_position())
-            }
-            LogRecord::PeerSeen { peer, mark } => self.incarnations.set_peer_mark(peer, mark),
-            LogRecord::SessionOpened(session) => {
-                self.sessions.insert_session(session, self.now.monotonic)
-            }
-            LogRecord::SessionExpired(session) => self.sessions.remove_session(session),
-            LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
-        }
+        context.counters.in_doubt_at_start_count = in_doubt.len() as u64;
+        context.set_time(now);
+        let checkpointer = Checkpointer::new(self.checkpoint_position, now.monotonic);
+        Ok(Server::start_incarnation(context, coordinator, checkpointer, incarnation))
     }
 }

@@ -1,151 +1,128 @@
-//! The server's state, and the calls of its driver.
+//! The driver's calls, and the dispatch of each event to the part that handles it.
 
-use std::collections::VecDeque;
+mod administration;
+
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use varve_namespace::Namespace;
-use varve_proto::codec::decode_next;
+use varve_namespace::OpenFileLeases;
+use varve_proto::codec::{decode_next, decode_value};
 use varve_proto::{
-    ClientMessage, InodeId, LogPosition, MonotonicTime, RequestId, ServerCounters, ServerId,
-    ServerMessage, ServerStatus, Timestamp, TransactionId,
+    ChangeBody, ClientMessage, Credentials, LogPosition, MonotonicTime, Query, QueryOutput,
+    RequestId, ServerId, ServerMessage, ServerSet, TransactionId,
 };
-use varve_txn::{Engine, LockTable, Release, WaiterId};
+use varve_txn::{SendPolicy, WaiterId};
 
 use crate::activity::ActivitySampler;
-use crate::checkpoint::{Checkpointer, ServerState};
-use crate::coordinator::RunningRequest;
-use crate::cut::ClusterSnapshots;
-use crate::decision::Prepared;
-use crate::gather::Gather;
-use crate::incarnation::Incarnations;
-use crate::latency::{Latencies, RequestTimer};
-use crate::lease::Leases;
-use crate::listing::Listings;
-use crate::membership::Membership;
-use crate::outbox::Outbox;
-use crate::query::Origin;
-use crate::session::Sessions;
-use crate::task::Tasks;
-use crate::watch::{RecentWrites, Watches};
+use crate::caller::CallerPolicy;
+use crate::checkpoint::Checkpointer;
+use crate::cluster_snapshot::ClusterSnapshots;
+use crate::context::Context;
+use crate::coordinator::{ChangeRequest, Coordinator, handle_refusal};
+use crate::latency::RequestTimer;
+use crate::participant::PrepareTask;
+use crate::query::{Origin, Reads};
+use crate::rank_update::RankCall;
+use crate::session::check_request_id;
+use crate::store::Completion;
+use crate::task::Task;
 use crate::{
-    Config, ConnectionId, Destination, FatalError, PeerMessage, ProtocolError, Settings,
-    StoreRequest,
+    ConnectionId, Destination, FatalError, Now, PeerMessage, ProtocolError, RequestRecord,
+    StoreRequest, StoreResult,
 };
 
 /// Period of the sweeps for expired sessions, grants and listings.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// Bytes of log that may await fsync before the server stops reading from clients.
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// It also stops when the changes that await a checkpoint reach this multiple of their limit.
+const CLIENT_BACKLOG_FACTOR: u64 = 2;
 
-/// The readings of both clocks.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Now {
-    pub monotonic: MonotonicTime,
-    pub wall: Timestamp,
-}
-
-/// One metadata server.
+/// The state machine of one metadata server. [`Replay`](crate::Replay) creates it.
+///
+/// # The driver's contract
+///
+/// Each iteration of the driver has three steps, in this order:
+///
+/// 1. Receive the inputs, then read the clocks and call [`set_time`](Self::set_time). With an
+///    earlier reading, a lease could expire here before it expires on its client.
+/// 2. Deliver the inputs:
+///    - connections that have opened or closed;
+///    - each connection's frames in order, and clients' frames only while
+///      [`is_accepting_client_frames`](Self::is_accepting_client_frames) is true. A
+///      [`ProtocolError`] means that the connection must be closed;
+///    - [`handle_log_durable`](Self::handle_log_durable) and
+///      [`handle_store_result`](Self::handle_store_result);
+///    - [`handle_tick`](Self::handle_tick), once
+///      [`get_next_deadline`](Self::get_next_deadline) has passed.
+/// 3. Take the outputs:
+///    - [`take_log_batch`](Self::take_log_batch) if
+///      [`is_log_flush_due`](Self::is_log_flush_due). Batches become durable whole and in order;
+///    - [`take_frame`](Self::take_frame) for each of
+///      [`take_ready_destinations`](Self::take_ready_destinations). A frame may be sent at once,
+///      because the server withholds a message until the records that it depends on are durable;
+///    - [`pop_store_request`](Self::pop_store_request) until it returns `None`. Requests start in
+///      that order.
+///
+/// Once [`get_fatal_error`](Self::get_fatal_error) returns an error, the driver stops the server.
 pub struct Server {
-    pub(crate) id: ServerId,
-    pub(crate) settings: Settings,
-    pub(crate) now: Now,
-    pub(crate) start_time: MonotonicTime,
-    pub(crate) random: fastrand::Rng,
-
-    pub(crate) namespace: Namespace,
-    pub(crate) engine: Engine<Box<Prepared>>,
-    pub(crate) locks: LockTable,
-    pub(crate) sessions: Sessions,
-    pub(crate) incarnations: Incarnations,
-
-    pub(crate) outbox: Outbox,
-    pub(crate) store_requests: VecDeque<StoreRequest>,
-    pub(crate) checkpointer: Checkpointer,
-    pub(crate) cluster_snapshots: ClusterSnapshots,
-    pub(crate) membership: Membership,
-    pub(crate) tasks: Tasks,
-    pub(crate) running_requests: FxHashMap<RequestId, RunningRequest>,
-    pub(crate) leases: Leases,
-    pub(crate) listings: Listings,
-    pub(crate) gathers: FxHashMap<InodeId, Gather>,
-    /// The frozen stripes, each with the timer that thaws it.
-    pub(crate) freezes: FxHashMap<InodeId, WaiterId>,
-    pub(crate) watches: Watches,
-    pub(crate) recent_writes: RecentWrites,
-    /// Running median of the time for which a transaction holds its locks here.
-    pub(crate) typical_lock_time: Duration,
-
-    /// The clients that root squash does not apply to.
-    pub(crate) administrators: FxHashSet<ConnectionId>,
-    pub(crate) activity: ActivitySampler,
-    pub(crate) counters: ServerCounters,
-    pub(crate) latencies: Latencies,
-    pub(crate) fatal_error: Option<FatalError>,
-    next_connection: u64,
+    context: Context,
+    coordinator: Coordinator,
+    reads: Reads,
+    checkpointer: Checkpointer,
+    cluster_snapshots: ClusterSnapshots,
+    callers: CallerPolicy,
+    activity: ActivitySampler,
+    start_time: MonotonicTime,
+    fatal_error: Option<FatalError>,
+    last_connection: u64,
     next_sweep: MonotonicTime,
     is_withholding_outcomes: bool,
 }
 
 impl Server {
-    pub(crate) fn new(config: Config, state: ServerState) -> Self {
-        let Config { server: id, server_count, settings } = config;
+    /// Begins `incarnation` on replayed state, at the time `context.now`.
+    pub(crate) fn start_incarnation(
+        mut context: Context,
+        coordinator: Coordinator,
+        checkpointer: Checkpointer,
+        incarnation: u64,
+    ) -> Self {
+        let now = context.now.monotonic;
+        context.database.namespace.holds = OpenFileLeases::new(context.settings.hold_term, now);
+        context.database.engine.start_incarnation(incarnation);
+        context.tasks.start_incarnation(incarnation);
+        if context.membership.get_incarnations().has_history() {
+            context.leases.wait_for_earlier_leases(now);
+        }
+        context.membership.start_incarnation(incarnation, now, &mut context.outbox);
         Self {
-            id,
-            now: Now::default(),
-            start_time: MonotonicTime::default(),
-            random: fastrand::Rng::with_seed(0),
-            namespace: Namespace::new(id, state.counts),
-            engine: Engine::new(id, settings.engine.clone()),
-            locks: LockTable::default(),
-            sessions: state.sessions,
-            incarnations: state.incarnations,
-            outbox: Outbox::new(id, state.position, &settings),
-            store_requests: VecDeque::new(),
-            checkpointer: Checkpointer::new(state.position),
+            callers: CallerPolicy::new(context.settings.root_squash),
+            context,
+            coordinator,
+            reads: Reads::default(),
+            checkpointer,
             cluster_snapshots: ClusterSnapshots::default(),
-            membership: Membership::new(id, server_count),
-            tasks: Tasks::default(),
-            running_requests: FxHashMap::default(),
-            leases: Leases::new(settings.grant_count),
-            listings: Listings::default(),
-            gathers: FxHashMap::default(),
-            freezes: FxHashMap::default(),
-            watches: Watches::default(),
-            recent_writes: RecentWrites::default(),
-            typical_lock_time: Duration::from_millis(1),
-            administrators: FxHashSet::default(),
             activity: ActivitySampler::new(),
-            counters: ServerCounters::default(),
-            latencies: Latencies::new(),
+            start_time: now,
             fatal_error: None,
-            next_connection: 0,
+            last_connection: 0,
             next_sweep: MonotonicTime::default(),
             is_withholding_outcomes: false,
-            settings,
         }
     }
 
-    /// Sets the clocks. Call it after reading the sockets and before handing over their frames:
-    /// a lease must not start earlier here than its request was sent.
     pub fn set_time(&mut self, now: Now) {
-        self.now = now;
-        self.engine.set_time(now.monotonic);
-        self.outbox.set_time(now.monotonic);
-        self.namespace.holds.set_time(self.now.monotonic);
+        self.context.set_time(now);
     }
 
     /// Returns when `handle_tick` is due or, if that is earlier, when `is_log_flush_due` becomes true.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        let mut deadline = self.tasks.get_next_deadline().min(self.membership.get_next_deadline());
+        let Context { tasks, membership, database, outbox, .. } = &self.context;
+        let mut deadline = tasks.get_next_deadline().min(membership.get_next_deadline());
         if self.is_serving() {
-            deadline = deadline.min(self.engine.get_next_deadline());
+            deadline = deadline.min(database.engine.get_next_deadline());
         }
-        if self.is_log_flush_due() {
-            deadline
-        } else {
-            deadline.min(self.outbox.get_flush_deadline())
-        }
+        if self.is_log_flush_due() { deadline } else { deadline.min(outbox.get_flush_deadline()) }
     }
 
     pub fn handle_tick(&mut self) {
@@ -153,34 +130,39 @@ impl Server {
         if !self.is_serving() {
             return;
         }
-        self.activity.advance_window(self.now.monotonic);
-        self.engine.handle_tick(&mut self.outbox);
-        self.tasks.wake_expired(self.now.monotonic);
+        let now = self.context.now.monotonic;
+        self.activity.advance_window(now);
+        self.context.database.engine.handle_tick(&mut self.context.outbox);
+        self.context.tasks.wake_expired(now);
         self.run_ready_work();
-        if self.now.monotonic >= self.next_sweep {
-            self.next_sweep = self.now.monotonic + SWEEP_INTERVAL;
-            self.expire_sessions();
-            self.leases.remove_expired(self.now.monotonic);
-            self.expire_listings();
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            self.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);
+            self.context.leases.remove_expired(now);
+            self.reads.listings.expire_listings(&mut self.context);
         }
         self.advance_checkpoint();
     }
 
     pub fn connect_client(&mut self) -> ConnectionId {
-        self.next_connection += 1;
-        let connection = ConnectionId(self.next_connection);
-        self.outbox.set_connected(Destination::Client(connection), true);
-        self.leases.add_holder(connection);
+        self.last_connection += 1;
+        let connection = ConnectionId(self.last_connection);
+        self.context.outbox.set_connected(Destination::Client(connection), true);
+        self.context.leases.add_holder(connection);
         connection
     }
 
-    pub fn disconnect_client(&mut self, connection: ConnectionId) {
-        self.outbox.set_connected(Destination::Client(connection), false);
-        self.leases.mark_disconnected(connection);
-        self.administrators.remove(&connection);
+    /// Exempts `connection` from root squash. It must have presented the server credentials.
+    pub fn mark_administrator(&mut self, connection: ConnectionId) {
+        self.callers.add_administrator(connection);
     }
 
-    /// Handles a frame. Call it only once `is_serving` is true.
+    pub fn disconnect_client(&mut self, connection: ConnectionId) {
+        self.context.outbox.set_connected(Destination::Client(connection), false);
+        self.context.leases.mark_disconnected(connection);
+        self.callers.remove_connection(connection);
+    }
+
     pub fn handle_client_frame(
         &mut self,
         connection: ConnectionId,
@@ -204,6 +186,7 @@ impl Server {
         connection: ConnectionId,
         message: ClientMessage<'_>,
     ) -> Result<(), ProtocolError> {
+        let context = &mut self.context;
         match message {
             ClientMessage::Change { tag, id, body } => {
                 self.receive_change(connection, tag, id, body, false)?
@@ -211,47 +194,116 @@ impl Server {
             ClientMessage::ChangeWithLease { tag, id, body } => {
                 self.receive_change(connection, tag, id, body, true)?
             }
-            ClientMessage::Query { tag, mut credentials, query } => {
-                self.activity.count_query(&credentials, &query);
-                self.admit_caller(connection, &mut credentials)?;
-                if !query.get_servers().contains(self.id) {
-                    return Err(ProtocolError::WrongServer(self.id));
-                }
-                self.counters.query_count += 1;
-                let timer = RequestTimer::from_query(&query, self.now.monotonic);
-                self.start_query(Origin::Client { connection, tag, timer }, credentials, query);
+            ClientMessage::Query { tag, credentials, query } => {
+                self.receive_query(connection, tag, credentials, query)?
             }
             ClientMessage::OpenSession { tag } => {
-                let session = self.open_session();
-                self.outbox.send_to_client(
-                    connection,
-                    &ServerMessage::SessionOpened { tag, session },
-                    Release::Durable,
-                );
+                let session = self.coordinator.sessions.open_session(context);
+                let reply = ServerMessage::SessionOpened { tag, session };
+                context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
             }
-            ClientMessage::CloseSession { session } => self.close_session(session),
+            ClientMessage::CloseSession { session } => {
+                self.coordinator.sessions.close_session(session, &mut context.outbox)
+            }
             ClientMessage::Acknowledge { tag, id } => {
-                self.acknowledge_request(id)?;
+                self.coordinator.sessions.acknowledge_request(id, &mut context.outbox)?;
                 let reply = ServerMessage::Acknowledged { tag };
-                self.outbox.send_to_client(connection, &reply, Release::Durable);
+                context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
             }
             ClientMessage::RenewLease { tag } => {
-                self.leases.renew_lease(connection, self.now.monotonic);
-                self.outbox.send_to_client(
-                    connection,
-                    &ServerMessage::LeaseRenewed { tag },
-                    Release::Now,
-                );
+                context.leases.renew_lease(connection, context.now.monotonic);
+                let reply = ServerMessage::LeaseRenewed { tag };
+                context.outbox.send_to_client(connection, &reply, SendPolicy::Immediate);
             }
             ClientMessage::ConfirmRevocation => {
-                self.leases.confirm_revocation(connection, &mut self.tasks.woken)
+                context.leases.confirm_revocation(connection, &mut context.tasks.woken)
             }
             ClientMessage::ReleaseLeases => {
-                self.leases.release_all(connection, &mut self.tasks.woken)
+                context.leases.release_all(connection, &mut context.tasks.woken)
             }
-            ClientMessage::CloseListing { listing } => self.close_listing(&listing, 1),
+            ClientMessage::CloseListing { listing } => {
+                self.reads.listings.close_listing(context, &listing, 1)
+            }
         }
         Ok(())
+    }
+
+    #[inline]
+    fn receive_change(
+        &mut self,
+        connection: ConnectionId,
+        tag: u64,
+        id: RequestId,
+        encoded_body: &[u8],
+        requests_lease: bool,
+    ) -> Result<(), ProtocolError> {
+        let mut body: ChangeBody = decode_value(encoded_body)?;
+        check_request_id(id)?;
+        self.activity.count_change(&body.credentials, &body.change);
+        self.callers.admit_caller(connection, &mut body.credentials)?;
+        if body.change.get_coordinator() != self.context.id {
+            return Err(ProtocolError::WrongServer(self.context.id));
+        }
+        let digest = RequestRecord::compute_digest(encoded_body);
+        let request = ChangeRequest { connection, tag, id, digest, body, requests_lease };
+        self.coordinator.receive_change(&mut self.context, request);
+        Ok(())
+    }
+
+    #[inline]
+    fn receive_query(
+        &mut self,
+        connection: ConnectionId,
+        tag: u64,
+        mut caller: Credentials,
+        query: Query,
+    ) -> Result<(), ProtocolError> {
+        self.activity.count_query(&caller, &query);
+        self.callers.admit_caller(connection, &mut caller)?;
+        if !query.get_servers().contains(self.context.id) {
+            return Err(ProtocolError::WrongServer(self.context.id));
+        }
+        self.context.counters.query_count += 1;
+        let now = self.context.now.monotonic;
+        let origin =
+            Origin::Client { connection, tag, timer: RequestTimer::from_query(&query, now) };
+        let output = match query {
+            Query::GetStatus { .. } => QueryOutput::Status(Box::new(self.get_status())),
+            Query::GetActivity { .. } => {
+                QueryOutput::Activity(Box::new(self.activity.get_activity(now)))
+            }
+            _ => {
+                self.reads.start_query(&mut self.context, origin, caller, query);
+                return Ok(());
+            }
+        };
+        origin.send_response(&mut self.context, Ok(output), SendPolicy::Immediate);
+        Ok(())
+    }
+
+    /// Records that the cluster has at least `server_count` servers.
+    pub fn raise_server_count(&mut self, server_count: usize) {
+        self.context.membership.raise_server_count(server_count);
+    }
+
+    /// Reports peers that were already unresponsive for the start timeout while the log was
+    /// replayed. The start waits for such a peer only if it connects.
+    pub fn set_absent_peers(&mut self, peers: ServerSet) {
+        self.context.membership.set_absent_peers(peers);
+    }
+
+    /// Reports a new connection to `peer`, which replaces any earlier one. `peer` may be new.
+    pub fn connect_peer(&mut self, peer: ServerId) {
+        self.disconnect_peer(peer);
+        self.context.membership.connect_peer(peer, &mut self.context.outbox);
+        self.cluster_snapshots.send_marker(peer.into(), &mut self.context.outbox);
+    }
+
+    pub fn disconnect_peer(&mut self, peer: ServerId) {
+        if self.context.membership.is_connected(peer) {
+            self.context.membership.disconnect_peer(peer, &mut self.context.outbox);
+            self.update_reachability(peer.into());
+        }
     }
 
     pub fn handle_peer_frame(
@@ -259,7 +311,10 @@ impl Server {
         peer: ServerId,
         mut frame: &[u8],
     ) -> Result<(), ProtocolError> {
-        self.record_peer_frame(peer)?;
+        self.context.membership.record_frame(peer, self.context.now.monotonic)?;
+        if !self.context.membership.is_reachable(peer) {
+            self.update_reachability(peer.into());
+        }
         while !frame.is_empty() {
             self.handle_peer_message(peer, &mut frame)?;
             self.run_ready_work();
@@ -275,58 +330,80 @@ impl Server {
         frame: &mut &[u8],
     ) -> Result<(), ProtocolError> {
         let start = *frame;
+        let context = &mut self.context;
         match decode_next(frame)? {
-            PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(peer, &heartbeat),
+            PeerMessage::Heartbeat(heartbeat) => {
+                let now = context.now.monotonic;
+                let Context { membership, outbox, .. } = context;
+                match membership.handle_heartbeat(peer, &heartbeat, now, outbox) {
+                    Ok(()) => {
+                        self.start_serving_when_ready();
+                        self.update_reachability(peer.into());
+                    }
+                    Err(error) => self.stop_with_error(error),
+                }
+            }
             PeerMessage::SnapshotMarker { id } => self.take_cluster_snapshot(id),
-            // The sender repeats what matters once it sees this server come up.
-            _ if !self.membership.reachable.contains(peer) => {}
+            // `Engine::handle_peer_up` on the sender resends what recovery needs.
+            _ if !context.membership.is_reachable(peer) => {}
             PeerMessage::Engine(_) | PeerMessage::Refusal { .. }
                 if self.is_withholding_outcomes => {}
             PeerMessage::Prepare(record) => {
-                self.receive_prepare(peer, record, &start[..start.len() - frame.len()])?
+                let encoded_record = &start[..start.len() - frame.len()];
+                let task = PrepareTask::new(context, peer, record)?;
+                task.attempt_prepare(context, &self.checkpointer, Some(encoded_record));
             }
             PeerMessage::Engine(message) => {
-                self.engine.handle_message(peer, message, &mut self.outbox)
+                context.database.engine.handle_message(peer, message, &mut context.outbox)
             }
             PeerMessage::Refusal { sequence, cause } => {
-                self.handle_refusal(peer, TransactionId { coordinator: self.id, sequence }, cause);
+                let id = TransactionId { coordinator: context.id, sequence };
+                handle_refusal(context, peer, id, cause);
             }
             PeerMessage::AttributesRequest { tag, node } => {
-                self.receive_attributes_request(peer, tag, node)
+                let origin = Origin::Peer { server: peer, tag };
+                let query = Query::GetAttributes { node };
+                self.reads.start_query(context, origin, Credentials::default(), query);
             }
             PeerMessage::AttributesResponse { tag, result } => {
-                self.handle_attributes_response(WaiterId(tag), result)
+                self.reads.handle_attributes_response(context, WaiterId(tag), result)
             }
             PeerMessage::StripeRequest { tag, request } => {
-                self.receive_stripe_request(peer, tag, request)
+                let Reads { stripes, listings, .. } = &mut self.reads;
+                stripes.receive_stripe_request(context, listings, peer, tag, request);
             }
-            PeerMessage::StripeResponse { tag, response } => {
-                self.handle_stripe_response(peer, WaiterId(tag), response)
-            }
-            PeerMessage::Thaw { directory } => self.thaw_stripe(directory),
+            PeerMessage::StripeResponse { tag, response } => self
+                .reads
+                .directories
+                .handle_stripe_response(context, peer, WaiterId(tag), response),
+            PeerMessage::Thaw { directory } => self.reads.stripes.thaw_stripe(context, directory),
             PeerMessage::CloseListing { listing, reader_count } => {
-                self.close_listing(&listing, reader_count)
+                self.reads.listings.close_listing(context, &listing, reader_count)
             }
             PeerMessage::RankRequest { tag, request } => {
-                self.receive_rank_request(peer, tag, request)
+                RankCall::new(context, peer, tag, request).run_call(context)
             }
             PeerMessage::RankResponse { tag, position, is_removed } => {
-                self.handle_rank_response(WaiterId(tag), position, is_removed)
+                let is_expected = |task: &Task| matches!(task, Task::RankUpdate(_));
+                if let Some(Task::RankUpdate(task)) =
+                    context.tasks.take_task(WaiterId(tag), is_expected)
+                {
+                    task.handle_response(context, &mut self.coordinator, position, is_removed);
+                }
             }
         }
         Ok(())
     }
 
-    /// Runs what the last event made possible. Decisions come first, as the engine requires, and
-    /// woken tasks precede new input, so that waiters are served in order.
+    /// Runs what the last event made ready. Woken tasks precede new input, so that waiters for a
+    /// lock are served in order.
     #[inline]
-    pub(crate) fn run_ready_work(&mut self) {
+    fn run_ready_work(&mut self) {
         loop {
-            if let Some(decision) = self.engine.pop_decision() {
-                self.handle_decision(decision);
-            } else if let Some(waiter) = self.tasks.woken.pop_front() {
+            self.apply_decisions();
+            if let Some(waiter) = self.context.tasks.woken.pop_front() {
                 self.resume_task(waiter);
-            } else if let Some(frame) = self.outbox.take_loopback() {
+            } else if let Some(frame) = self.context.outbox.take_loopback() {
                 self.handle_loopback(&frame);
             } else {
                 return;
@@ -334,101 +411,176 @@ impl Server {
         }
     }
 
-    #[inline(never)]
-    fn handle_loopback(&mut self, mut frame: &[u8]) {
-        while !frame.is_empty() {
-            self.handle_peer_message(self.id, &mut frame)
-                .expect("the server's own messages are valid");
-            while let Some(decision) = self.engine.pop_decision() {
-                self.handle_decision(decision);
+    /// Must follow each call of the engine before another task runs, because replay applies a
+    /// transaction at the position of its outcome record.
+    #[inline]
+    fn apply_decisions(&mut self) {
+        let context = &mut self.context;
+        while let Some(decision) = context.database.engine.pop_decision() {
+            context.database.apply_decision(&decision, &mut context.tasks.woken);
+            if decision.payload.record.header.id.coordinator == context.id {
+                self.coordinator.handle_decision(context, decision);
             }
         }
     }
 
+    #[inline(never)]
+    fn handle_loopback(&mut self, mut frame: &[u8]) {
+        while !frame.is_empty() {
+            self.handle_peer_message(self.context.id, &mut frame)
+                .expect("the server's own messages are valid");
+            self.apply_decisions();
+        }
+    }
+
+    fn resume_task(&mut self, waiter: WaiterId) {
+        let Self { context, coordinator, reads, checkpointer, .. } = self;
+        let Some(task) = context.tasks.remove_task(waiter, &mut context.database.locks) else {
+            return;
+        };
+        match task {
+            Task::Change(task) => coordinator.resume_change(context, task),
+            Task::Prepare(task) => task.attempt_prepare(context, checkpointer, None),
+            Task::Query(task) => reads.run_query(context, *task),
+            Task::RemoteStat(task) => reads.finish_remote_stat(context, *task, None),
+            Task::RankUpdate(task) => task.cancel_update(context, coordinator),
+            Task::RankCall(call) => call.run_call(context),
+            Task::Stripe(task) => {
+                reads.stripes.run_stripe_task(context, &mut reads.listings, *task)
+            }
+            Task::DirectoryRead(directory) => reads.directories.end_round(context, directory),
+            Task::Thaw(directory) => reads.stripes.thaw_stripe(context, directory),
+        }
+    }
+
+    /// Sends heartbeats when they are due, and detects unresponsive peers.
+    fn check_peers(&mut self) {
+        self.start_serving_when_ready();
+        let Context { membership, counters, outbox, now, .. } = &mut self.context;
+        let request_count = counters.change_count + counters.query_count;
+        if membership.send_due_heartbeats(request_count, now.monotonic, outbox) {
+            self.update_reachability(self.context.membership.get_serving_peers());
+        }
+    }
+
+    fn start_serving_when_ready(&mut self) {
+        let Context { membership, outbox, now, .. } = &mut self.context;
+        if self.fatal_error.is_none() && membership.try_start_serving(now.monotonic, outbox) {
+            self.update_reachability(self.context.membership.get_serving_peers());
+        }
+    }
+
+    /// Tells the engine and the waiting tasks which of `peers` have come up or gone down.
+    fn update_reachability(&mut self, peers: ServerSet) {
+        for peer in peers.iter() {
+            let Context { membership, database, tasks, outbox, now, .. } = &mut self.context;
+            if !membership.update_reachability(peer, now.monotonic) {
+                continue;
+            }
+            if membership.is_reachable(peer) {
+                database.engine.handle_peer_up(peer, outbox);
+            } else {
+                database.engine.handle_peer_down(peer, outbox);
+                tasks.wake_callers(peer);
+            }
+            self.run_ready_work();
+        }
+    }
+
+    fn stop_with_error(&mut self, error: FatalError) {
+        self.fatal_error = Some(error);
+        self.context.membership.stop_serving();
+    }
+
     /// Reports that the log is durable through `position`, which `take_log_batch` returned.
     pub fn handle_log_durable(&mut self, position: LogPosition) {
-        self.outbox.set_durable_position(position);
-        self.latencies.handle_log_durable(position, self.now.monotonic);
+        self.context.outbox.set_durable_position(position);
+        self.context.latencies.handle_log_durable(position, self.context.now.monotonic);
         self.start_serving_when_ready();
         self.run_ready_work();
         self.advance_checkpoint();
     }
 
+    pub fn handle_store_result(&mut self, result: StoreResult) {
+        let context = &mut self.context;
+        match result.0 {
+            Completion::Read { key, generation_number, value } => {
+                context.database.namespace.insert_loaded(value, generation_number);
+                context.tasks.finish_load(&key);
+                self.run_ready_work();
+            }
+            Completion::Page { connection, timer, message } => {
+                context.record_reply(timer, 1, SendPolicy::Immediate);
+                context.outbox.send_encoded_to_client(connection, &message);
+            }
+            Completion::Checkpoint => {
+                self.checkpointer.finish_checkpoint(context);
+                self.advance_checkpoint();
+            }
+        }
+    }
+
+    /// Causes a checkpoint that holds everything applied so far, after any that is in progress.
+    pub fn request_checkpoint(&mut self) {
+        self.checkpointer.request_checkpoint();
+        self.advance_checkpoint();
+    }
+
+    fn advance_checkpoint(&mut self) {
+        let Self { context, checkpointer, cluster_snapshots, .. } = self;
+        if !checkpointer.is_in_progress() {
+            cluster_snapshots.cancel_overdue(context, checkpointer);
+            if !cluster_snapshots.is_active() && checkpointer.is_due(context) {
+                checkpointer.start_checkpoint(context, &self.coordinator.sessions);
+            }
+        }
+        checkpointer.submit_when_durable(context);
+    }
+
+    pub fn set_disk_space(&mut self, free_bytes: u64, total_bytes: u64) {
+        let is_full = free_bytes < self.context.settings.reserve_bytes;
+        self.context.membership.set_disk_space(free_bytes, total_bytes, is_full);
+    }
+
     /// Returns whether the server has passed the old-disk check and has found no fault since.
     #[inline]
     pub fn is_serving(&self) -> bool {
-        self.membership.reachable.contains(self.id)
+        self.context.membership.is_serving()
     }
 
     /// While this is false, the driver leaves clients' frames in their sockets.
     pub fn is_accepting_client_frames(&self) -> bool {
-        let unsynced_bytes =
-            self.outbox.get_end_position().0 - self.outbox.get_durable_position().0;
-        self.is_serving() && unsynced_bytes < MAX_UNSYNCED_BYTES && !self.is_checkpoint_behind(2)
+        let outbox = &self.context.outbox;
+        let unsynced_bytes = outbox.get_end_position().0 - outbox.get_durable_position().0;
+        self.is_serving()
+            && unsynced_bytes < MAX_UNSYNCED_BYTES
+            && !self.checkpointer.is_behind(&self.context, CLIENT_BACKLOG_FACTOR)
     }
 
     pub fn is_log_flush_due(&self) -> bool {
-        self.outbox.get_flush_deadline() <= self.now.monotonic
+        self.context.outbox.get_flush_deadline() <= self.context.now.monotonic
     }
 
     /// Replaces the contents of `batch` with the pending records, and returns their end position.
     pub fn take_log_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
-        self.outbox.take_log_batch(batch)
+        self.context.outbox.take_log_batch(batch)
     }
 
     /// Appends the connections that have frames. Each is reported again only once it is drained.
     pub fn take_ready_destinations(&mut self, destinations: &mut Vec<Destination>) {
-        self.outbox.take_ready_destinations(destinations);
+        self.context.outbox.take_ready_destinations(destinations);
     }
 
     /// Appends the payload of the next frame for `destination`, and returns whether there was one.
     pub fn take_frame(&mut self, destination: Destination, output: &mut Vec<u8>) -> bool {
-        self.fatal_error.is_none() && self.outbox.take_frame(destination, output)
+        self.fatal_error.is_none() && self.context.outbox.take_frame(destination, output)
     }
 
     pub fn pop_store_request(&mut self) -> Option<StoreRequest> {
-        self.store_requests.pop_front()
+        self.context.store_requests.pop_front()
     }
 
     pub fn get_fatal_error(&self) -> Option<&FatalError> {
         self.fatal_error.as_ref()
-    }
-
-    /// For fault injection: drops incoming votes, outcomes and recovery messages.
-    pub fn set_withholding_outcomes(&mut self, is_withholding: bool) {
-        self.is_withholding_outcomes = is_withholding;
-    }
-
-    pub fn get_status(&self) -> ServerStatus {
-        let (engine, counts, membership) =
-            (self.engine.get_status(), self.namespace.get_counts(), &self.membership);
-        ServerStatus {
-            server: self.id,
-            server_count: membership.all_servers.len(),
-            is_closed: membership.get_usage(self.id).is_closed,
-            uptime_milliseconds: (self.now.monotonic - self.start_time).as_millis() as u64,
-            file_count: counts.file_count,
-            directory_count: counts.directory_count,
-            free_bytes: membership.get_usage(self.id).free_bytes,
-            total_bytes: membership.total_bytes,
-            is_full: membership.is_full(self.id),
-            log_latency_microseconds: self.outbox.get_log_latency().as_micros() as u64,
-            request_rate: membership.get_usage(self.id).request_rate,
-            undecided_count: engine.undecided_count,
-            in_doubt_count: engine.in_doubt_count,
-            awaited_peers: engine.awaited_peers.iter().collect(),
-            unsettled_count: engine.unsettled_count,
-            locked_key_count: self.locks.get_locked_key_count() as u64,
-            unreachable_peers: (membership.all_servers - membership.reachable - self.id.into())
-                .iter()
-                .collect(),
-            session_count: self.sessions.get_count() as u64,
-            counters: ServerCounters {
-                update_request_count: self.outbox.update_request_count,
-                shipped_record_count: self.outbox.shipped_record_count,
-                revocation_count: self.leases.revocation_count,
-                ..self.counters.clone()
-            },
-        }
     }
 }

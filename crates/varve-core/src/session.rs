@@ -6,7 +6,9 @@ use varve_proto::limits::MAX_SLOT_COUNT;
 use varve_proto::{ChangeReply, MonotonicTime, Refusal, RequestId, SessionId};
 use varve_txn::coverage::record_mark;
 
-use crate::{LogRecord, ProtocolError, Server};
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{LogRecord, ProtocolError};
 
 /// The latest request that was answered or acknowledged in a slot.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -41,9 +43,9 @@ impl Sessions {
         self.sessions.len()
     }
 
-    /// Returns the answer to a request that must not be executed.
+    /// Returns the stored reply or the refusal for `id`, or `None` if the request must be executed.
     #[inline]
-    pub(crate) fn find_answer(
+    pub(crate) fn find_result(
         &mut self,
         id: RequestId,
         digest: u64,
@@ -61,7 +63,7 @@ impl Sessions {
         })
     }
 
-    /// Sets the slot of `id`, unless it has moved on. `None` acknowledges the request.
+    /// Sets the slot of `id`, unless it holds a later request. `None` acknowledges the request.
     #[inline]
     pub(crate) fn store_reply(&mut self, id: RequestId, stored: Option<(u64, ChangeReply)>) {
         let Some(session) = self.sessions.get_mut(&id.session) else { return };
@@ -79,75 +81,71 @@ impl Sessions {
     pub(crate) fn remove_session(&mut self, id: SessionId) {
         self.sessions.remove(&id);
     }
+
+    /// Logs a new session. At `session_count`, it first closes the least recently used ones.
+    pub(crate) fn open_session(&mut self, context: &mut Context) -> SessionId {
+        if self.sessions.len() >= context.settings.session_count {
+            let mut sessions: Vec<_> =
+                self.sessions.iter().map(|(&id, session)| (session.last_use, id)).collect();
+            sessions.sort_unstable();
+            // Closing 1/16 of them amortizes the sort.
+            for &(_, id) in &sessions[..sessions.len().div_ceil(16)] {
+                record_mark("session_evicted");
+                self.close_session(id, &mut context.outbox);
+            }
+        }
+        let id = SessionId(self.last_id + 1);
+        self.insert_session(id, context.now.monotonic);
+        context.outbox.append_record(&LogRecord::SessionOpened(id));
+        id
+    }
+
+    pub(crate) fn close_session(&mut self, id: SessionId, outbox: &mut Outbox) {
+        if self.sessions.contains_key(&id) {
+            self.remove_session(id);
+            outbox.append_record(&LogRecord::SessionExpired(id));
+        }
+    }
+
+    pub(crate) fn acknowledge_request(
+        &mut self,
+        id: RequestId,
+        outbox: &mut Outbox,
+    ) -> Result<(), ProtocolError> {
+        check_request_id(id)?;
+        self.store_reply(id, None);
+        outbox.append_record(&LogRecord::Acknowledged(id));
+        Ok(())
+    }
+
+    /// Closes the sessions that have been idle for `session_timeout` since `start_time`.
+    pub(crate) fn expire_sessions(&mut self, context: &mut Context, start_time: MonotonicTime) {
+        let idle = self.sessions.iter().filter(|(_, session)| {
+            context.now.monotonic - session.last_use.max(start_time)
+                > context.settings.session_timeout
+        });
+        let mut expired: Vec<_> = idle.map(|(&id, _)| id).collect();
+        expired.sort_unstable();
+        for id in expired {
+            record_mark("session_expired");
+            self.close_session(id, &mut context.outbox);
+        }
+    }
 }
 
 #[inline]
 pub(crate) fn check_request_id(id: RequestId) -> Result<(), ProtocolError> {
     if id.slot >= MAX_SLOT_COUNT {
-        let (value, limit) = (id.slot as usize, MAX_SLOT_COUNT as usize - 1);
         return Err(ProtocolError::LimitExceeded {
             name: "the slot of a request ID",
-            value,
-            limit,
+            value: id.slot as usize,
+            limit: MAX_SLOT_COUNT as usize - 1,
         });
     }
     if id.sequence == 0 {
         return Err(ProtocolError::Invalid("the sequence number of a request ID is 0"));
     }
     Ok(())
-}
-
-impl Server {
-    pub(crate) fn open_session(&mut self) -> SessionId {
-        if self.sessions.get_count() >= self.settings.session_count {
-            let mut sessions: Vec<_> = self
-                .sessions
-                .sessions
-                .iter()
-                .map(|(&id, session)| (session.last_use, id))
-                .collect();
-            sessions.sort_unstable();
-            // A share at once, so that the sort is rare.
-            for &(_, id) in &sessions[..sessions.len().div_ceil(16)] {
-                record_mark("session_evicted");
-                self.close_session(id);
-            }
-        }
-        let id = SessionId(self.sessions.last_id + 1);
-        self.log_record(LogRecord::SessionOpened(id));
-        id
-    }
-
-    pub(crate) fn close_session(&mut self, id: SessionId) {
-        if self.sessions.sessions.contains_key(&id) {
-            self.log_record(LogRecord::SessionExpired(id));
-        }
-    }
-
-    pub(crate) fn acknowledge_request(&mut self, id: RequestId) -> Result<(), ProtocolError> {
-        check_request_id(id)?;
-        self.log_record(LogRecord::Acknowledged(id));
-        Ok(())
-    }
-
-    pub(crate) fn expire_sessions(&mut self) {
-        let is_idle = |session: &Session| {
-            self.now.monotonic - session.last_use.max(self.start_time)
-                > self.settings.session_timeout
-        };
-        let mut expired: Vec<_> = self
-            .sessions
-            .sessions
-            .iter()
-            .filter(|(_, session)| is_idle(session))
-            .map(|(&id, _)| id)
-            .collect();
-        expired.sort_unstable();
-        for id in expired {
-            record_mark("session_expired");
-            self.close_session(id);
-        }
-    }
 }
 
 #[cfg(test)]
@@ -164,7 +162,7 @@ mod tests {
         sessions.insert_session(session, now);
         sessions.store_reply(id, None);
         assert!(encode_value(&sessions).len() < 32);
-        assert_eq!(sessions.find_answer(id, 0, now), Some(Err(Refusal::Expired)));
-        assert_eq!(sessions.find_answer(RequestId { slot: 0, ..id }, 0, now), None);
+        assert_eq!(sessions.find_result(id, 0, now), Some(Err(Refusal::Expired)));
+        assert_eq!(sessions.find_result(RequestId { slot: 0, ..id }, 0, now), None);
     }
 }

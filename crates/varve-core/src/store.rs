@@ -6,10 +6,9 @@ use std::sync::Arc;
 use varve_namespace::{LoadedValue, StoreKey, StoreReader, StripeSnapshot};
 use varve_proto::codec::encode_value;
 use varve_proto::{ListingCursor, QueryOutput, ServerMessage};
-use varve_txn::Release;
 
 use crate::latency::RequestTimer;
-use crate::{Checkpoint, ConnectionId, Server};
+use crate::{Checkpoint, ConnectionId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SnapshotId(pub u64);
@@ -27,7 +26,7 @@ pub enum StoreRequest {
     Release(Box<dyn Send>),
 }
 
-/// A completed [`StoreRequest`], for [`Server::handle_store_result`].
+/// A completed [`StoreRequest`], for [`crate::Server::handle_store_result`].
 pub struct StoreResult(pub(crate) Completion);
 
 pub(crate) enum Completion {
@@ -90,22 +89,5 @@ impl PageRead {
             timer: self.timer,
             message: encode_value(&message),
         }))
-    }
-}
-
-impl Server {
-    pub fn handle_store_result(&mut self, result: StoreResult) {
-        match result.0 {
-            Completion::Read { key, generation_number, value } => {
-                self.namespace.insert_loaded(value, generation_number);
-                self.tasks.woken.extend(self.tasks.loads.remove(&key).into_iter().flatten());
-                self.run_ready_work();
-            }
-            Completion::Page { connection, timer, message } => {
-                self.record_reply(timer, 1, Release::Now);
-                self.outbox.send_encoded_to_client(connection, &message)
-            }
-            Completion::Checkpoint => self.finish_checkpoint(),
-        }
     }
 }

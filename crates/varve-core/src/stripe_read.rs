@@ -1,17 +1,20 @@
-//! One stripe's part in a read of a whole directory. See `gather` for the rounds.
+//! One stripe's part in a read of a whole directory. See `directory_read` for the rounds.
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{ReadError, StripeSummary, get_inode_lock};
 use varve_proto::{
     Attributes, DirectoryEntry, DirectoryHandle, Errno, InodeId, ListingId, MonotonicTime,
     ServerId, Timestamp, TransactionId,
 };
-use varve_txn::{LockHolder, LockMode, LockSet, Release};
+use varve_txn::{LockHolder, LockMode, LockSet, SendPolicy, WaiterId};
 
+use crate::PeerMessage;
+use crate::context::Context;
+use crate::listing::Listings;
 use crate::task::Task;
-use crate::{PeerMessage, Server};
 
 /// The holder of a freeze. No transaction has sequence number 0.
 const FREEZE_ID: TransactionId = TransactionId { coordinator: ServerId(0), sequence: 0 };
@@ -70,157 +73,177 @@ pub(crate) fn get_stripe_locks(directory: InodeId, mode: LockMode) -> LockSet {
     [(get_inode_lock(directory), mode)].into()
 }
 
-impl Server {
+#[derive(Default)]
+pub(crate) struct StripeReads {
+    /// The frozen stripes, each with the timer that thaws it.
+    freezes: FxHashMap<InodeId, WaiterId>,
+}
+
+impl StripeReads {
+    pub(crate) fn get_frozen_count(&self) -> usize {
+        self.freezes.len()
+    }
+
     pub(crate) fn receive_stripe_request(
         &mut self,
+        context: &mut Context,
+        listings: &mut Listings,
         reader: ServerId,
         tag: u64,
         request: StripeRequest,
     ) {
         let timeout = match request.operation {
-            StripeOperation::Probe => self.settings.prepare_timeout,
-            StripeOperation::Freeze { timeout } => timeout.min(self.settings.request_timeout),
+            StripeOperation::Probe => context.settings.prepare_timeout,
+            StripeOperation::Freeze { timeout } => timeout.min(context.settings.request_timeout),
             StripeOperation::Collect { .. } => Duration::ZERO,
         };
-        self.run_stripe_task(StripeTask {
-            reader,
-            tag,
-            request,
-            deadline: self.now.monotonic + timeout,
-        });
+        self.run_stripe_task(
+            context,
+            listings,
+            StripeTask { reader, tag, request, deadline: context.now.monotonic + timeout },
+        );
     }
 
-    pub(crate) fn run_stripe_task(&mut self, task: StripeTask) {
+    pub(crate) fn run_stripe_task(
+        &mut self,
+        context: &mut Context,
+        listings: &mut Listings,
+        task: StripeTask,
+    ) {
         let StripeRequest { directory, operation } = task.request;
         let is_freeze = matches!(operation, StripeOperation::Freeze { .. });
         if operation != StripeOperation::Probe {
-            self.thaw_stripe(directory.inode);
+            self.thaw_stripe(context, directory.inode);
         }
         let locks = get_stripe_locks(
             directory.inode,
             if is_freeze { LockMode::Shared } else { LockMode::Read },
         );
-        if let Some(conflict) = self.locks.find_conflict(&locks, self.now.monotonic) {
+        if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)
+        {
             let deadline = task.deadline;
-            if self.now.monotonic >= deadline {
-                let server = self.find_stripe_blocker(directory.inode);
-                return self.send_stripe_response(&task, StripeResponse::Busy { server });
+            if context.now.monotonic >= deadline {
+                let server = find_stripe_blocker(context, directory.inode);
+                return send_stripe_response(context, &task, StripeResponse::Busy { server });
             }
-            return self.wait_for_lock(Task::Stripe(Box::new(task)), &conflict, deadline);
+            return context.wait_for_lock(Task::Stripe(Box::new(task)), &conflict, deadline);
         }
-        let version = match self.namespace.get_stripe(&directory) {
+        let version = match context.database.namespace.get_stripe(&directory) {
             Ok(stripe) => stripe.version,
             Err(ReadError::Errno(errno)) => {
-                return self.send_stripe_response(&task, StripeResponse::Failed(errno));
+                return send_stripe_response(context, &task, StripeResponse::Failed(errno));
             }
             Err(ReadError::Miss(key)) => {
-                return self.wait_for_load(Task::Stripe(Box::new(task)), key);
+                return context.wait_for_load(Task::Stripe(Box::new(task)), key);
             }
         };
-        let pending_age = self.get_pending_age(directory.inode);
+        let pending_age = get_pending_age(context, directory.inode);
         let response = match operation {
             StripeOperation::Collect { version: expected_version, listing_count }
                 if version == expected_version && pending_age.is_none() =>
             {
-                StripeResponse::Contents(Box::new(self.collect_stripe(
+                StripeResponse::Contents(Box::new(collect_stripe(
+                    context,
+                    listings,
                     &directory,
                     listing_count,
-                    task.reader == self.id,
+                    task.reader == context.id,
                 )))
             }
             StripeOperation::Collect { .. } => {
-                StripeResponse::Busy { server: self.find_stripe_blocker(directory.inode) }
+                StripeResponse::Busy { server: find_stripe_blocker(context, directory.inode) }
             }
             _ => StripeResponse::Version {
                 version,
-                pending: pending_age.map(|age| (age, self.find_stripe_blocker(directory.inode))),
-                typical_lock_time: self.typical_lock_time,
+                pending: pending_age
+                    .map(|age| (age, find_stripe_blocker(context, directory.inode))),
+                typical_lock_time: context.database.get_median_lock_time(),
             },
         };
         if is_freeze {
             let holder = LockHolder {
                 id: FREEZE_ID,
                 priority: Timestamp(i64::MAX),
-                since: self.now.monotonic,
+                since: context.now.monotonic,
             };
-            self.locks.acquire_locks(&locks, holder);
+            context.database.locks.acquire_locks(&locks, holder);
             self.freezes.insert(
                 directory.inode,
-                self.tasks.suspend_task(Task::Thaw(directory.inode), task.deadline),
+                context.tasks.suspend_task(Task::Thaw(directory.inode), task.deadline),
             );
         }
-        self.send_stripe_response(&task, response);
+        send_stripe_response(context, &task, response);
     }
 
-    /// Returns the age of the oldest prepared transaction on this server's stripe.
-    pub(crate) fn get_pending_age(&self, directory: InodeId) -> Option<Duration> {
-        let holder = self
-            .locks
-            .get_first_holder(get_inode_lock(directory))
-            .filter(|holder| holder.id != FREEZE_ID)?;
-        Some(self.now.monotonic - holder.since)
-    }
-
-    /// Returns an unreachable participant of the stripe's oldest transaction, or else this server.
-    fn find_stripe_blocker(&mut self, directory: InodeId) -> ServerId {
-        let holder = self.locks.get_first_holder(get_inode_lock(directory));
-        holder.and_then(|holder| self.find_unreachable_participant(holder.id)).unwrap_or(self.id)
-    }
-
-    fn send_stripe_response(&mut self, task: &StripeTask, response: StripeResponse) {
-        let release = match response {
-            // A version is only ever compared, and one that a crash undid never returns.
-            StripeResponse::Version { .. } | StripeResponse::Busy { .. } => Release::Now,
-            _ => self.get_read_release(&get_stripe_locks(
-                task.request.directory.inode,
-                LockMode::Shared,
-            )),
-        };
-        self.outbox.send_to_peers(
-            task.reader,
-            &PeerMessage::StripeResponse { tag: task.tag, response },
-            release,
-        );
-    }
-
-    /// Reads a stripe that the caller has just found in the cache.
-    pub(crate) fn collect_stripe(
-        &mut self,
-        directory: &DirectoryHandle,
-        listing_count: u32,
-        has_attributes: bool,
-    ) -> StripeContents {
-        let stripe = self.namespace.get_stripe(directory).expect("the stripe was just read");
-        let attributes = has_attributes.then(|| stripe.get_attributes());
-        let mut contents = StripeContents {
-            summary: stripe.get_summary(),
-            attributes,
-            entries: Vec::new(),
-            listing: None,
-        };
-        match &stripe.inline_entries {
-            _ if listing_count == 0 => {}
-            Some(entries) => contents.entries = entries.clone(),
-            None => {
-                let (listing, permissions) = (
-                    ListingId { directory: *directory, server: self.id, version: stripe.version },
-                    stripe.permissions,
-                );
-                self.open_listing(&listing, permissions, listing_count);
-                contents.listing = Some(listing);
-            }
-        }
-        contents
-    }
-
-    pub(crate) fn thaw_stripe(&mut self, directory: InodeId) {
+    pub(crate) fn thaw_stripe(&mut self, context: &mut Context, directory: InodeId) {
         if let Some(timer) = self.freezes.remove(&directory) {
-            self.tasks.take_task(timer, |_| true);
-            self.locks.release_locks(
+            context.tasks.take_task(timer, |_| true);
+            context.database.locks.release_locks(
                 &get_stripe_locks(directory, LockMode::Shared),
                 FREEZE_ID,
-                &mut self.tasks.woken,
+                &mut context.tasks.woken,
             );
         }
     }
+}
+
+/// Returns the age of the oldest prepared transaction on this server's stripe.
+pub(crate) fn get_pending_age(context: &Context, directory: InodeId) -> Option<Duration> {
+    let holder = context
+        .database
+        .locks
+        .get_first_holder(get_inode_lock(directory))
+        .filter(|holder| holder.id != FREEZE_ID)?;
+    Some(context.now.monotonic - holder.since)
+}
+
+/// Returns an unreachable participant of the stripe's oldest transaction, or else this server.
+fn find_stripe_blocker(context: &mut Context, directory: InodeId) -> ServerId {
+    let holder = context.database.locks.get_first_holder(get_inode_lock(directory));
+    holder.and_then(|holder| context.find_unreachable_participant(holder.id)).unwrap_or(context.id)
+}
+
+fn send_stripe_response(context: &mut Context, task: &StripeTask, response: StripeResponse) {
+    let policy = match response {
+        // The reader only compares versions, and a version that a crash undoes never recurs.
+        StripeResponse::Version { .. } | StripeResponse::Busy { .. } => SendPolicy::Immediate,
+        _ => context
+            .get_read_policy(&get_stripe_locks(task.request.directory.inode, LockMode::Shared)),
+    };
+    context.outbox.send_to_peers(
+        task.reader,
+        &PeerMessage::StripeResponse { tag: task.tag, response },
+        policy,
+    );
+}
+
+/// Reads a stripe that the caller has just found in the cache.
+pub(crate) fn collect_stripe(
+    context: &mut Context,
+    listings: &mut Listings,
+    directory: &DirectoryHandle,
+    listing_count: u32,
+    has_attributes: bool,
+) -> StripeContents {
+    let stripe =
+        context.database.namespace.get_stripe(directory).expect("the stripe was just read");
+    let attributes = has_attributes.then(|| stripe.get_attributes());
+    let mut contents = StripeContents {
+        summary: stripe.get_summary(),
+        attributes,
+        entries: Vec::new(),
+        listing: None,
+    };
+    match &stripe.inline_entries {
+        _ if listing_count == 0 => {}
+        Some(entries) => contents.entries = entries.clone(),
+        None => {
+            let listing =
+                ListingId { directory: *directory, server: context.id, version: stripe.version };
+            let permissions = stripe.permissions;
+            listings.open_listing(context, &listing, permissions, listing_count);
+            contents.listing = Some(listing);
+        }
+    }
+    contents
 }

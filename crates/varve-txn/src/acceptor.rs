@@ -4,7 +4,7 @@ use varve_proto::{ServerId, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::engine::Phase;
-use crate::{Ballot, Effects, Engine, EngineMessage, EngineRecord, Outcome, Release};
+use crate::{Ballot, Effects, Engine, EngineMessage, EngineRecord, Outcome, SendPolicy};
 
 impl<P> Engine<P> {
     pub(crate) fn handle_query(
@@ -37,7 +37,7 @@ impl<P> Engine<P> {
                 is_unacknowledged: transaction.is_created_here,
             }
         });
-        effects.send_engine_message(sender.into(), reply, Release::Durable);
+        effects.send_engine_message(sender.into(), reply, SendPolicy::AfterSync);
     }
 
     pub(crate) fn handle_accept(
@@ -55,7 +55,7 @@ impl<P> Engine<P> {
             self.log_record(EngineRecord::Accepted { id, ballot, outcome }, effects);
             EngineMessage::Accepted { id, ballot }
         });
-        effects.send_engine_message(sender.into(), reply, Release::Durable);
+        effects.send_engine_message(sender.into(), reply, SendPolicy::AfterSync);
     }
 
     fn get_promised_ballot(&mut self, id: TransactionId) -> Ballot {

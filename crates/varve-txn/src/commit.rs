@@ -5,7 +5,7 @@ use varve_proto::{ServerId, ServerSet, TransactionId};
 use crate::coverage::record_mark;
 use crate::engine::{Phase, Transaction};
 use crate::{
-    Ballot, Decision, Effects, Engine, EngineMessage, EngineRecord, Header, Outcome, Release,
+    Ballot, Decision, Effects, Engine, EngineMessage, EngineRecord, Header, Outcome, SendPolicy,
 };
 
 impl<P> Engine<P> {
@@ -57,7 +57,7 @@ impl<P> Engine<P> {
             effects.send_engine_message(
                 coordinator.into(),
                 EngineMessage::Prepared { sequence },
-                Release::Durable,
+                SendPolicy::AfterSync,
             );
         }
     }
@@ -102,7 +102,7 @@ impl<P> Engine<P> {
         }
     }
 
-    /// Logs a refusal. The caller reports it with [`Release::Durable`].
+    /// Logs a refusal. The caller reports it with [`SendPolicy::AfterSync`].
     pub fn log_refusal(&mut self, id: TransactionId, effects: &mut impl Effects) {
         self.log_record(EngineRecord::Outcome { id, outcome: Outcome::Abort }, effects);
     }
@@ -154,7 +154,11 @@ impl<P> Engine<P> {
         effects.append_engine_record(EngineRecord::Outcome { id, outcome });
         if !unconfirmed.is_empty() {
             let message = EngineMessage::Outcome { id, outcome };
-            effects.send_engine_message(unconfirmed & self.reachable, message, Release::Now);
+            effects.send_engine_message(
+                unconfirmed & self.reachable,
+                message,
+                SendPolicy::Immediate,
+            );
         }
     }
 
@@ -197,7 +201,7 @@ impl<P> Engine<P> {
         }
         if sender == id.coordinator && sender != self.server {
             let message = EngineMessage::OutcomeLogged { sequence: id.sequence };
-            effects.send_engine_message(sender.into(), message, Release::DurableLazy);
+            effects.send_engine_message(sender.into(), message, SendPolicy::AfterLazySync);
         }
     }
 

@@ -10,7 +10,7 @@ use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
 use crate::coverage::record_mark;
 use crate::proposer::Proposer;
 use crate::settlement::{SettlementPublisher, Watermark};
-use crate::{Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, Release};
+use crate::{Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy};
 
 /// Timeouts and bounds. They affect progress, never correctness.
 #[derive(Debug, Clone)]
@@ -365,7 +365,11 @@ impl<P> Engine<P> {
                 record_mark("outcome_resent");
                 transaction.deadline = deadline;
                 let message = EngineMessage::Outcome { id, outcome };
-                effects.send_engine_message(transaction.awaited & reachable, message, Release::Now);
+                effects.send_engine_message(
+                    transaction.awaited & reachable,
+                    message,
+                    SendPolicy::Immediate,
+                );
             } else {
                 self.continue_recovery(id, effects);
             }

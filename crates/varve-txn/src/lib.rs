@@ -15,5 +15,5 @@ mod settlement;
 pub use engine::{Decision, Engine, EngineSettings, EngineStatus};
 pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, WaiterId};
 pub use message::{
-    Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, Release, SettledRange,
+    Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, SettledRange,
 };

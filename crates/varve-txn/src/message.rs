@@ -135,13 +135,13 @@ pub enum EngineRecord {
 
 /// When a message may leave the server.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Release {
+pub enum SendPolicy {
     /// The message depends on nothing that a crash could undo.
-    Now,
+    Immediate,
     /// When all records appended so far are durable.
-    Durable,
-    /// As `Durable`, but the message is no reason to start an fsync.
-    DurableLazy,
+    AfterSync,
+    /// As `AfterSync`, but the message does not make a log flush due.
+    AfterLazySync,
 }
 
 /// The engine's outputs.
@@ -149,5 +149,10 @@ pub trait Effects {
     fn append_engine_record(&mut self, record: EngineRecord);
 
     /// `servers` may include this server. Delivery is not guaranteed.
-    fn send_engine_message(&mut self, servers: ServerSet, message: EngineMessage, release: Release);
+    fn send_engine_message(
+        &mut self,
+        servers: ServerSet,
+        message: EngineMessage,
+        policy: SendPolicy,
+    );
 }

@@ -6,7 +6,7 @@ use varve_proto::{ServerId, ServerSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::engine::{Phase, Recovery};
-use crate::{Ballot, Effects, Engine, EngineMessage, Header, Outcome, Release};
+use crate::{Ballot, Effects, Engine, EngineMessage, Header, Outcome, SendPolicy};
 
 /// One ballot of this server. It is volatile.
 pub(crate) struct Proposer {
@@ -92,7 +92,7 @@ impl<P> Engine<P> {
             effects.send_engine_message(
                 header.participants & self.reachable,
                 message,
-                Release::Durable,
+                SendPolicy::AfterSync,
             );
             self.get_or_create_transaction(id).deadline =
                 deferral_end.min(now + self.settings.decision_timeout);
@@ -129,7 +129,7 @@ impl<P> Engine<P> {
         let (ballot, servers) = (proposer.ballot, header.get_queried_servers() & reachable);
         if let Some(outcome) = proposer.proposal {
             let message = EngineMessage::Accept { id, ballot, outcome };
-            effects.send_engine_message(servers, message, Release::Durable);
+            effects.send_engine_message(servers, message, SendPolicy::AfterSync);
         }
         // Also after a proposal: a participant without the record ends recovery with no quorum.
         for (servers, is_witness) in
@@ -138,7 +138,7 @@ impl<P> Engine<P> {
             effects.send_engine_message(
                 servers,
                 EngineMessage::Query { id, ballot, is_witness },
-                Release::Durable,
+                SendPolicy::AfterSync,
             );
         }
     }
@@ -172,7 +172,7 @@ impl<P> Engine<P> {
         effects.send_engine_message(
             header.get_queried_servers() & reachable,
             message,
-            Release::Now,
+            SendPolicy::Immediate,
         );
     }
 
@@ -215,7 +215,7 @@ impl<P> Engine<P> {
             effects.send_engine_message(
                 peers,
                 EngineMessage::Outcome { id, outcome },
-                Release::Now,
+                SendPolicy::Immediate,
             );
         }
     }
@@ -275,7 +275,7 @@ mod tests {
     impl Effects for LastQuery {
         fn append_engine_record(&mut self, _: EngineRecord) {}
 
-        fn send_engine_message(&mut self, _: ServerSet, message: EngineMessage, _: Release) {
+        fn send_engine_message(&mut self, _: ServerSet, message: EngineMessage, _: SendPolicy) {
             if let EngineMessage::Query { ballot, .. } = message {
                 self.0 = ballot;
             }
@@ -313,7 +313,12 @@ mod tests {
     impl Effects for Queries {
         fn append_engine_record(&mut self, _: EngineRecord) {}
 
-        fn send_engine_message(&mut self, servers: ServerSet, message: EngineMessage, _: Release) {
+        fn send_engine_message(
+            &mut self,
+            servers: ServerSet,
+            message: EngineMessage,
+            _: SendPolicy,
+        ) {
             if let EngineMessage::Query { id, .. } = message {
                 self.0.extend(servers.iter().map(|_| id.sequence));
             }

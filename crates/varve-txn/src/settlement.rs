@@ -6,7 +6,7 @@ use varve_proto::{MonotonicTime, ServerId, ServerSet};
 
 use crate::coverage::record_mark;
 use crate::engine::Phase;
-use crate::{Effects, Engine, EngineMessage, EngineRecord, Release, SettledRange};
+use crate::{Effects, Engine, EngineMessage, EngineRecord, SendPolicy, SettledRange};
 
 /// The settled sequence numbers of one coordinator. The set only grows.
 #[derive(Default)]
@@ -101,7 +101,7 @@ impl<P> Engine<P> {
         effects.send_engine_message(
             peers,
             EngineMessage::Settled(announcement),
-            Release::DurableLazy,
+            SendPolicy::AfterLazySync,
         );
     }
 
@@ -112,7 +112,7 @@ impl<P> Engine<P> {
             effects.send_engine_message(
                 peers,
                 EngineMessage::Settled(announcement),
-                Release::DurableLazy,
+                SendPolicy::AfterLazySync,
             );
         }
     }

@@ -1,4 +1,4 @@
-//! Checkpoints on all servers that form a consistent cut, without pausing any operation.
+//! Checkpoints on all servers that form a consistent snapshot, without pausing any operation.
 //!
 //! This is Chandy and Lamport's algorithm. A server starts its checkpoint before it handles any
 //! message that a peer sent after starting its own. A transaction that one checkpoint has applied
@@ -11,50 +11,63 @@ use varve_namespace::{
 };
 use varve_proto::codec::decode_next;
 use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
-use varve_txn::{EngineRecord, Outcome, Release};
+use varve_txn::{EngineRecord, Outcome, SendPolicy};
 
-use crate::{LogRecord, PeerMessage, Server, ServerState, Settings, StartError, TransactionRecord};
+use crate::checkpoint::Checkpointer;
+use crate::context::Context;
+use crate::outbox::Outbox;
+use crate::{LogRecord, PeerMessage, ServerState, Settings, StartError, TransactionRecord};
 
-/// A cut delays other checkpoints, so it is abandoned after this time, or when the changes since
+/// A snapshot delays other checkpoints, so it is cancelled after this time, or when the changes since
 /// the last checkpoint reach this multiple of their limit.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
 const SNAPSHOT_BACKLOG_FACTOR: u64 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ClusterSnapshotState {
-    /// The cut was abandoned or ended, or it never began.
+    /// The snapshot was cancelled or ended, or it never began.
     Absent,
     /// An earlier checkpoint is in progress.
     Waiting,
-    /// Once this holds on all servers, call [`Server::take_cluster_snapshot`] on each.
+    /// Once this holds on all servers, call [`crate::Server::take_cluster_snapshot`] on each.
     Ready,
     Writing,
-    /// The store holds the cut's checkpoint, and does not change while this state lasts.
+    /// The store holds the snapshot's checkpoint, and does not change while this state lasts.
     Written,
 }
 
 #[derive(Default)]
 pub(crate) struct ClusterSnapshots {
-    /// The ID and deadline of the cut that holds back checkpoints.
+    /// The ID and deadline of the snapshot that suspends other checkpoints.
     active: Option<(u64, MonotonicTime)>,
     last_taken_id: Option<u64>,
 }
 
-impl Server {
-    /// Begins the cut `id`, a random number. Returns false while another cut is active.
-    pub fn begin_cluster_snapshot(&mut self, id: u64) -> bool {
-        let is_free = !self.is_snapshot_blocking_checkpoints();
-        if is_free {
-            self.cluster_snapshots.active = Some((id, self.now.monotonic + SNAPSHOT_TIMEOUT));
-        }
-        is_free
+impl ClusterSnapshots {
+    pub(crate) fn is_active(&self) -> bool {
+        self.active.is_some()
     }
 
-    pub fn get_cluster_snapshot_state(&self, id: u64) -> ClusterSnapshotState {
-        if self.cluster_snapshots.active.is_none_or(|(active_id, _)| active_id != id) {
+    /// Returns false while another snapshot is active.
+    pub(crate) fn begin_snapshot(
+        &mut self,
+        context: &Context,
+        checkpointer: &Checkpointer,
+        id: u64,
+    ) -> bool {
+        self.cancel_overdue(context, checkpointer);
+        if self.is_active() {
+            return false;
+        }
+        self.active = Some((id, context.now.monotonic + SNAPSHOT_TIMEOUT));
+        true
+    }
+
+    pub(crate) fn get_state(&self, checkpointer: &Checkpointer, id: u64) -> ClusterSnapshotState {
+        if self.active.is_none_or(|(active_id, _)| active_id != id) {
             return ClusterSnapshotState::Absent;
         }
-        match (self.cluster_snapshots.last_taken_id == Some(id), self.is_checkpoint_in_progress()) {
+        match (self.last_taken_id == Some(id), checkpointer.is_in_progress()) {
             (false, true) => ClusterSnapshotState::Waiting,
             (false, false) => ClusterSnapshotState::Ready,
             (true, true) => ClusterSnapshotState::Writing,
@@ -62,34 +75,29 @@ impl Server {
         }
     }
 
-    /// Starts the checkpoint of the cut `id`, if it is ready. A peer's marker has the same effect.
-    pub fn take_cluster_snapshot(&mut self, id: u64) {
-        if self.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready {
-            self.cluster_snapshots.last_taken_id = Some(id);
-            self.start_checkpoint();
-            self.send_snapshot_marker(self.membership.all_servers - self.id.into());
-            self.advance_checkpoint();
+    /// Records that the checkpoint of snapshot `id` has started, and sends its marker to all peers.
+    pub(crate) fn mark_taken(&mut self, context: &mut Context, id: u64) {
+        self.last_taken_id = Some(id);
+        let peers = context.membership.get_all_servers() - context.id.into();
+        self.send_marker(peers, &mut context.outbox);
+    }
+
+    pub(crate) fn end_snapshot(&mut self, id: u64) {
+        self.active.take_if(|(active_id, _)| *active_id == id);
+    }
+
+    /// On a new connection, the marker must precede every transaction message.
+    pub(crate) fn send_marker(&self, peers: ServerSet, outbox: &mut Outbox) {
+        if let Some(id) = self.last_taken_id {
+            outbox.send_to_peers(peers, &PeerMessage::SnapshotMarker { id }, SendPolicy::Immediate);
         }
     }
 
-    pub fn end_cluster_snapshot(&mut self, id: u64) {
-        self.cluster_snapshots.active.take_if(|(active_id, _)| *active_id == id);
-        self.advance_checkpoint();
-    }
-
-    /// A new connection also needs the marker, before any other work.
-    pub(crate) fn send_snapshot_marker(&mut self, peers: ServerSet) {
-        if let Some(id) = self.cluster_snapshots.last_taken_id {
-            self.outbox.send_to_peers(peers, &PeerMessage::SnapshotMarker { id }, Release::Now);
-        }
-    }
-
-    pub(crate) fn is_snapshot_blocking_checkpoints(&mut self) -> bool {
-        let Some((_, deadline)) = self.cluster_snapshots.active else { return false };
-        if self.now.monotonic >= deadline || self.is_checkpoint_due(SNAPSHOT_BACKLOG_FACTOR) {
-            self.cluster_snapshots.active = None;
-        }
-        self.cluster_snapshots.active.is_some()
+    pub(crate) fn cancel_overdue(&mut self, context: &Context, checkpointer: &Checkpointer) {
+        self.active.take_if(|(_, deadline)| {
+            context.now.monotonic >= *deadline
+                || checkpointer.has_backlog(context, SNAPSHOT_BACKLOG_FACTOR)
+        });
     }
 }
 

@@ -1,0 +1,133 @@
+//! The state that the coordinator, the participant and the reads all work on.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use varve_namespace::StoreKey;
+use varve_proto::{MonotonicTime, ServerCounters, ServerId, Timestamp, TransactionId};
+use varve_txn::{Conflict, LockMode, LockSet, SendPolicy, WaiterId};
+
+use crate::database::Database;
+use crate::latency::{Latencies, RequestTimer};
+use crate::lease::{Leases, RevocationWait};
+use crate::membership::Membership;
+use crate::outbox::Outbox;
+use crate::task::{Task, Tasks};
+use crate::{KeyRead, Settings, StoreRequest, TransactionRecord};
+
+/// The readings of both clocks.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Now {
+    pub monotonic: MonotonicTime,
+    pub wall: Timestamp,
+}
+
+/// The argument of every request handler. State that only one part uses belongs to that part.
+pub(crate) struct Context {
+    pub(crate) id: ServerId,
+    pub(crate) settings: Settings,
+    pub(crate) now: Now,
+    pub(crate) database: Database,
+    pub(crate) membership: Membership,
+    pub(crate) leases: Leases,
+    pub(crate) tasks: Tasks,
+    pub(crate) outbox: Outbox,
+    pub(crate) store_requests: VecDeque<StoreRequest>,
+    pub(crate) counters: ServerCounters,
+    pub(crate) latencies: Latencies,
+}
+
+impl Context {
+    pub(crate) fn set_time(&mut self, now: Now) {
+        self.now = now;
+        self.database.set_time(now.monotonic);
+        self.outbox.set_time(now.monotonic);
+    }
+
+    /// Returns when the result of a read of the keys in `locks` may be sent.
+    #[inline]
+    pub(crate) fn get_read_policy(&self, locks: &LockSet) -> SendPolicy {
+        self.outbox.get_send_policy(self.database.get_read_dependency(locks))
+    }
+
+    /// Records the latency of a reply that is sent with `policy`.
+    #[inline]
+    pub(crate) fn record_reply(
+        &mut self,
+        timer: RequestTimer,
+        participant_count: u8,
+        policy: SendPolicy,
+    ) {
+        let now = self.now.monotonic;
+        self.latencies.record_reply(timer, participant_count, policy, now, &self.outbox);
+    }
+
+    /// Revokes the leases that `record` invalidates. Returns `None` once none is left.
+    #[inline]
+    pub(crate) fn revoke_leases(&mut self, record: &TransactionRecord) -> Option<RevocationWait> {
+        self.leases.revoke_for_record(record, self.id, self.now.monotonic, &mut self.outbox)
+    }
+
+    /// Returns an upper estimate of how long a transaction without faults holds its locks.
+    pub(crate) fn get_drain_timeout(&self) -> Duration {
+        self.settings.freeze_timeout.max(self.database.get_median_lock_time() * 4)
+    }
+
+    /// Suspends `task` until the key of `conflict` may be unlocked, or until `deadline`.
+    pub(crate) fn wait_for_lock(
+        &mut self,
+        task: Task,
+        conflict: &Conflict,
+        deadline: MonotonicTime,
+    ) {
+        self.counters.lock_wait_count += 1;
+        let mut wake_time = deadline.min(conflict.reserved_until.unwrap_or(deadline));
+        let mut reserved_until = MonotonicTime::default();
+        if conflict.held_mode == LockMode::Commute && conflict.requested_mode > LockMode::Commute {
+            // `Commute` holders can overlap indefinitely, so new ones are excluded. The reservation
+            // ends at the first holder's drain timeout, so that a stuck holder blocks no others.
+            reserved_until = deadline.min(conflict.first_holder.since + self.get_drain_timeout());
+            wake_time = wake_time.min(self.now.monotonic + self.get_drain_timeout() / 2);
+        }
+        let waiter = self.tasks.suspend_for_lock(task, wake_time, conflict.key);
+        self.database.locks.add_waiter(conflict.key, waiter, reserved_until);
+    }
+
+    /// Returns the server to report if a task must stop waiting for `conflict`: at `deadline`, or
+    /// once a transaction with an unreachable participant has held the key for `request_timeout`.
+    pub(crate) fn find_blocking_server(
+        &mut self,
+        conflict: &Conflict,
+        deadline: MonotonicTime,
+    ) -> Option<ServerId> {
+        let is_timed_out = self.now.monotonic >= deadline;
+        let holder = conflict.first_holder;
+        let is_holder_blocked = conflict.reserved_until.is_none()
+            && self.now.monotonic - holder.since > self.settings.request_timeout;
+        if !is_timed_out && !is_holder_blocked {
+            return None;
+        }
+        self.find_unreachable_participant(holder.id).or(is_timed_out.then_some(self.id))
+    }
+
+    /// Returns `None` also if transaction `id` is not prepared on this server.
+    pub(crate) fn find_unreachable_participant(&mut self, id: TransactionId) -> Option<ServerId> {
+        let participants = self.database.engine.get_prepared(id)?.record.header.participants;
+        (participants - self.membership.get_reachable()).get_first()
+    }
+
+    /// Suspends `task` until `key` has been read from the store.
+    pub(crate) fn wait_for_load(&mut self, task: Task, key: StoreKey) {
+        let waiter = self.tasks.suspend_task(task, MonotonicTime::NEVER);
+        self.start_load(key, Some(waiter));
+    }
+
+    /// Reads `key` from the store, unless that is in progress. The completion wakes `waiter`.
+    pub(crate) fn start_load(&mut self, key: StoreKey, waiter: Option<WaiterId>) {
+        if self.tasks.register_load(&key, waiter) {
+            self.counters.store_read_count += 1;
+            let read = KeyRead::new(key, self.database.namespace.get_generation_number());
+            self.store_requests.push_back(StoreRequest::Read(read));
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! The namespace under transactions: prepare, commit and abort, with their locks.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use varve_namespace::{Action, InodeCounts, Namespace, Step};
+use varve_proto::{Credentials, LogPosition, MonotonicTime, ServerId, Timestamp};
+use varve_txn::{
+    Decision, Engine, EngineSettings, Header, LockHolder, LockSet, LockTable, Outcome, WaiterId,
+};
+
+use crate::TransactionRecord;
+use crate::coordinator::ChangeTask;
+use crate::outbox::Outbox;
+use crate::watch::{RecentWrites, Watch, Watches};
+
+/// A transaction that is in the log and holds its locks.
+pub(crate) struct Prepared {
+    pub(crate) record: TransactionRecord,
+    pub(crate) locks: LockSet,
+    pub(crate) since: MonotonicTime,
+    /// Present on the coordinator, unless it has restarted.
+    pub(crate) task: Option<Box<ChangeTask>>,
+}
+
+impl Prepared {
+    pub(crate) fn get_holder(&self) -> LockHolder {
+        LockHolder {
+            id: self.record.header.id,
+            priority: self.record.get_priority(),
+            since: self.since,
+        }
+    }
+}
+
+pub(crate) struct Database {
+    server: ServerId,
+    now: MonotonicTime,
+    pub(crate) namespace: Namespace,
+    pub(crate) engine: Engine<Box<Prepared>>,
+    pub(crate) locks: LockTable,
+    watches: Watches,
+    recent_writes: RecentWrites,
+    /// Running estimate of the median time from a prepare to its outcome.
+    median_lock_time: Duration,
+    /// Actions applied since the checkpoint from which the server started.
+    update_count: u64,
+}
+
+impl Database {
+    pub(crate) fn new(server: ServerId, counts: InodeCounts, settings: EngineSettings) -> Self {
+        Self {
+            server,
+            now: MonotonicTime::default(),
+            namespace: Namespace::new(server, counts),
+            engine: Engine::new(server, settings),
+            locks: LockTable::default(),
+            watches: Watches::default(),
+            recent_writes: RecentWrites::default(),
+            median_lock_time: Duration::from_millis(1),
+            update_count: 0,
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: MonotonicTime) {
+        self.now = now;
+        self.engine.set_time(now);
+        self.namespace.holds.set_time(now);
+    }
+
+    pub(crate) fn get_median_lock_time(&self) -> Duration {
+        self.median_lock_time
+    }
+
+    #[inline]
+    pub(crate) fn get_update_count(&self) -> u64 {
+        self.update_count
+    }
+
+    /// Returns the log position that a read of the keys in `locks` depends on.
+    #[inline]
+    pub(crate) fn get_read_dependency(&self, locks: &LockSet) -> LogPosition {
+        self.recent_writes.get_dependency(locks)
+    }
+
+    pub(crate) fn start_watch(&mut self, locks: LockSet) -> Watch {
+        self.watches.start_watch(locks)
+    }
+
+    /// Returns whether the keys of `watch` are unchanged and unlocked.
+    pub(crate) fn end_watch(&mut self, watch: &Watch) -> bool {
+        self.watches.end_watch(watch) && self.locks.find_conflict(&watch.locks, self.now).is_none()
+    }
+
+    pub(crate) fn get_watched_key_count(&self) -> usize {
+        self.watches.get_count()
+    }
+
+    pub(crate) fn create_local_header(&self) -> Header {
+        Header { id: self.engine.get_next_id(), participants: self.server.into(), witness: None }
+    }
+
+    /// Returns a one-server transaction that performs `action` as root, and answers no request.
+    pub(crate) fn create_internal_record(
+        &self,
+        action: Action,
+        time: Timestamp,
+    ) -> TransactionRecord {
+        TransactionRecord {
+            header: self.create_local_header(),
+            time,
+            age: 0,
+            request: None,
+            caller: Credentials::default(),
+            steps: vec![Step { servers: self.server.into(), action, expected_errno: None }],
+        }
+    }
+
+    /// Acquires `locks` until the outcome of `record`, which the caller has just appended.
+    #[inline]
+    pub(crate) fn add_prepared(
+        &mut self,
+        record: TransactionRecord,
+        locks: LockSet,
+        task: Option<Box<ChangeTask>>,
+        outbox: &mut Outbox,
+    ) {
+        let prepared = Box::new(Prepared { record, locks, since: self.now, task });
+        self.locks.acquire_locks(&prepared.locks, prepared.get_holder());
+        outbox.mark_transaction_end();
+        self.engine.add_prepared(prepared.record.header, prepared, outbox);
+    }
+
+    /// Appends and applies a one-server transaction. `locks` must be free, and is not acquired.
+    #[inline]
+    pub(crate) fn commit_local(
+        &mut self,
+        record: &TransactionRecord,
+        locks: &LockSet,
+        outbox: &mut Outbox,
+    ) {
+        assert!(record.is_local(), "transaction {} has several participants", record.header.id);
+        outbox.append_transaction(record);
+        self.engine.consume_id(record.header.id);
+        self.apply_updates(record);
+        outbox.mark_transaction_end();
+        if record.iterate_updates(self.server).next().is_some() {
+            self.recent_writes.record_write(locks, outbox.get_end_position());
+            self.watches.record_write(locks);
+        }
+    }
+
+    /// Applies this server's updates of a committed transaction.
+    #[inline]
+    pub(crate) fn apply_updates(&mut self, record: &TransactionRecord) {
+        for action in record.iterate_updates(self.server) {
+            self.namespace.apply_action(action, record.header.id, record.time);
+            self.update_count += 1;
+        }
+    }
+
+    /// Unlocks a transaction whose outcome was just appended, and applies it if it has committed.
+    #[inline]
+    pub(crate) fn apply_decision(
+        &mut self,
+        decision: &Decision<Box<Prepared>>,
+        woken: &mut VecDeque<WaiterId>,
+    ) {
+        let prepared = &decision.payload;
+        self.locks.release_locks(&prepared.locks, prepared.record.header.id, woken);
+        self.sample_lock_time(self.now - prepared.since);
+        if decision.outcome == Outcome::Commit {
+            self.apply_updates(&prepared.record);
+            self.watches.record_write(&prepared.locks);
+        }
+    }
+
+    /// Moves `median_lock_time` by 1/32 of itself toward `lock_time`.
+    #[inline]
+    fn sample_lock_time(&mut self, lock_time: Duration) {
+        let estimate = self.median_lock_time.as_nanos() as u64;
+        let step = estimate / 32 + 1;
+        let estimate = if lock_time > self.median_lock_time {
+            estimate + step
+        } else {
+            estimate.saturating_sub(step)
+        };
+        self.median_lock_time = Duration::from_nanos(estimate);
+    }
+}

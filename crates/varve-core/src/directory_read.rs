@@ -1,0 +1,416 @@
+//! Reads of all stripes of a directory at one instant, on the directory's home.
+//!
+//! One round gets each stripe's version, and the next collects each stripe if it still has that
+//! version and no pending transaction. Then all stripes held their contents between the rounds.
+//! That alone makes a read correct. On a busy directory the first round also freezes the stripes,
+//! so that the second succeeds; a freeze that lapses early costs only another attempt.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use varve_namespace::merge_summaries;
+use varve_proto::{
+    ACCESS_READ, DirectoryHandle, Errno, InodeId, Listing, MonotonicTime, Permissions, Query,
+    QueryOutput, ServerId, ServerSet,
+};
+use varve_txn::coverage::record_mark;
+use varve_txn::{LockMode, SendPolicy, WaiterId};
+
+use crate::PeerMessage;
+use crate::context::Context;
+use crate::listing::Listings;
+use crate::message::ReadFailure;
+use crate::query::QueryTask;
+use crate::stripe_read::{
+    StripeContents, StripeOperation, StripeRequest, StripeResponse, collect_stripe,
+    get_pending_age, get_stripe_locks,
+};
+use crate::task::Task;
+
+/// After a freeze, writers get this many times its duration before the next one.
+const WRITER_TIME_FACTOR: u32 = 12;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Probe,
+    Freeze,
+    Collect { is_frozen: bool },
+    Pause,
+}
+
+/// The rounds that the concurrent readers of one directory share.
+struct DirectoryRead {
+    directory: DirectoryHandle,
+    servers: ServerSet,
+    phase: Phase,
+    round_start: MonotonicTime,
+    awaited: ServerSet,
+    /// The responses of this round, with their senders and round-trip times.
+    responses: Vec<(ServerId, Duration, StripeResponse)>,
+    /// The readers that this `Collect` round serves. They arrived before it began.
+    served_readers: Vec<QueryTask>,
+    waiting_readers: Vec<QueryTask>,
+    /// How long a freeze may last, if the last probe found that one can succeed.
+    freeze_timeout: Option<Duration>,
+    freeze_duration: Duration,
+    failure_count: u32,
+    blocker: ServerId,
+}
+
+impl QueryTask {
+    fn is_listing(&self) -> bool {
+        matches!(self.query, Query::OpenListing { .. })
+    }
+
+    pub(crate) fn check_directory_access(&self, permissions: &Permissions) -> Result<(), Errno> {
+        permissions.check_access(&self.caller, if self.is_listing() { ACCESS_READ } else { 0 })
+    }
+}
+
+fn count_listings(readers: &[QueryTask]) -> u32 {
+    readers.iter().filter(|reader| reader.is_listing()).count() as u32
+}
+
+fn find_median(durations: impl Iterator<Item = Duration>) -> Duration {
+    let mut durations: Vec<_> = durations.collect();
+    let index = (durations.len() - 1) / 2;
+    *durations.select_nth_unstable(index).1
+}
+
+impl DirectoryRead {
+    /// Returns the oldest pending transaction's age and the blocking server, if there is one.
+    fn find_oldest_pending(&self) -> Option<(Duration, ServerId)> {
+        let ages = self.responses.iter().filter_map(|(_, _, response)| match response {
+            StripeResponse::Version { pending, .. } => *pending,
+            _ => None,
+        });
+        ages.max()
+    }
+
+    /// Sets `freeze_timeout` from the probe's responses. It uses medians, so that one slow server
+    /// never lengthens the freeze of the others; it makes the reader wait instead.
+    fn plan_freeze(&mut self, minimum: Duration) {
+        let lock_time = find_median(self.responses.iter().map(|(_, _, response)| match response {
+            StripeResponse::Version { typical_lock_time, .. } => *typical_lock_time,
+            _ => Duration::ZERO,
+        }));
+        let round_trips =
+            self.responses.iter().map(|&(server, round_trip, _)| (round_trip * 2, server));
+        // The first response is this server's own, whose round-trip time is zero.
+        let remote_round_trips = self.responses.iter().skip(usize::from(self.responses.len() > 1));
+        let timeout = minimum.max(
+            lock_time
+                .max(find_median(remote_round_trips.map(|response| response.1)))
+                .saturating_mul(4),
+        );
+        let slowest = round_trips
+            .chain(self.find_oldest_pending())
+            .max()
+            .filter(|&(delay, _)| delay > timeout);
+        self.freeze_timeout = slowest.is_none().then_some(timeout);
+        self.blocker = slowest.map_or(self.blocker, |(_, server)| server);
+    }
+}
+
+/// The reads in progress, at most one for each directory.
+#[derive(Default)]
+pub(crate) struct DirectoryReads {
+    reads: FxHashMap<InodeId, DirectoryRead>,
+}
+
+impl DirectoryReads {
+    pub(crate) fn get_count(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// Answers a stat or a listing of `directory`, whose local stripe was just read.
+    pub(crate) fn read_directory(
+        &mut self,
+        context: &mut Context,
+        listings: &mut Listings,
+        reader: QueryTask,
+        directory: &DirectoryHandle,
+    ) {
+        let servers =
+            if directory.inode == InodeId::ROOT { context.id.into() } else { directory.servers };
+        if servers.len() == 1 && get_pending_age(context, directory.inode).is_none() {
+            let contents =
+                collect_stripe(context, listings, directory, u32::from(reader.is_listing()), true);
+            let policy =
+                context.get_read_policy(&get_stripe_locks(directory.inode, LockMode::Shared));
+            return send_directory_replies(context, vec![reader], vec![contents], policy);
+        }
+        if let Some(read) = self.reads.get_mut(&directory.inode) {
+            return read.waiting_readers.push(reader);
+        }
+        self.start_probe(
+            context,
+            DirectoryRead {
+                directory: *directory,
+                servers,
+                phase: Phase::Probe,
+                round_start: context.now.monotonic,
+                awaited: ServerSet::EMPTY,
+                responses: Vec::with_capacity(servers.len()),
+                served_readers: Vec::new(),
+                waiting_readers: vec![reader],
+                freeze_timeout: None,
+                freeze_duration: Duration::ZERO,
+                failure_count: 0,
+                blocker: context.id,
+            },
+        );
+    }
+
+    /// Starts an attempt for the readers that can still be served, or ends `read`.
+    fn start_probe(&mut self, context: &mut Context, mut read: DirectoryRead) {
+        let unreachable = (read.servers - context.membership.get_reachable()).get_first();
+        let now = context.now.monotonic;
+        for reader in read
+            .waiting_readers
+            .extract_if(.., |reader| unreachable.is_some() || reader.deadline <= now)
+        {
+            let failure = ReadFailure::Unavailable(unreachable.unwrap_or(read.blocker));
+            reader.origin.send_response(context, Err(failure), SendPolicy::Immediate);
+        }
+        if !read.waiting_readers.is_empty() {
+            self.start_uniform_round(context, read, Phase::Probe, StripeOperation::Probe);
+        }
+    }
+
+    /// Returns the tag of the round, whose timer fires after `timeout`.
+    fn begin_round(
+        &mut self,
+        context: &mut Context,
+        mut read: DirectoryRead,
+        phase: Phase,
+        timeout: Duration,
+    ) -> u64 {
+        let directory = read.directory.inode;
+        read.phase = phase;
+        read.round_start = context.now.monotonic;
+        read.awaited = read.servers;
+        read.responses.clear();
+        self.reads.insert(directory, read);
+        context
+            .tasks
+            .suspend_task(Task::DirectoryRead(directory), context.now.monotonic + timeout)
+            .0
+    }
+
+    fn start_uniform_round(
+        &mut self,
+        context: &mut Context,
+        read: DirectoryRead,
+        phase: Phase,
+        operation: StripeOperation,
+    ) {
+        let (servers, request) =
+            (read.servers, StripeRequest { directory: read.directory, operation });
+        let tag = self.begin_round(context, read, phase, context.settings.request_timeout / 2);
+        context.outbox.send_to_peers(
+            servers,
+            &PeerMessage::StripeRequest { tag, request },
+            SendPolicy::Immediate,
+        );
+    }
+
+    fn start_collect(&mut self, context: &mut Context, mut read: DirectoryRead) {
+        let (directory, responses) = (read.directory, std::mem::take(&mut read.responses));
+        read.served_readers = std::mem::take(&mut read.waiting_readers);
+        let listing_count = count_listings(&read.served_readers);
+        let phase = Phase::Collect { is_frozen: read.phase == Phase::Freeze };
+        let tag = self.begin_round(context, read, phase, context.settings.request_timeout);
+        for (server, _, response) in responses {
+            let StripeResponse::Version { version, .. } = response else {
+                unreachable!("every stripe sent its version")
+            };
+            let request = StripeRequest {
+                directory,
+                operation: StripeOperation::Collect { version, listing_count },
+            };
+            context.outbox.send_to_peers(
+                server,
+                &PeerMessage::StripeRequest { tag, request },
+                SendPolicy::Immediate,
+            );
+        }
+    }
+
+    fn start_freeze(&mut self, context: &mut Context, read: DirectoryRead) {
+        let Some(timeout) = read.freeze_timeout else {
+            record_mark("freeze_avoided_for_slow_stripe");
+            self.begin_round(context, read, Phase::Pause, context.settings.freeze_timeout);
+            return;
+        };
+        record_mark("stripes_frozen");
+        self.start_uniform_round(context, read, Phase::Freeze, StripeOperation::Freeze { timeout });
+    }
+
+    pub(crate) fn handle_stripe_response(
+        &mut self,
+        context: &mut Context,
+        sender: ServerId,
+        round: WaiterId,
+        response: StripeResponse,
+    ) {
+        let Some(&Task::DirectoryRead(directory)) = context.tasks.get_task(round) else { return };
+        let read = self.reads.get_mut(&directory).expect("the directory of a round has a read");
+        if !read.awaited.contains(sender) || read.phase == Phase::Pause {
+            return;
+        }
+        read.awaited.remove(sender);
+        read.responses.push((sender, context.now.monotonic - read.round_start, response));
+        if read.awaited.is_empty() {
+            context.tasks.take_task(round, |_| true);
+            self.end_round(context, directory);
+        }
+    }
+
+    /// Ends the current round or pause, whether all responses have come or not.
+    pub(crate) fn end_round(&mut self, context: &mut Context, directory: InodeId) {
+        let mut read = self.reads.remove(&directory).expect("the directory of a round has a read");
+        let is_collect = matches!(read.phase, Phase::Collect { .. });
+        let is_expected = |response: &StripeResponse| match response {
+            StripeResponse::Version { .. } => !is_collect,
+            StripeResponse::Contents(_) => is_collect,
+            _ => false,
+        };
+        let failed = read.responses.iter().find(|(_, _, response)| !is_expected(response)).map(
+            |(sender, _, response)| match response {
+                StripeResponse::Busy { server } => *server,
+                _ => *sender,
+            },
+        );
+        if read.phase == Phase::Freeze {
+            read.freeze_duration = context.now.monotonic - read.round_start;
+        }
+        match (read.phase, read.awaited.get_first().or(failed)) {
+            (Phase::Pause, _) => self.start_probe(context, read),
+            (_, Some(server)) => self.handle_failed_round(context, read, server),
+            (Phase::Probe, None) => {
+                read.plan_freeze(context.settings.freeze_timeout);
+                if read.find_oldest_pending().is_some() {
+                    self.start_freeze(context, read)
+                } else {
+                    self.start_collect(context, read)
+                }
+            }
+            (Phase::Freeze, None) => self.start_collect(context, read),
+            (Phase::Collect { is_frozen }, None) => {
+                let contents =
+                    read.responses.drain(..).filter_map(|(_, _, response)| match response {
+                        StripeResponse::Contents(contents) => Some(*contents),
+                        _ => None,
+                    });
+                send_directory_replies(
+                    context,
+                    std::mem::take(&mut read.served_readers),
+                    contents.collect(),
+                    SendPolicy::Immediate,
+                );
+                read.failure_count = 0;
+                if is_frozen {
+                    self.pause_for_writers(context, read)
+                } else {
+                    self.start_probe(context, read)
+                }
+            }
+        }
+    }
+
+    fn pause_for_writers(&mut self, context: &mut Context, read: DirectoryRead) {
+        let duration = read.freeze_duration * (WRITER_TIME_FACTOR << read.failure_count.min(4));
+        self.begin_round(
+            context,
+            read,
+            Phase::Pause,
+            duration.min(context.settings.request_timeout / 2),
+        );
+    }
+
+    fn handle_failed_round(
+        &mut self,
+        context: &mut Context,
+        mut read: DirectoryRead,
+        server: ServerId,
+    ) {
+        read.blocker = server;
+        let reader_count = count_listings(&read.served_readers);
+        read.waiting_readers.append(&mut read.served_readers);
+        for (server, _, response) in &read.responses {
+            match response {
+                StripeResponse::Contents(contents) if let Some(listing) = contents.listing => {
+                    context.outbox.send_to_peers(
+                        *server,
+                        &PeerMessage::CloseListing { listing, reader_count },
+                        SendPolicy::Immediate,
+                    );
+                }
+                // Removal is permanent, so it holds for readers that arrived later, too.
+                StripeResponse::Failed(errno) => {
+                    for reader in read.waiting_readers.drain(..) {
+                        reader.origin.send_response(
+                            context,
+                            Err(ReadFailure::Errno(*errno)),
+                            SendPolicy::Immediate,
+                        );
+                    }
+                }
+                _ => {}
+            }
+        }
+        if read.phase == Phase::Freeze {
+            context.outbox.send_to_peers(
+                read.servers,
+                &PeerMessage::Thaw { directory: read.directory.inode },
+                SendPolicy::Immediate,
+            );
+        }
+        match read.phase {
+            _ if read.waiting_readers.is_empty() => {}
+            Phase::Collect { is_frozen: false } if read.awaited.is_empty() => {
+                self.start_freeze(context, read)
+            }
+            Phase::Freeze | Phase::Collect { is_frozen: true } => {
+                record_mark("freeze_failed");
+                read.failure_count += 1;
+                self.pause_for_writers(context, read);
+            }
+            _ => {
+                self.begin_round(context, read, Phase::Pause, context.settings.freeze_timeout);
+            }
+        }
+    }
+}
+
+fn send_directory_replies(
+    context: &mut Context,
+    mut readers: Vec<QueryTask>,
+    stripes: Vec<StripeContents>,
+    policy: SendPolicy,
+) {
+    let mut attributes =
+        stripes.iter().find_map(|stripe| stripe.attributes).expect("the home has a stripe");
+    merge_summaries(
+        &mut attributes,
+        &stripes.iter().map(|stripe| stripe.summary).collect::<Vec<_>>(),
+    );
+    let listings = stripes.iter().filter_map(|stripe| stripe.listing).collect();
+    let mut entries: Vec<_> = stripes.into_iter().flat_map(|stripe| stripe.entries).collect();
+    entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    let mut listing = Some(Box::new(Listing { attributes, entries, listings }));
+    while let Some(reader) = readers.pop() {
+        let reader_listing = if readers.is_empty() {
+            listing.take()
+        } else {
+            listing.clone().filter(|_| reader.is_listing())
+        };
+        let output = match reader_listing {
+            Some(listing) if reader.is_listing() => QueryOutput::Listing(listing),
+            _ => QueryOutput::Attributes(attributes),
+        };
+        let result = reader.check_directory_access(&attributes.permissions).map(|()| output);
+        reader.origin.send_response(context, result.map_err(ReadFailure::Errno), policy);
+    }
+}

@@ -1,0 +1,140 @@
+//! The calls of administrators, monitoring and tests. Serving requests needs none of them.
+
+use varve_namespace::Action;
+use varve_proto::{LogPosition, ServerCounters, ServerId, ServerStatus};
+use varve_txn::Effects;
+
+use super::Server;
+use crate::context::Context;
+use crate::maintenance::{attempt_repair, get_lost_peer_status};
+use crate::{ClusterSnapshotState, LatencyHistogram, LostPeerStatus, RepairStatus, Replacement};
+
+impl Server {
+    pub fn get_status(&self) -> ServerStatus {
+        let Context { id, now, database, membership, outbox, leases, counters, .. } = &self.context;
+        let engine = database.engine.get_status();
+        let counts = database.namespace.get_counts();
+        let usage = membership.get_usage(*id);
+        let unreachable = membership.get_all_servers() - membership.get_reachable() - (*id).into();
+        ServerStatus {
+            server: *id,
+            server_count: membership.get_all_servers().len(),
+            is_closed: usage.is_closed,
+            uptime_milliseconds: (now.monotonic - self.start_time).as_millis() as u64,
+            file_count: counts.file_count,
+            directory_count: counts.directory_count,
+            free_bytes: usage.free_bytes,
+            total_bytes: membership.get_total_bytes(),
+            is_full: usage.is_full,
+            log_latency_microseconds: outbox.get_log_latency().as_micros() as u64,
+            request_rate: usage.request_rate,
+            undecided_count: engine.undecided_count,
+            in_doubt_count: engine.in_doubt_count,
+            awaited_peers: engine.awaited_peers.iter().collect(),
+            unsettled_count: engine.unsettled_count,
+            locked_key_count: database.locks.get_locked_key_count() as u64,
+            unreachable_peers: unreachable.iter().collect(),
+            session_count: self.coordinator.sessions.get_count() as u64,
+            counters: ServerCounters {
+                update_request_count: outbox.update_request_count,
+                shipped_record_count: outbox.shipped_record_count,
+                revocation_count: leases.revocation_count,
+                ..counters.clone()
+            },
+        }
+    }
+
+    /// Returns the histograms that have samples.
+    pub fn get_latency_histograms(&self) -> Vec<LatencyHistogram> {
+        self.context.latencies.get_histograms()
+    }
+
+    /// Returns the name and size of each table of work in progress. All sizes are 0 while no
+    /// request is running, so tests use them to detect leaks.
+    pub fn count_pending_work(&self) -> [(&'static str, usize); 6] {
+        [
+            ("waiting tasks", self.context.tasks.get_count()),
+            ("store reads", self.context.tasks.get_load_count()),
+            ("running requests", self.coordinator.get_running_count()),
+            ("directory reads", self.reads.directories.get_count()),
+            ("frozen stripes", self.reads.stripes.get_frozen_count()),
+            ("watched keys", self.context.database.get_watched_key_count()),
+        ]
+    }
+
+    /// For fault injection: drops incoming votes, outcomes and recovery messages.
+    pub fn set_withholding_outcomes(&mut self, is_withholding: bool) {
+        self.is_withholding_outcomes = is_withholding;
+    }
+
+    /// Closes this server to new directories, or opens it. The driver stores the setting.
+    pub fn set_closed(&mut self, is_closed: bool) {
+        self.context.membership.set_closed(is_closed, &mut self.context.outbox);
+    }
+
+    /// Begins the snapshot `id`, a random number. Returns false while another one is active.
+    pub fn begin_cluster_snapshot(&mut self, id: u64) -> bool {
+        self.cluster_snapshots.begin_snapshot(&self.context, &self.checkpointer, id)
+    }
+
+    pub fn get_cluster_snapshot_state(&self, id: u64) -> ClusterSnapshotState {
+        self.cluster_snapshots.get_state(&self.checkpointer, id)
+    }
+
+    /// Starts the checkpoint of snapshot `id`, if it is `Ready`. A peer's marker does the same.
+    pub fn take_cluster_snapshot(&mut self, id: u64) {
+        if self.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready {
+            self.checkpointer.start_checkpoint(&mut self.context, &self.coordinator.sessions);
+            self.cluster_snapshots.mark_taken(&mut self.context, id);
+            self.advance_checkpoint();
+        }
+    }
+
+    pub fn end_cluster_snapshot(&mut self, id: u64) {
+        self.cluster_snapshots.end_snapshot(id);
+        self.advance_checkpoint();
+    }
+
+    /// Makes the log due for a flush, and returns the position to pass to [`Self::is_log_durable`].
+    pub fn request_log_flush(&mut self) -> LogPosition {
+        self.context.outbox.request_flush();
+        self.context.outbox.get_end_position()
+    }
+
+    pub fn is_log_durable(&self, position: LogPosition) -> bool {
+        self.context.outbox.get_durable_position() >= position
+    }
+
+    /// Commits `action` on this server alone, as root. The caller waits for the log afterwards.
+    pub fn attempt_repair(&mut self, action: &Action) -> RepairStatus {
+        if !self.is_accepting_client_frames() {
+            return RepairStatus::Pending;
+        }
+        let status = attempt_repair(&mut self.context, action);
+        self.run_ready_work();
+        status
+    }
+
+    pub fn get_lost_peer_status(&self, peer: ServerId) -> LostPeerStatus {
+        get_lost_peer_status(&self.context, peer)
+    }
+
+    /// Step 1 of a disk replacement: from now on, only a disk that records `replacement` is
+    /// accepted as `peer`. Returns false, and changes nothing, if `peer` is connected.
+    pub fn fence_peer(&mut self, peer: ServerId, replacement: Replacement) -> bool {
+        let Context { membership, outbox, .. } = &mut self.context;
+        membership.fence_peer(peer, replacement.get_log_version(), outbox)
+    }
+
+    /// Step 2, once all survivors have durably fenced `peer`: recovery no longer waits for it.
+    pub fn settle_without_peer(&mut self, peer: ServerId) {
+        self.context.database.engine.mark_disk_lost(peer);
+    }
+
+    /// Step 3, once no survivor has an undecided transaction with `peer`.
+    pub fn forget_peer_transactions(&mut self, peer: ServerId, replacement: Replacement) {
+        let record = replacement.create_settled_record(peer);
+        self.context.database.engine.apply_record(&record);
+        self.context.outbox.append_engine_record(record);
+    }
+}
