@@ -56,6 +56,7 @@ if [[ -c /dev/fuse ]] && true 2>/dev/null </dev/fuse; then
     umount /run/varve
 else
     echo "SKIPPED the mount from /etc/fstab: /dev/fuse is unavailable" >&2
+    [[ -z ${VARVE_FORBID_SKIPS:-} ]]
 fi
 if mount -o no_such_option /run/varve 2>/dev/null; then
     echo "an unknown mount option was accepted" >&2

@@ -1,13 +1,13 @@
 //! A short run against real servers. `scripts/run-audit` adds partitions and power loss.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use varve_client::proto::ServerId;
 use varve_cluster::Signal;
-use varve_cluster::testing::{CommandOutput, TestCluster};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
 
 const FAULT_DURATION: Duration = Duration::from_secs(2);
 
@@ -26,15 +26,13 @@ fn record_of_a_run_with_a_pause_and_a_kill_is_accepted() {
     let mut command = Command::new(&audit_program);
     command.args(["record", "--duration=9", "--groups=2", "--healthy-servers=1,2", "--config"]);
     command.arg(cluster.get_config_path()).arg("--output").arg(&record);
-    if File::options().read(true).write(true).open("/dev/fuse").is_ok() {
+    if require_fuse() {
         for path in ["first", "second"].map(|name| cluster.get_scratch_path(name)) {
             fs::create_dir(&path).unwrap();
             cluster.run_successfully(["mount", "--timeout=120", path.to_str().unwrap()]);
             command.arg("--mount").arg(path);
         }
         expected_kinds.push("mount Rename");
-    } else {
-        eprintln!("FUSE is unavailable, so only library clients are recorded");
     }
     let mut recorder = command.stdout(Stdio::piped()).spawn().unwrap();
     BufReader::new(recorder.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();

@@ -124,7 +124,9 @@ async fn request_applies_once_across_clients_and_restarts() -> Result<(), Error>
 async fn paths_resolve_while_either_root_replica_is_paused() -> Result<(), Error> {
     let cluster = TestCluster::start(VARVE, 3, 0);
     let connector = Connector::from_cluster_file(cluster.get_config_path()).unwrap();
-    let options = ClientOptions { cache_capacity: 0, ..ClientOptions::default() };
+    // The paused replica is never declared dead, so only a hedged lookup can succeed.
+    let silence_timeout = std::time::Duration::from_secs(3600);
+    let options = ClientOptions { cache_capacity: 0, silence_timeout, ..ClientOptions::default() };
     let client = connector.create_client(options).with_credentials(Credentials::default());
     client.mkdir("/healthy", 0o755, select_server(2)).await?;
     for replica in [ServerId(0), ServerId(1)] {

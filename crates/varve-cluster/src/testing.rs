@@ -190,8 +190,10 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// Writes past the test harness's capture, so that the reason shows although the test passes.
+/// Fails the test if `VARVE_FORBID_SKIPS` is set, as it is in CI. Otherwise it writes past the test
+/// harness's capture, so that the reason shows although the test passes.
 pub fn report_skip(reason: &str) {
+    assert!(std::env::var_os("VARVE_FORBID_SKIPS").is_none(), "the test cannot run: {reason}");
     let test_name = std::thread::current().name().unwrap_or_default().to_owned();
     std::io::stderr().write_all(format!("SKIPPED {test_name}: {reason}\n").as_bytes()).unwrap();
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, IFlags, fadvise, ioctl_getflags, ioctl_setflags};
 
 /// One directory of files. Clones refer to the same directory.
 pub trait Storage: Clone {
@@ -52,7 +52,12 @@ impl Storage for DirectoryStorage {
     }
 
     fn create_file(&self, name: &str) -> io::Result<File> {
-        File::create_new(self.directory.join(name))
+        let file = File::create_new(self.directory.join(name))?;
+        // With copy-on-write, overwriting a segment would fail on a full Btrfs volume. Other file
+        // systems refuse the flag.
+        let _ =
+            ioctl_getflags(&file).and_then(|flags| ioctl_setflags(&file, flags | IFlags::NOCOW));
+        Ok(file)
     }
 
     fn open_file(&self, name: &str, is_writable: bool) -> io::Result<File> {

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use varve_net::{
-    Connection, Purpose, Role, ServerIdentity, ServerTable, is_peer_handshake,
-    set_connection_timeout,
+    Connection, DescriptorClass, Purpose, Role, ServerIdentity, ServerTable,
+    check_descriptor_reserve, is_peer_handshake, set_connection_timeout,
 };
 use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{ServerId, ServerSet};
@@ -136,7 +136,11 @@ impl Control {
         serve_socket: fn(Arc<Self>, TcpStream) -> F,
     ) {
         loop {
-            match listener.accept().await {
+            let result = listener.accept().await.and_then(|(socket, address)| {
+                check_descriptor_reserve(&socket, DescriptorClass::Control)?;
+                Ok((socket, address))
+            });
+            match result {
                 Ok((socket, address)) => {
                     let control = self.clone();
                     tokio::spawn(async move {
@@ -174,6 +178,7 @@ impl Control {
 
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         set_connection_timeout(&socket, CLIENT_TIMEOUT)?;
+        let client_admission = check_descriptor_reserve(&socket, DescriptorClass::Client);
         let identity = ServerIdentity::new(self.servers.get_file_config(), self.server);
         let credentials = self.servers.get_credentials();
         let (connection, purpose) =
@@ -186,9 +191,11 @@ impl Control {
             Purpose::Peer(peer) => self.accept_peer(peer, connection).await?,
             Purpose::ServerList => self.servers.answer_exchange(connection).await?,
             Purpose::Admin => self.serve_administrator(connection).await,
-            _ => self
-                .inbox
-                .push_event(Event::ClientConnected(TlsSocket::from_connection(connection)?)),
+            _ => {
+                client_admission?;
+                self.inbox
+                    .push_event(Event::ClientConnected(TlsSocket::from_connection(connection)?));
+            }
         }
         Ok(())
     }

@@ -68,7 +68,7 @@ impl Metrics {
         }
         let help = "Size of the update log's segments";
         registry.register("log_allocated_bytes", help, self.log_allocated_bytes.clone());
-        let help = "Connections refused for their credentials, version or cluster ID";
+        let help = "Connections refused for their credentials, version or cluster ID, or at the open-file limit";
         registry.register("refused_connections", help, self.refused_connections.clone());
     }
 }
@@ -127,6 +127,9 @@ fn register_gauges(registry: &mut Registry, report: &Report, store: Option<&Stor
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let help = "Duration of the latest log write, or the age of the current one if that is longer";
+    let log_latency = ConstGauge::new(status.log_latency_microseconds as f64 / 1e6);
+    registry.register("log_latency_seconds", help, log_latency);
     for (name, help, peers) in [
         ("unreachable_peer", "1 for each peer that is down or silent", &status.unreachable_peers),
         (

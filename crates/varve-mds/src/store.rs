@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rocksdb::properties::{TOTAL_SST_FILES_SIZE, num_files_at_level};
+use rocksdb::properties::{BACKGROUND_ERRORS, TOTAL_SST_FILES_SIZE, num_files_at_level};
 use rocksdb::{
     DB, DBPinnableSlice, DEFAULT_COLUMN_FAMILY_NAME, IngestExternalFileOptions, Options,
     ReadOptions, ReadTier, SstFileWriter,
@@ -28,6 +28,7 @@ const STAGING_FILE_NAME: &str = "checkpoint.staging";
 const RESERVE_FILE_NAME: &str = "reserved-space";
 const RESERVE_STEP_BYTES: u64 = 256 << 10;
 const RESERVE_STEP_COUNT: u64 = 16;
+const QUOTA_ERROR_TEXT: &str = "quota exceeded";
 
 pub(crate) struct Store {
     database: DB,
@@ -123,7 +124,16 @@ impl Store {
         // snapshot at sequence number 0 for no snapshot, and drops the keys that it should see.
         let _snapshot = self.database.snapshot();
         let paths = vec![&self.staging_path];
-        self.database.ingest_external_file_opts(&ingest_options, paths).map_err(convert_error)
+        self.database.ingest_external_file_opts(&ingest_options, paths).map_err(|error| {
+            // After EDQUOT in a compaction, unlike ENOSPC, RocksDB refuses writes until it is
+            // reopened. The error must therefore stop the server instead of being retried.
+            let error_count = self.database.property_int_value(BACKGROUND_ERRORS);
+            if error.as_ref().contains(QUOTA_ERROR_TEXT) && matches!(error_count, Ok(Some(1..))) {
+                io::Error::new(io::ErrorKind::QuotaExceeded, error)
+            } else {
+                convert_error(error)
+            }
+        })
     }
 
     /// Looks up all `keys` together, which shares the work per table file among them.
@@ -242,7 +252,7 @@ fn allocate_reserve(path: &Path) -> io::Result<()> {
 /// RocksDB reports ENOSPC and EDQUOT only in the text of its errors.
 fn convert_error(error: rocksdb::Error) -> io::Error {
     let is_full =
-        ["No space left", "quota exceeded"].iter().any(|text| error.as_ref().contains(text));
+        ["No space left", QUOTA_ERROR_TEXT].iter().any(|text| error.as_ref().contains(text));
     io::Error::new(if is_full { io::ErrorKind::StorageFull } else { io::ErrorKind::Other }, error)
 }
 

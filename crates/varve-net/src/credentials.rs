@@ -113,6 +113,18 @@ fn write_credential_file(
     Ok(file.sync_all()?)
 }
 
+/// A time within the validity of every certificate, which is 1975 to 4096. Credentials do not
+/// expire, so a machine whose clock is unset can still connect.
+#[derive(Debug)]
+struct FixedTime;
+
+impl rustls::time_provider::TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<rustls::pki_types::UnixTime> {
+        let year_2000 = std::time::Duration::from_secs(946_684_800);
+        Some(rustls::pki_types::UnixTime::since_unix_epoch(year_2000))
+    }
+}
+
 /// The TLS configurations of one credential file. Cheap to clone.
 #[derive(Debug, Clone)]
 pub struct TlsCredentials {
@@ -155,14 +167,15 @@ impl TlsCredentials {
         let roots = Arc::new(roots);
         let provider = Arc::new(create_provider());
 
-        let mut client_config = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        let mut client_config =
+            ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
+                .with_protocol_versions(&[&rustls::version::TLS13])?
+                .with_root_certificates(roots.clone())
+                .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         // Most reconnections follow a server restart, which would invalidate tickets.
         client_config.resumption = rustls::client::Resumption::disabled();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let mut server_config = ServerConfig::builder_with_provider(provider)
+        let mut server_config = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier.build()?)
             .with_single_cert(vec![certificate], key)?;

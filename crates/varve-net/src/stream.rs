@@ -186,10 +186,44 @@ fn create_closed_error() -> io::Error {
 }
 
 /// Metadata frames are small and bursty. BBR, the default of some systems, paces each with a timer,
-/// which costs more than the packet; Reno is the one algorithm that Linux always allows.
+/// which costs more than the packet.
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
-    sockopt::set_tcp_congestion(socket, "reno")?;
+    match sockopt::set_tcp_congestion(socket, "reno") {
+        // `net.ipv4.tcp_allowed_congestion_control` may exclude it, which costs only CPU time.
+        Ok(()) | Err(rustix::io::Errno::PERM) => {}
+        Err(error) => return Err(error.into()),
+    }
     socket.set_nodelay(true)
+}
+
+/// The part of the open-file limit that an accepted connection may occupy.
+#[derive(Debug, Clone, Copy)]
+pub enum DescriptorClass {
+    /// Leaves an eighth of the limit.
+    Client,
+    /// Handshakes, peers and administrators. Leaves a sixteenth, for the server's own files.
+    Control,
+}
+
+/// Fails if `socket` occupies a descriptor that `class` must leave free. Linux assigns the lowest
+/// free descriptor, so closing such sockets at once keeps the highest ones available.
+pub fn check_descriptor_reserve(
+    socket: &impl std::os::fd::AsRawFd,
+    class: DescriptorClass,
+) -> io::Result<()> {
+    const MIN_FILE_RESERVE: u64 = 20;
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    let limit = limit.unwrap_or(u64::MAX);
+    let file_reserve = (limit / 16).max(MIN_FILE_RESERVE);
+    let reserve = match class {
+        DescriptorClass::Client => 2 * file_reserve,
+        DescriptorClass::Control => file_reserve,
+    };
+    if socket.as_raw_fd() as u64 + reserve >= limit {
+        let message = format!("too many connections for the open-file limit of {limit}");
+        return Err(io::Error::other(message));
+    }
+    Ok(())
 }
 
 /// Makes the kernel close `socket` once the other machine has not responded for `timeout`.

@@ -7,5 +7,6 @@ mod file_commands;
 mod formats;
 mod main_job;
 mod monitoring;
+mod resources;
 mod support;
 mod trees;
