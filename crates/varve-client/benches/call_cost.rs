@@ -38,6 +38,7 @@ fn answer_query(query: Query) -> QueryOutput {
             access_time: time,
             modify_time: time,
             change_time: time,
+            contents: Default::default(),
         }),
     }
 }

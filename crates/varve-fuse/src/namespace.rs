@@ -44,6 +44,7 @@ pub(crate) fn create_entry_attributes(node: Node, permissions: Permissions) -> A
         access_time: Timestamp(0),
         modify_time: Timestamp(0),
         change_time: Timestamp(0),
+        contents: Default::default(),
     }
 }
 

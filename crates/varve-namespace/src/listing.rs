@@ -38,6 +38,7 @@ impl Stripe {
             access_time: self.times.access,
             modify_time: self.times.modify,
             change_time: self.times.change,
+            contents: Default::default(),
         }
     }
 }

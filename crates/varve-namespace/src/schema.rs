@@ -91,6 +91,7 @@ impl Inode {
             access_time: self.times.access,
             modify_time: self.times.modify,
             change_time: self.times.change,
+            contents: Default::default(),
         }
     }
 }

@@ -94,6 +94,24 @@ pub struct Attributes {
     pub access_time: Timestamp,
     pub modify_time: Timestamp,
     pub change_time: Timestamp,
+    pub contents: ContentState,
+}
+
+/// Whether a regular file's contents may be cached. Other inodes have the default.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContentState {
+    /// No other client has changed the contents since an earlier stat returned the same value.
+    Stable(u64),
+    /// Another client may write at any time.
+    Volatile,
+    /// Like `Volatile`, but the size and the times omit uncommitted writes.
+    Provisional,
+}
+
+impl Default for ContentState {
+    fn default() -> Self {
+        Self::Stable(0)
+    }
 }
 
 /// A new value for a timestamp.

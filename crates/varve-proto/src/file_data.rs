@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, DataLayout, FileLock, LockRequest, StripeVersions, Timestamp, Truncation,
+    ClientId, DataLayout, FileLock, InodeId, LockRequest, StripeVersions, Timestamp, Truncation,
     get_size_after_truncations,
 };
 
@@ -111,4 +111,14 @@ pub enum QueueReason {
     Unlinked,
     /// It has unconfirmed truncations.
     Truncation,
+}
+
+/// From a file's home to one client. It is lost if the client is not connected.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The client commits its writes, releases its exclusive lease of `generation`, and then sends
+    /// `Query::ReportWrites` with `tag`.
+    RecallLease { inode: InodeId, generation: u64, tag: u64 },
+    /// The client sends `Query::ReportWrites` with `tag` at once.
+    RequestReport { inode: InodeId, tag: u64 },
 }

@@ -115,6 +115,7 @@ impl Builder {
             access_time: Timestamp(0),
             modify_time: Timestamp(0),
             change_time: Timestamp(0),
+            contents: Default::default(),
         };
         let listing =
             QueryOutput::Listing(Box::new(Listing { attributes, entries, listings: Vec::new() }));

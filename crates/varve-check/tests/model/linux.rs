@@ -139,6 +139,7 @@ impl LinuxDirectory {
             access_time: to_timestamp(stat.st_atime, stat.st_atime_nsec as i64),
             modify_time: to_timestamp(stat.st_mtime, stat.st_mtime_nsec as i64),
             change_time: to_timestamp(stat.st_ctime, stat.st_ctime_nsec as i64),
+            contents: Default::default(),
         })
     }
 

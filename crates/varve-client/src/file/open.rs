@@ -136,6 +136,7 @@ impl Client {
             access_time: time,
             modify_time: time,
             change_time: time,
+            contents: Default::default(),
         };
         Ok((File::new(self.clone(), shared, options), attributes))
     }

@@ -41,6 +41,7 @@ pub(crate) fn create_attributes(node: Node) -> Attributes {
         access_time: time,
         modify_time: time,
         change_time: time,
+        contents: Default::default(),
     }
 }
 
