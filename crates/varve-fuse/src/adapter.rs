@@ -1,4 +1,4 @@
-//! Turns each kernel request into a call of one operation of the mount.
+//! Turns each kernel request into a call of one operation, and names its `RequestKind`.
 //!
 //! The requests that are absent here give `ENOSYS`, which the kernel turns into `EOPNOTSUPP`
 //! (`fallocate`, `O_TMPFILE`) or into its generic code (`lseek`, `copy_file_range`, `poll`).
@@ -8,26 +8,34 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 
 use fuser::{
-    AccessFlags, FileHandle as HandleNumber, FileType, Filesystem, Forget, INodeNo, InitFlags,
-    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    AccessFlags, FileHandle as HandleNumber, FileType, Filesystem, INodeNo, InitFlags, IoctlFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
     ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
     ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
     WriteFlags, XattrFlags,
 };
-use futures::TryFutureExt;
+use varve_client::engine::Clock;
+use varve_client::{BootClock, Client};
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, XattrChange};
 
-use crate::convert::{convert_name, convert_new_file};
+use crate::call_stack::StackClassifier;
+use crate::caller::Caller;
+use crate::convert::{convert_attributes, convert_changes, convert_name, convert_new_file};
+use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
-use crate::file::WriteMode;
+use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
+use crate::errno::report_stale_inode;
+use crate::file::{OpenFiles, WriteMode};
+use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
-use crate::mount::Mount;
-use crate::namespace::Location;
-use crate::reply::XattrReply;
-use crate::xattr::convert_xattr_change;
+use crate::namespace::Namespace;
+use crate::reply::{Reply, XattrReply};
+use crate::usage::read_usage;
+use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 
 /// Linux 5.11 has all of these.
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
@@ -35,22 +43,60 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
-/// Without it, a shared mapping of a file opened with `O_APPEND` or `O_DIRECT` gives `ENODEV`.
-const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
+const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
+    // Without it, a shared mapping of a file opened with `O_APPEND` or `O_DIRECT` gives `ENODEV`.
+    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
+    // Without it, `name_to_handle_at` returns handles that resolve only while the inode is cached.
+    .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 /// High enough that read-ahead for a dead server does not queue other files' requests behind it.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 
-#[derive(Clone, Copy)]
-pub(crate) struct Adapter {
-    pub(crate) mount: &'static Mount,
-    pub(crate) dispatcher: &'static Dispatcher,
+/// The parts of a mount. Each owns its state, and none refers to another.
+pub(crate) struct FileSystem {
+    pub(crate) client: Client,
+    pub(crate) namespace: Namespace,
+    pub(crate) directories: OpenDirectories,
+    pub(crate) files: OpenFiles,
 }
 
-fn locate_name(parent: INodeNo, name: &OsStr) -> Location {
-    Location { parent, name: convert_name(name) }
+pub(crate) struct Adapter {
+    pub(crate) file_system: &'static FileSystem,
+    pub(crate) dispatcher: Dispatcher,
+    pub(crate) classifier: Arc<StackClassifier>,
+}
+
+fn create_key(parent: INodeNo, name: &OsStr) -> Result<DentryKey, Errno> {
+    Ok(DentryKey { parent, name: convert_name(name)? })
 }
 
 impl Adapter {
+    /// Returns the caller of a request on `number` that ends a path walk.
+    fn end_lookups(&self, request: &Request, number: INodeNo) -> Caller {
+        let caller = Caller::from(request);
+        self.file_system.namespace.end_lookups(caller, number);
+        caller
+    }
+
+    fn run_xattr_change(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        name: &OsStr,
+        change: XattrChange,
+        reply: ReplyEmpty,
+    ) {
+        let FileSystem { client, namespace, .. } = self.file_system;
+        let caller = self.end_lookups(request, number);
+        let operation = change_xattr(
+            client,
+            caller,
+            namespace.get_node(number),
+            name.as_bytes().into(),
+            change,
+        );
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+    }
+
     fn run_lock_request(
         &self,
         request: &Request,
@@ -59,13 +105,14 @@ impl Adapter {
         is_blocking: bool,
         reply: ReplyEmpty,
     ) {
-        let mount = self.mount;
+        let files = &self.file_system.files;
         if is_blocking && lock.mode.is_some() {
-            self.dispatcher.run_interruptible(request, reply, |interrupt| {
-                mount.set_lock(number, handle, lock, Some(interrupt))
+            self.dispatcher.run_interruptible(request, Lock, reply, |interrupt| {
+                files.set_lock(number, handle, lock, Some(interrupt))
             });
         } else {
-            self.dispatcher.run_change(request, reply, mount.set_lock(number, handle, lock, None));
+            let operation = files.set_lock(number, handle, lock, None);
+            self.dispatcher.run_operation(request, Lock, reply, operation);
         }
     }
 }
@@ -88,260 +135,319 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let location = locate_name(parent, name);
-        let operation = self.mount.look_up_entry(self.mount.take_caller(request), location);
-        self.dispatcher.run_idempotent(request, reply, operation);
+        let key = match create_key(parent, name) {
+            Ok(key) => key,
+            Err(errno) => return reply.send_errno(errno),
+        };
+        let operation = self.file_system.namespace.look_up_entry(request.into(), key);
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
-        self.mount.inodes.lock().forget_lookups(number, lookup_count);
-        self.dispatcher.run_until_request();
-    }
-
-    fn batch_forget(&self, _: &Request, inodes: &[Forget]) {
-        for inode in inodes {
-            self.mount.inodes.lock().forget_lookups(inode.ino(), inode.nlookup());
-        }
-        self.dispatcher.run_until_request();
+        self.file_system.namespace.forget_lookups(number, lookup_count);
     }
 
     fn getattr(
-        &self, request: &Request, number: INodeNo, _: Option<HandleNumber>, reply: ReplyAttr,
+        &self, request: &Request, number: INodeNo, handle: Option<HandleNumber>, reply: ReplyAttr,
     ) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.get_attributes(caller, number);
-        self.dispatcher.run_idempotent(request, reply, operation);
+        let FileSystem { namespace, files, .. } = self.file_system;
+        // The kernel names a handle before a read, a write or a seek.
+        if let Some(handle) = handle {
+            return self.dispatcher.run_operation(request, DataRead, reply, async move {
+                Ok(convert_attributes(&files.get_attributes(handle).await?))
+            });
+        }
+        self.classifier.observe_request(request.pid());
+        let operation = namespace.get_attributes(request.into(), number);
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn setattr(
         &self, request: &Request, number: INodeNo, changes: SetAttr, handle: Option<HandleNumber>,
         _: bool, reply: ReplyAttr,
     ) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.set_attributes(caller, number, handle, changes);
-        self.dispatcher.run_change(request, reply, operation);
+        let FileSystem { client, namespace, files, .. } = self.file_system;
+        let caller = self.end_lookups(request, number);
+        // The kernel sends a size with no other change but the time, which truncation sets.
+        let Some(size) = changes.size else {
+            let operation = namespace.set_attributes(caller, number, convert_changes(&changes));
+            return self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        };
+        self.dispatcher.run_operation(request, DataChange, reply, async move {
+            if let Some(handle) = handle {
+                files.truncate_file(handle, size).await?;
+            } else {
+                let file = namespace.get_file(number)?;
+                let result = caller.create_client(client)?.truncate_file(file, size).await;
+                result.map_err(report_stale_inode)?;
+            }
+            Ok(namespace.read_changed_attributes(caller, number).await?)
+        });
     }
 
     fn access(&self, request: &Request, number: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.check_access(caller, number, mask.bits() as u16);
-        self.dispatcher.run_idempotent(request, reply, operation.map_ok(drop));
+        let caller = self.end_lookups(request, number);
+        let operation = self.file_system.namespace.check_access(caller, number, mask.bits() as u16);
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn readlink(&self, request: &Request, number: INodeNo, reply: ReplyData) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.read_link(caller, number);
-        self.dispatcher.run_idempotent(request, reply, operation);
+        let caller = self.end_lookups(request, number);
+        let operation = self.file_system.namespace.read_link(caller, number);
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn mknod(
         &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode,
         _: Mode, device: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let (location, file) = (locate_name(parent, name), convert_new_file(file_type, device));
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.create_node(caller, location, file, mode.bits());
-        self.dispatcher.run_change(request, reply, operation);
+        let namespace = &self.file_system.namespace;
+        let caller = self.end_lookups(request, parent);
+        let key = create_key(parent, name);
+        let file = convert_new_file(file_type, device);
+        let operation = async move { namespace.create_node(caller, key?, file?, mode.bits()).await };
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
     fn symlink(
         &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, _: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let location = locate_name(parent, name);
+        let namespace = &self.file_system.namespace;
+        let caller = self.end_lookups(request, parent);
+        let key = create_key(parent, name);
         let file = NewFile::Symlink { target: target.as_os_str().as_bytes().into() };
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.create_node(caller, location, Ok(file), 0o777);
-        self.dispatcher.run_change(request, reply, operation);
+        let operation = async move { namespace.create_node(caller, key?, file, 0o777).await };
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
     fn mkdir(
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let location = locate_name(parent, name);
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.create_directory(caller, location, mode.bits());
-        self.dispatcher.run_change(request, reply, operation);
+        let namespace = &self.file_system.namespace;
+        let caller = self.end_lookups(request, parent);
+        let key = create_key(parent, name);
+        let operation = async move { namespace.create_directory(caller, key?, mode.bits()).await };
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
     fn link(
         &self, request: &Request, number: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry,
     ) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.link_file(caller, number, locate_name(parent, name));
-        self.dispatcher.run_change(request, reply, operation);
+        let namespace = &self.file_system.namespace;
+        let caller = self.end_lookups(request, parent);
+        let key = create_key(parent, name);
+        let operation = async move { namespace.link_file(caller, number, key?).await };
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.unlink_file(caller, locate_name(parent, name));
-        self.dispatcher.run_change(request, reply, operation);
+        let namespace = &self.file_system.namespace;
+        let caller = self.end_lookups(request, parent);
+        let key = create_key(parent, name);
+        let operation = async move { namespace.unlink_file(caller, key?).await };
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.remove_directory(caller, locate_name(parent, name));
-        self.dispatcher.run_change(request, reply, operation);
+        let namespace = &self.file_system.namespace;
+        let caller = self.end_lookups(request, parent);
+        let key = create_key(parent, name);
+        let operation = async move { namespace.remove_directory(caller, key?).await };
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
     fn rename(
         &self, request: &Request, parent: INodeNo, name: &OsStr, target_parent: INodeNo,
         target_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
     ) {
+        let namespace = &self.file_system.namespace;
+        let caller = self.end_lookups(request, parent);
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
-            return self.dispatcher.send_result(reply, Err(Errno::EINVAL.into()));
+            return reply.send_errno(Errno::EINVAL);
         }
-        let (source, target) = (locate_name(parent, name), locate_name(target_parent, target_name));
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.rename_entry(caller, source, target, !flags.is_empty());
-        self.dispatcher.run_change(request, reply, operation);
+        let source = create_key(parent, name);
+        let target = create_key(target_parent, target_name);
+        self.dispatcher.run_operation(request, MetadataChange, reply, async move {
+            namespace.rename_entry(caller, source?, target?, !flags.is_empty()).await
+        });
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        self.dispatcher.run_idempotent(request, reply, self.mount.get_usage());
+        let operation = read_usage(&self.file_system.client);
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn getxattr(
         &self, request: &Request, number: INodeNo, name: &OsStr, buffer_size: u32,
         reply: ReplyXattr,
     ) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.get_xattr(caller, number, name.as_bytes().into());
-        self.dispatcher.run_idempotent(request, XattrReply { reply, buffer_size }, operation);
+        let FileSystem { client, namespace, .. } = self.file_system;
+        let node = namespace.get_node(number);
+        let operation = get_xattr(client, request.into(), node, name.as_bytes().into());
+        let reply = XattrReply { reply, buffer_size };
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn listxattr(&self, request: &Request, number: INodeNo, buffer_size: u32, reply: ReplyXattr) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.list_xattrs(caller, number);
-        self.dispatcher.run_idempotent(request, XattrReply { reply, buffer_size }, operation);
+        let FileSystem { client, namespace, .. } = self.file_system;
+        let operation = list_xattrs(client, request.into(), namespace.get_node(number));
+        let reply = XattrReply { reply, buffer_size };
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn setxattr(
         &self, request: &Request, number: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
-        let (name, change) = (name.as_bytes().into(), convert_xattr_change(value, flags));
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.change_xattr(caller, number, name, change);
-        self.dispatcher.run_change(request, reply, operation);
+        self.run_xattr_change(request, number, name, convert_xattr_change(value, flags), reply);
     }
 
     fn removexattr(&self, request: &Request, number: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let name = name.as_bytes().into();
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.change_xattr(caller, number, name, XattrChange::Remove);
-        self.dispatcher.run_change(request, reply, operation);
+        self.run_xattr_change(request, number, name, XattrChange::Remove, reply);
     }
 
     fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.open_directory(caller, number);
-        self.dispatcher.run_idempotent(request, reply, operation);
+        let FileSystem { namespace, directories, .. } = self.file_system;
+        let caller = self.end_lookups(request, number);
+        self.dispatcher.run_operation(request, MetadataRead, reply, async move {
+            let directory = namespace.get_directory(number)?;
+            let open_directory = |client| directories.open_directory(client, directory);
+            namespace.run_checked_read(caller, open_directory).await
+        });
     }
 
     fn readdir(
         &self, request: &Request, number: INodeNo, handle: HandleNumber, offset: u64,
         reply: ReplyDirectory,
     ) {
+        let FileSystem { namespace, directories, .. } = self.file_system;
+        let parent = namespace.get_parent(number);
         let buffer_size = reply.remaining_capacity();
-        let operation = self.mount.read_directory(number, handle, offset, buffer_size);
-        self.dispatcher.run_idempotent(request, reply, operation);
+        let operation = directories.read_directory(handle, parent, offset, buffer_size);
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: HandleNumber, _: bool, reply: ReplyEmpty) {
         // Each change to a directory was durable before its reply.
-        self.dispatcher.send_result(reply, Ok(()));
+        reply.ok();
     }
 
     fn releasedir(
         &self, _: &Request, _: INodeNo, handle: HandleNumber, _: OpenFlags, reply: ReplyEmpty,
     ) {
-        self.mount.directories.remove_handle(handle);
-        self.dispatcher.send_result(reply, Ok(()));
+        self.file_system.directories.release_directory(handle);
+        reply.ok();
     }
 
     fn open(&self, request: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        let operation = self.mount.open_file(self.mount.take_caller(request), number, flags);
-        if flags.0 & libc::O_TRUNC == 0 {
-            self.dispatcher.run_idempotent(request, reply, operation);
-        } else {
-            self.dispatcher.run_change(request, reply, operation);
-        }
+        let FileSystem { client, namespace, files, .. } = self.file_system;
+        let caller = Caller::from(request);
+        // The kernel repeats a path walk only once, so a file that is replaced again and again
+        // has to be opened as the lookup found it.
+        let link_time = namespace.end_lookups(caller, number);
+        let is_truncating = flags.0 & libc::O_TRUNC != 0;
+        let kind = if is_truncating { DataChange } else { MetadataRead };
+        self.dispatcher.run_operation(request, kind, reply, async move {
+            let file = namespace.get_file(number)?;
+            let open_file = |client| files.open_file(client, file, flags, link_time);
+            if flags.acc_mode() == OpenAccMode::O_RDONLY && !is_truncating {
+                namespace.run_checked_read(caller, open_file).await
+            } else {
+                open_file(caller.create_client(client)?).await
+            }
+        });
     }
 
     fn create(
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
         flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
-        let location = locate_name(parent, name);
-        let (caller, _) = self.mount.take_caller(request);
-        let operation = self.mount.create_file(caller, location, mode.bits(), flags);
-        self.dispatcher.run_change(request, reply, operation);
+        let FileSystem { client, namespace, files, .. } = self.file_system;
+        let caller = self.end_lookups(request, parent);
+        let key = create_key(parent, name);
+        self.dispatcher.run_operation(request, MetadataChange, reply, async move {
+            let key = key?;
+            let start_time = BootClock.get_time();
+            let client = caller.create_client(client)?;
+            let parent = namespace.get_directory(parent)?;
+            let (attributes, opened) =
+                files.create_file(client, parent, key.name.clone(), mode.bits(), flags).await?;
+            Ok((namespace.register_creation(caller, key, attributes, start_time), opened))
+        });
     }
 
     fn read(
         &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, length: u32,
         _: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
     ) {
-        let operation = self.mount.read_file(handle, offset, length);
-        self.dispatcher.run_idempotent(request, reply, operation);
+        let operation = self.file_system.files.read_file(handle, offset, length);
+        self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 
     fn write(
         &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, data: &[u8],
         write_flags: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let (mount, mode) = (self.mount, WriteMode::new(flags, write_flags));
+        let files = &self.file_system.files;
+        let mode = WriteMode::new(flags, write_flags);
         // `data` is borrowed, and is copied only for a write that has to wait.
         if mode.is_buffered()
             && let Poll::Ready(result) =
-                self.dispatcher.poll_once(pin!(mount.write_file(handle, offset, data, mode)))
+                self.dispatcher.poll_once(pin!(files.write_file(handle, offset, data, mode)))
         {
-            return self.dispatcher.send_result(reply, result);
+            return reply.send_result(DataChange, result);
         }
         let data = data.to_vec();
-        let operation = async move { mount.write_file(handle, offset, &data, mode).await };
-        self.dispatcher.run_change(request, reply, operation);
+        let operation = async move { files.write_file(handle, offset, &data, mode).await };
+        self.dispatcher.run_operation(request, DataChange, reply, operation);
     }
 
     fn fsync(
         &self, request: &Request, _: INodeNo, handle: HandleNumber, _: bool, reply: ReplyEmpty,
     ) {
-        self.dispatcher.run_idempotent(request, reply, self.mount.sync_file(handle));
+        let operation = self.file_system.files.sync_file(handle);
+        self.dispatcher.run_operation(request, DataRead, reply, operation);
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        let operation = self.file_system.files.sync_all_files();
+        self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 
     fn flush(
         &self, request: &Request, _: INodeNo, handle: HandleNumber, owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        // Programs ignore `EINTR` from `close`, and would take their data for durable.
-        self.dispatcher.run_change(request, reply, self.mount.flush_file(handle, owner.0));
+        let operation = self.file_system.files.flush_file(handle, owner.0);
+        self.dispatcher.run_operation(request, DataChange, reply, operation);
     }
 
     fn release(
         &self, _: &Request, _: INodeNo, handle: HandleNumber, _: OpenFlags, _: Option<LockOwner>,
         _: bool, reply: ReplyEmpty,
     ) {
-        self.dispatcher.spawn_task(self.mount.release_file(handle));
-        self.dispatcher.send_result(reply, Ok(()));
+        self.dispatcher.spawn_task(self.file_system.files.release_file(handle));
+        reply.ok();
     }
 
     fn getlk(
         &self, request: &Request, _: INodeNo, handle: HandleNumber, owner: LockOwner, start: u64,
         end: u64, lock_type: LockType, reply: ReplyLock,
     ) {
-        let (class, mode) = (LockClass::Range, convert_lock_type(lock_type));
-        let lock = LockRequest { class, owner: owner.0, pid: 0, start, end, mode };
-        self.dispatcher.run_idempotent(request, reply, self.mount.find_lock_conflict(handle, lock));
+        let mode = convert_lock_type(lock_type);
+        let lock = LockRequest { class: LockClass::Range, owner: owner.0, pid: 0, start, end, mode };
+        let operation = self.file_system.files.find_lock_conflict(handle, lock);
+        self.dispatcher.run_operation(request, Lock, reply, operation);
     }
 
     fn setlk(
         &self, request: &Request, number: INodeNo, handle: HandleNumber, owner: LockOwner,
         start: u64, end: u64, lock_type: LockType, pid: u32, is_blocking: bool, reply: ReplyEmpty,
     ) {
-        let (class, mode) = (LockClass::Range, convert_lock_type(lock_type));
-        let lock = LockRequest { class, owner: owner.0, pid, start, end, mode };
+        let mode = convert_lock_type(lock_type);
+        let lock = LockRequest { class: LockClass::Range, owner: owner.0, pid, start, end, mode };
         self.run_lock_request(request, (number, handle), lock, is_blocking, reply);
     }
 
@@ -349,8 +455,9 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, handle: HandleNumber, owner: LockOwner,
         lock_type: LockType, pid: u32, is_blocking: bool, reply: ReplyEmpty,
     ) {
-        let (class, mode) = (LockClass::Flock, convert_lock_type(lock_type));
-        let lock = LockRequest { class, owner: owner.0, pid, start: 0, end: i64::MAX as u64, mode };
+        let mode = convert_lock_type(lock_type);
+        let end = i64::MAX as u64;
+        let lock = LockRequest { class: LockClass::Flock, owner: owner.0, pid, start: 0, end, mode };
         self.run_lock_request(request, (number, handle), lock, is_blocking, reply);
     }
 
@@ -359,6 +466,5 @@ impl Filesystem for Adapter {
         reply: ReplyIoctl,
     ) {
         reply.error(fuser::Errno::ENOTTY);
-        self.dispatcher.run_until_request();
     }
 }

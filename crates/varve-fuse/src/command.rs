@@ -2,27 +2,24 @@
 
 use std::fs::File;
 use std::io::{Read, Write};
-use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use fuser::{MountOption, Session, SessionACL, SessionUnmounter};
-use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
-use crate::adapter::Adapter;
-use crate::dispatch::Dispatcher;
-use crate::event_loop::EventLoop;
-use crate::mount::Mount;
+use crate::session::Session;
 
 /// Bound on the wait for the cluster at the start, and for unsynced data at the end, when
 /// `--timeout` is `never`.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Threads for the requests that wait, and for the connections to metadata servers.
+const REQUEST_THREAD_COUNT: usize = 2;
 /// Threads for the connections to data servers. Each encrypts about a gigabyte per second.
 const DATA_THREAD_COUNT: usize = 4;
 /// Marks the background process, which reports on stdout when it has mounted.
@@ -96,82 +93,46 @@ fn detach_process(log_file: &File) -> anyhow::Result<()> {
     Ok(rustix::stdio::dup2_stdout(log_file)?)
 }
 
-fn create_session_config(args: &MountArgs) -> anyhow::Result<fuser::Config> {
-    let config_path = args.config.canonicalize()?.into_os_string().into_string();
-    let config_path = config_path.map_err(|path| anyhow!("the path {path:?} is not UTF-8"))?;
-    let mut config = fuser::Config::default();
-    // `varve cluster stop` finds its mounts by this source and type.
-    config.mount_options = vec![
-        MountOption::FSName(config_path),
-        MountOption::Subtype("varve".into()),
-        MountOption::NoAtime,
-    ];
-    if args.allow_other || rustix::process::geteuid().is_root() {
-        config.acl = SessionACL::All;
-    }
-    Ok(config)
-}
-
-/// Detaches the mount at `SIGTERM` or `SIGINT`. It is served until its last file is closed.
-fn unmount_on_signal(mut unmounter: SessionUnmounter) -> anyhow::Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    tokio::spawn(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-        // On a thread of its own, because unmounting can send requests to this process.
-        std::thread::spawn(move || {
-            unmounter.unmount().unwrap_or_else(|error| tracing::error!(%error, "cannot unmount"));
-        });
-    });
-    Ok(())
-}
-
 fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     ensure!(std::fs::metadata(&args.mount_point)?.is_dir(), "it is not a directory");
     let log_path = args.log_file.clone().unwrap_or_else(|| "/dev/null".into());
     let log_file = File::options().append(true).create(true).open(&log_path);
     let log_file = log_file.with_context(|| format!("cannot open {log_path:?}"))?;
 
-    // Requests borrow the runtime, the mount and the dispatcher for the life of the process.
-    let runtime = &*Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
+    // The usual soft limit of 1,024 is below one descriptor per server.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
     let _runtime_context = runtime.enter();
     let client = runtime.block_on(connect_client(args))?;
-    let config = create_session_config(args)?;
-    let mount = Mount::new(client, args.mount_point.canonicalize()?, config.acl == SessionACL::All);
-    let mount = &*Box::leak(Box::new(mount));
-    let dispatcher = &*Box::leak(Box::new(Dispatcher::new(runtime)));
-
-    let mut session = Session::new(Adapter { mount, dispatcher }, &args.mount_point, &config)?;
-    let event_loop = EventLoop::new(runtime, session.as_fd().try_clone_to_owned()?)?;
-    let event_loop = dispatcher.event_loop.get_or_init(|| event_loop);
-    mount.notifier.get_or_init(|| session.notifier());
-    unmount_on_signal(session.unmount_callable())?;
+    let is_shared = args.allow_other || rustix::process::geteuid().is_root();
+    let session =
+        Session::start(client, &args.config, &args.mount_point.canonicalize()?, is_shared)?;
     if !args.foreground {
         detach_process(&log_file)?;
     }
 
-    let session_thread = std::thread::spawn(move || session.run());
-    event_loop.run_backup(|| session_thread.is_finished());
-    let release = tokio::time::timeout(TRANSITION_TIMEOUT, mount.release_all_files());
+    let file_system = session.file_system;
+    let session_result = session.wait_for_end();
+    let release = tokio::time::timeout(TRANSITION_TIMEOUT, file_system.files.release_all_files());
     let release_result = runtime.block_on(release);
-    runtime.block_on(mount.client.close());
+    runtime.block_on(file_system.client.close());
     release_result.context("closed files were not synced")?;
-    Ok(session_thread.join().map_err(|_| anyhow!("the session thread panicked"))??)
+    session_result
+}
+
+/// The runtime lasts as long as the process, whose exit then waits for no blocked task.
+fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<&'static Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(thread_count).thread_name(thread_name).enable_all();
+    Ok(Box::leak(Box::new(builder.build()?)))
 }
 
 /// Returns a client that has reached the root directory.
 async fn connect_client(args: &MountArgs) -> anyhow::Result<Client> {
     let Timeout(unreachable_timeout) = args.timeout;
     let options = ClientOptions { timeout: None, unreachable_timeout, ..Default::default() };
-    let data_runtime = Builder::new_multi_thread()
-        .worker_threads(DATA_THREAD_COUNT)
-        .thread_name("data")
-        .enable_all()
-        .build()?;
-    let data_runtime = Box::leak(Box::new(data_runtime)).handle().clone();
+    let data_runtime = create_runtime("data", DATA_THREAD_COUNT)?.handle().clone();
     let connector = Connector::from_cluster_file(&args.config)?.with_data_runtime(data_runtime);
     let client = connector.create_client(options);
     let root = Node::Directory(client.get_root());

@@ -97,7 +97,7 @@ fn convert_timestamp(Timestamp(nanoseconds): Timestamp) -> SystemTime {
 }
 
 /// Clamps to the years 1677 to 2262, as Linux does for a time outside a file system's range.
-fn convert_system_time(time: SystemTime) -> Timestamp {
+pub(crate) fn convert_system_time(time: SystemTime) -> Timestamp {
     let count_nanoseconds = |span: Duration| i64::try_from(span.as_nanos()).unwrap_or(i64::MAX);
     Timestamp(match time.duration_since(UNIX_EPOCH) {
         Ok(span) => count_nanoseconds(span),

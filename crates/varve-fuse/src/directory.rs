@@ -9,11 +9,10 @@ use std::os::unix::ffi::OsStrExt;
 
 use fuser::{FileHandle as HandleNumber, FileType, FopenFlags, INodeNo};
 use varve_client::{Client, DirectoryReader, Error};
-use varve_proto::{ACCESS_READ, DirectoryHandle, Name};
+use varve_proto::{ACCESS_READ, DirectoryHandle, Errno, Name, Node};
 
-use crate::caller::Caller;
 use crate::convert::{convert_inode, get_file_type};
-use crate::mount::Mount;
+use crate::handle_table::HandleTable;
 use crate::reply::Opened;
 
 /// The offset after `.`.
@@ -46,7 +45,7 @@ impl ListedEntry {
     }
 }
 
-pub(crate) struct OpenDirectory {
+struct OpenDirectory {
     /// Acts as the process that opened the directory.
     client: Client,
     directory: DirectoryHandle,
@@ -106,37 +105,55 @@ impl OpenDirectory {
     }
 }
 
-impl Mount {
+/// The open directories of a mount.
+pub(crate) struct OpenDirectories {
+    handles: HandleTable<tokio::sync::Mutex<OpenDirectory>>,
+}
+
+impl OpenDirectories {
+    pub(crate) fn new() -> Self {
+        Self { handles: HandleTable::new() }
+    }
+
+    /// Opens `directory` as `client`, which needs read permission.
     pub(crate) async fn open_directory(
         &self,
-        caller: Caller,
-        number: INodeNo,
+        client: Client,
+        directory: DirectoryHandle,
     ) -> Result<Opened, Error> {
+        match client.get_permissions_of(Node::Directory(directory)).await {
+            // As on a local file system, a removed directory opens, and reading it gives `ENOENT`.
+            Err(error) if error == Errno::ENOENT => {}
+            result => result?.check_access(client.get_effective_credentials(), ACCESS_READ)?,
+        }
         let directory = OpenDirectory {
-            client: self.check_access(caller, number, ACCESS_READ).await?,
-            directory: self.get_directory(number)?,
+            client,
+            directory,
             reader: None,
             window: VecDeque::new(),
             start_offset: 0,
             end_offset: 0,
         };
-        let handle = self.directories.insert_handle(directory.into());
+        let handle = self.handles.insert_handle(directory.into());
         Ok(Opened { handle, flags: FopenFlags::empty() })
     }
 
     /// Returns the entries at `offset`: enough to fill `buffer_size` bytes, or all.
     pub(crate) async fn read_directory(
         &self,
-        number: INodeNo,
         handle: HandleNumber,
+        parent: INodeNo,
         offset: u64,
         buffer_size: usize,
     ) -> Result<Vec<ListedEntry>, Error> {
-        let parent = self.inodes.lock().get_parent(number);
-        let directory = self.directories.get_handle(handle)?;
+        let directory = self.handles.get_handle(handle)?;
         let mut directory = directory.lock().await;
         directory.seek_to_offset(offset, parent).await?;
         directory.fill_window(buffer_size).await?;
         Ok(directory.window.iter().cloned().collect())
+    }
+
+    pub(crate) fn release_directory(&self, handle: HandleNumber) {
+        self.handles.remove_handle(handle);
     }
 }

@@ -1,20 +1,24 @@
 //! Open files and their data.
 
 use std::collections::hash_map::Entry;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fuser::{
-    FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, OpenAccMode, OpenFlags, WriteFlags,
+    FileHandle as HandleNumber, FopenFlags, INodeNo, Notifier, OpenAccMode, OpenFlags, WriteFlags,
 };
-use varve_client::{Error, File, OpenOptions};
-use varve_proto::{Errno, FileHandle, FileKind, LockClass, Node};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use varve_client::{Client, Error, File, OpenOptions};
+use varve_proto::{
+    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, LockClass, MonotonicTime,
+    Name, Node,
+};
 
-use crate::caller::Caller;
-use crate::convert::{convert_attributes, convert_inode};
-use crate::mount::Mount;
-use crate::namespace::{Location, report_stale_inode};
-use crate::recent_lookup::ThreadLookups;
+use crate::attributes::read_attributes;
+use crate::convert::convert_inode;
+use crate::errno::{RequestKind, report_stale_inode};
+use crate::handle_table::HandleTable;
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -58,7 +62,33 @@ fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
     }
 }
 
-impl Mount {
+/// The open files of a mount, and what it knows of their cached pages.
+pub(crate) struct OpenFiles {
+    client: Client,
+    pub(crate) handles: HandleTable<OpenFile>,
+    /// For each file that has them, the count of handles that use the page cache.
+    cached_handle_counts: Mutex<FxHashMap<InodeId, usize>>,
+    /// Each release holds this shared, so that the end of the mount can wait for all.
+    running_releases: tokio::sync::RwLock<()>,
+    /// Set before the first request.
+    notifier: OnceLock<Notifier>,
+}
+
+impl OpenFiles {
+    pub(crate) fn new(client: Client) -> Self {
+        Self {
+            client,
+            handles: HandleTable::new(),
+            cached_handle_counts: Mutex::default(),
+            running_releases: Default::default(),
+            notifier: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn set_notifier(&self, notifier: Notifier) {
+        self.notifier.get_or_init(|| notifier);
+    }
+
     fn register_file(&self, file: File, flags: OpenFlags) -> Opened {
         let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
         // The page cache would put appended bytes at the kernel's idea of the end of the file, and
@@ -69,13 +99,13 @@ impl Mount {
             *self.cached_handle_counts.lock().entry(file.get_handle().inode).or_default() += 1;
         }
         Opened {
-            handle: self.files.insert_handle(OpenFile { file, is_writable, uses_page_cache }),
+            handle: self.handles.insert_handle(OpenFile { file, is_writable, uses_page_cache }),
             flags: if uses_page_cache { FopenFlags::empty() } else { FopenFlags::FOPEN_DIRECT_IO },
         }
     }
 
     fn unregister_file(&self, handle: HandleNumber) -> Option<Arc<OpenFile>> {
-        let open_file = self.files.remove_handle(handle)?;
+        let open_file = self.handles.remove_handle(handle)?;
         let inode = open_file.file.get_handle().inode;
         if open_file.uses_page_cache
             && let Entry::Occupied(mut count) = self.cached_handle_counts.lock().entry(inode)
@@ -102,18 +132,14 @@ impl Mount {
         result.ok().and_then(Result::ok).ok_or(Errno::EIO.into())
     }
 
+    /// Opens `file` as `client`. `link_time` is the start of the caller's lookup of it.
     pub(crate) async fn open_file(
         &self,
-        (caller, previous_lookups): (Caller, Option<ThreadLookups>),
-        number: INodeNo,
+        client: Client,
+        file: FileHandle,
         flags: OpenFlags,
+        link_time: Option<MonotonicTime>,
     ) -> Result<Opened, Error> {
-        let (client, file) = (self.create_client(caller)?, self.get_file(number)?);
-        // The kernel repeats a path walk only once, so a file that is replaced again and again
-        // has to be opened as the lookup found it.
-        let lookup = previous_lookups.map(|lookups| lookups.latest);
-        let lookup = lookup.filter(|lookup| lookup.node == Some(varve_proto::Node::File(file)));
-        let link_time = lookup.map(|lookup| lookup.start_time);
         let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
         Ok(self.register_file(result.map_err(report_stale_inode)?, flags))
     }
@@ -121,13 +147,12 @@ impl Mount {
     /// Creates and opens a file that the kernel has just found absent.
     pub(crate) async fn create_file(
         &self,
-        caller: Caller,
-        location: Location,
+        client: Client,
+        parent: DirectoryHandle,
+        name: Name,
         mode: u16,
         flags: OpenFlags,
-    ) -> Result<(FileAttr, Opened), Error> {
-        let (client, (parent, name)) =
-            (self.create_client(caller)?, self.resolve_location(location)?);
+    ) -> Result<(Attributes, Opened), Error> {
         let options = convert_open_flags(flags);
         let (file, attributes) = loop {
             match client.create_open_file(parent, name.clone(), mode, options).await {
@@ -136,22 +161,50 @@ impl Mount {
             }
             // Another node created the name in between.
             let open_existing = async {
-                let node = client.lookup_at(parent, name.clone()).await?;
+                let (node, attributes) =
+                    client.lookup_with_attributes_at(parent, name.clone()).await?;
                 let Node::File(file @ FileHandle { kind: FileKind::Regular, .. }) = node else {
                     return Ok(None);
                 };
+                // After a CREATE, the kernel skips its access check and `fs.protected_regular`.
+                if attributes
+                    .is_none_or(|found| found.permissions.uid != client.get_credentials().uid)
+                {
+                    return Ok(None);
+                }
                 let file = client.open_file(file, options).await?;
-                Ok::<_, Error>(Some((file, self.read_attributes(&client, node).await?)))
+                Ok::<_, Error>(Some((file, read_attributes(&client, node).await?)))
             };
             match open_existing.await {
                 Ok(Some(opened)) => break opened,
-                // The kernel repeats its lookup, and handles the other types itself.
+                // The kernel repeats its lookup, and handles other types and owners itself.
                 Ok(None) => return Err(Errno::ESTALE.into()),
                 Err(error) if error == Errno::ENOENT => {}
+                Err(error) if options.truncate => {
+                    return Err(RequestKind::DataChange.convert_error(&error).into());
+                }
                 Err(error) => return Err(error),
             }
         };
-        Ok((convert_attributes(&attributes), self.register_file(file, flags)))
+        Ok((attributes, self.register_file(file, flags)))
+    }
+
+    /// Serves the GETATTR that precedes a read, a write or a seek.
+    pub(crate) async fn get_attributes(&self, handle: HandleNumber) -> Result<Attributes, Error> {
+        let file = self.handles.get_handle(handle)?.file.get_handle();
+        read_attributes(&self.client, Node::File(file)).await.map_err(report_stale_inode)
+    }
+
+    pub(crate) async fn truncate_file(&self, handle: HandleNumber, size: u64) -> Result<(), Error> {
+        self.handles.get_handle(handle)?.file.truncate(size).await.map_err(report_stale_inode)
+    }
+
+    /// Serves `syncfs` and `sync`.
+    pub(crate) async fn sync_all_files(&self) -> Result<(), Error> {
+        let handles = self.handles.list_numbers().into_iter();
+        let files = handles.filter_map(|handle| self.handles.get_handle(handle).ok());
+        let syncs = files.map(|open_file| self.client.sync_file(open_file.file.get_handle().inode));
+        futures::future::join_all(syncs).await.into_iter().collect()
     }
 
     pub(crate) async fn read_file(
@@ -160,7 +213,7 @@ impl Mount {
         offset: u64,
         length: u32,
     ) -> Result<Bytes, Error> {
-        self.files.get_handle(handle)?.file.read_at(offset, length as usize).await
+        self.handles.get_handle(handle)?.file.read_at(offset, length as usize).await
     }
 
     pub(crate) async fn write_file(
@@ -170,7 +223,7 @@ impl Mount {
         data: &[u8],
         mode: WriteMode,
     ) -> Result<u32, Error> {
-        let open_file = self.files.get_handle(handle)?;
+        let open_file = self.handles.get_handle(handle)?;
         let (file, inode) = (&open_file.file, open_file.file.get_handle().inode);
         let (start, length) = if mode.is_append {
             // The kernel extends its size from `offset`, which ignores other nodes' appends.
@@ -191,12 +244,12 @@ impl Mount {
     }
 
     pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {
-        self.files.get_handle(handle)?.file.sync().await
+        self.handles.get_handle(handle)?.file.sync().await
     }
 
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
     pub(crate) async fn flush_file(&self, handle: HandleNumber, owner: u64) -> Result<(), Error> {
-        let open_file = self.files.get_handle(handle)?;
+        let open_file = self.handles.get_handle(handle)?;
         let sync_result = if open_file.is_writable { open_file.file.sync().await } else { Ok(()) };
         let unlock_result = open_file.file.release_locks(LockClass::Range, owner).await;
         sync_result.and(unlock_result)
@@ -217,7 +270,7 @@ impl Mount {
 
     /// Ends the handles whose release the unmount discarded, and waits for all releases.
     pub(crate) async fn release_all_files(&self) {
-        let handles = self.files.list_numbers().into_iter();
+        let handles = self.handles.list_numbers().into_iter();
         futures::future::join_all(handles.map(|handle| self.release_file(handle))).await;
         drop(self.running_releases.write().await);
     }

@@ -4,10 +4,13 @@
 //! mount, as in a page fault or an exec. A request therefore never waits for it: it uses the last
 //! known value, and a background thread refreshes that. A thread's first request has no job ID.
 
+use std::ffi::OsStr;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Instant;
+
+use procfs::process::Process;
 
 const SLOT_COUNT: usize = 4096;
 
@@ -69,8 +72,6 @@ pub(crate) fn get_job_id(thread_id: u32) -> u32 {
 }
 
 fn read_job_id(thread_id: u32) -> Option<u32> {
-    let environment = std::fs::read(format!("/proc/{thread_id}/environ")).ok()?;
-    let mut variables = environment.split(|&byte| byte == 0);
-    let value = variables.find_map(|variable| variable.strip_prefix(b"SLURM_JOB_ID="))?;
-    str::from_utf8(value).ok()?.parse().ok()
+    let environment = Process::new(thread_id.cast_signed()).ok()?.environ().ok()?;
+    environment.get(OsStr::new("SLURM_JOB_ID"))?.to_str()?.parse().ok()
 }

@@ -1,27 +1,36 @@
 //! The mount: an adapter between the kernel's FUSE requests and [`varve_client`].
 //!
 //! The kernel caches no entry and no attribute, so each system call reaches this process, and
-//! through it either a server or a lease. The servers and this crate check permissions.
+//! through it either a lease or a server. The kernel checks permissions, and so do the servers.
+//!
+//! `adapter`, `dispatch`, `reply` and `session` exchange messages with the kernel. [`Namespace`],
+//! `OpenDirectories` and `OpenFiles` hold the state and the logic. [`Namespace`] is public so that
+//! tests can replay the kernel's requests in a chosen order.
 
 mod adapter;
+mod attributes;
+mod call_stack;
 mod caller;
 mod command;
 mod convert;
 mod directory;
 mod dispatch;
-mod event_loop;
+mod errno;
 mod file;
+mod handle_table;
 mod inode_table;
 mod job_id;
 mod lock;
 mod lookup;
-mod mount;
 mod namespace;
 mod recent_lookup;
-mod rename_race;
 mod reply;
-mod system_call;
-mod watch_access;
+mod session;
+mod usage;
 mod xattr;
 
+pub use call_stack::{CallClassifier, KernelCall};
+pub use caller::Caller;
 pub use command::{MountArgs, run_mount};
+pub use inode_table::DentryKey;
+pub use namespace::{Namespace, PermissionMode};

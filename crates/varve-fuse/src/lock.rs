@@ -7,8 +7,7 @@ use varve_client::Error;
 use varve_proto::{Errno, FileLock, LockClass, LockMode, LockRequest};
 
 use crate::dispatch::Interrupt;
-use crate::file::OpenFile;
-use crate::mount::Mount;
+use crate::file::{OpenFile, OpenFiles};
 
 /// The kernel reports the end of an `flock` lock only after `close` has returned. So a
 /// non-blocking request waits this long, or HDF5 would fail to open a file that was just closed.
@@ -33,13 +32,13 @@ impl OpenFile {
     }
 }
 
-impl Mount {
+impl OpenFiles {
     pub(crate) async fn find_lock_conflict(
         &self,
         handle: HandleNumber,
         request: LockRequest,
     ) -> Result<Option<FileLock>, Error> {
-        self.files.get_handle(handle)?.file.find_lock_conflict(request).await
+        self.handles.get_handle(handle)?.file.find_lock_conflict(request).await
     }
 
     /// Locks or unlocks. With `interrupt`, waits until the lock is free or a signal arrives.
@@ -50,7 +49,7 @@ impl Mount {
         request: LockRequest,
         interrupt: Option<Interrupt>,
     ) -> Result<(), Error> {
-        let open_file = self.files.get_handle(handle)?;
+        let open_file = self.handles.get_handle(handle)?;
         if request.mode.is_none() {
             return open_file.file.set_lock(request).await;
         }

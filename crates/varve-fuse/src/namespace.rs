@@ -1,165 +1,333 @@
-//! Operations on entries and attributes.
+//! Requests on entries and attributes, and the kernel's references that result from them.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::{FileAttr, FileHandle as HandleNumber, INodeNo, SetAttr};
-use varve_client::{Client, Error};
+use fuser::{FileAttr, INodeNo};
+use parking_lot::Mutex;
+use varve_client::engine::Clock;
+use varve_client::{BootClock, Client, Error};
 use varve_proto::{
     ACCESS_EXECUTE, AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle,
-    LayoutRequest, Name, NewFile, Node, Permissions, Timestamp,
+    LayoutRequest, MonotonicTime, NewFile, Node,
 };
 
+use crate::attributes::{
+    create_partial_attributes, create_placeholder, read_attributes, read_directory_entry,
+    read_directory_permissions,
+};
+use crate::call_stack::{CallClassifier, KernelCall};
 use crate::caller::Caller;
-use crate::convert::{convert_attributes, convert_changes};
-use crate::inode_table::Position;
-use crate::mount::Mount;
-use crate::reply::Usage;
+use crate::convert::convert_attributes;
+use crate::errno::report_stale_inode;
+use crate::inode_table::{DentryKey, InodeTable};
+use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
+use crate::recent_lookup::{FoundEntry, RecentInode, RecentLookups};
 
 /// The execute bits of owner, group and others.
-pub(crate) const MODE_EXECUTE_ALL: u16 = 0o111;
-/// Metadata bytes per file with room for compaction, from which `statfs` estimates free inodes.
-const BYTES_PER_INODE: u64 = 256;
+const MODE_EXECUTE_ALL: u16 = 0o111;
 
-/// A name in a directory, as a request gives it.
-pub(crate) struct Location {
-    pub(crate) parent: INodeNo,
-    pub(crate) name: Result<Name, Errno>,
+/// Who checks permissions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PermissionMode {
+    /// `default_permissions`. A GETATTR of the parent precedes each lookup, except those of a
+    /// rename's two operands.
+    KernelAndServers,
+    /// For a mount of one user that cannot classify the kernel's calls.
+    ServersOnly,
 }
 
-/// For calls on an inode that a path walk found. `ESTALE` makes the kernel repeat the walk, which
-/// finds the file that replaced this one.
-pub(crate) fn report_stale_inode(error: Error) -> Error {
-    if error == Errno::ENOENT { Errno::ESTALE.into() } else { error }
+/// The entries and inodes that the kernel knows. Each method serves one type of request.
+pub struct Namespace {
+    client: Client,
+    permission_mode: PermissionMode,
+    classifier: Arc<dyn CallClassifier>,
+    inodes: Mutex<InodeTable>,
+    recent_lookups: Mutex<RecentLookups>,
 }
 
-/// Returns attributes for an entry reply, without a round trip. The kernel asks again for every
-/// `stat`, so only the type counts, and the size of a regular file.
-pub(crate) fn create_entry_attributes(node: Node, permissions: Permissions) -> Attributes {
-    Attributes {
-        node,
-        permissions,
-        link_count: if node.is_directory() { 2 } else { 1 },
-        size: 0,
-        device: 0,
-        default_stripe_count: 0,
-        access_time: Timestamp(0),
-        modify_time: Timestamp(0),
-        change_time: Timestamp(0),
-        contents: Default::default(),
+impl Namespace {
+    pub fn new(
+        client: Client,
+        permission_mode: PermissionMode,
+        classifier: Arc<dyn CallClassifier>,
+    ) -> Self {
+        let inodes = Mutex::new(InodeTable::new(client.get_root()));
+        Self { client, permission_mode, classifier, inodes, recent_lookups: Mutex::default() }
     }
-}
 
-/// The real attributes would need every stripe. The caller is named as the owner because the
-/// kernel checks `O_NOATIME` against it.
-pub(crate) fn create_directory_attributes(directory: Node, caller: Caller) -> Attributes {
-    let permissions = Permissions { mode: 0o755, uid: caller.uid, gid: caller.gid };
-    create_entry_attributes(directory, permissions)
-}
+    pub(crate) fn get_node(&self, number: INodeNo) -> Node {
+        self.inodes.lock().get_node(number)
+    }
 
-impl Mount {
-    pub(crate) fn resolve_location(
-        &self,
-        location: Location,
-    ) -> Result<(DirectoryHandle, Name), Errno> {
-        Ok((self.get_directory(location.parent)?, location.name?))
+    pub(crate) fn get_directory(&self, number: INodeNo) -> Result<DirectoryHandle, Errno> {
+        match self.get_node(number) {
+            Node::Directory(directory) => Ok(directory),
+            Node::File(_) => Err(Errno::ENOTDIR),
+        }
+    }
+
+    /// An alias would have a page cache of its own, so `ESTALE` makes the kernel repeat its lookup.
+    pub(crate) fn get_file(&self, number: INodeNo) -> Result<FileHandle, Errno> {
+        match self.get_node(number) {
+            Node::File(file) if file.inode.0 == number.0 => Ok(file),
+            Node::File(_) => Err(Errno::ESTALE),
+            Node::Directory(_) => Err(Errno::EISDIR),
+        }
+    }
+
+    /// Returns the inode number for the `..` entry of a listing.
+    pub(crate) fn get_parent(&self, number: INodeNo) -> INodeNo {
+        self.inodes.lock().get_parent(number)
+    }
+
+    pub(crate) fn forget_lookups(&self, number: INodeNo, lookup_count: u64) {
+        self.inodes.lock().forget_lookups(number, lookup_count);
+    }
+
+    /// Notes a request of `caller` other than LOOKUP and GETATTR. If the caller has just looked
+    /// `number` up, returns a time after which that inode had a link.
+    pub(crate) fn end_lookups(&self, caller: Caller, number: INodeNo) -> Option<MonotonicTime> {
+        let recent = self.recent_lookups.lock().take_inode(caller.thread_id)?;
+        (recent.attributes.node.get_inode().0 == number.0).then_some(recent.link_time)
     }
 
     /// Counts an entry reply. No `await` may follow, or an interrupt would leak the count.
-    pub(crate) fn register_entry(&self, position: Position, attributes: &Attributes) -> FileAttr {
+    fn register_entry(&self, key: DentryKey, contents: EntryContents) -> FileAttr {
+        let attributes = convert_attributes(&contents.attributes);
         // fuser sends `ino` as the node number.
-        let ino = self.inodes.lock().add_lookup(position, attributes.node);
-        FileAttr { ino, ..convert_attributes(attributes) }
+        FileAttr { ino: self.inodes.lock().add_lookup(key, contents), ..attributes }
     }
 
-    /// Reads attributes, with this node's uncommitted writes.
-    pub(crate) async fn read_attributes(
+    /// Counts the reply to a CREATE that started at `link_time`.
+    pub(crate) fn register_creation(
+        &self,
+        caller: Caller,
+        key: DentryKey,
+        attributes: Attributes,
+        link_time: MonotonicTime,
+    ) -> FileAttr {
+        let awaits_creation_check = self.permission_mode == PermissionMode::KernelAndServers;
+        let inode = RecentInode { attributes, link_time, awaits_creation_check };
+        self.recent_lookups.lock().record_inode(caller.thread_id, inode);
+        self.register_entry(key, attributes.into())
+    }
+
+    pub async fn look_up_entry(&self, caller: Caller, key: DentryKey) -> Result<FileAttr, Error> {
+        let link_time = BootClock.get_time();
+        let parent = self.get_directory(key.parent)?;
+        let contents = self.read_entry_as(caller, parent, &key).await?;
+        let attributes = contents.attributes;
+        let entry = FoundEntry { parent, name: key.name.clone(), node: attributes.node };
+        let shortcut = find_rename_shortcut(
+            self.recent_lookups.lock().get_adjacent_entries(caller.thread_id),
+            &entry,
+        );
+        // With an absent target or an alias, the kernel sends RENAME, and the servers decide.
+        match (shortcut, self.permission_mode) {
+            (Some(RenameShortcut::SameInode), PermissionMode::KernelAndServers) => {
+                return Err(Errno::ENOENT.into());
+            }
+            // The lookups may belong to two system calls, so the name must not appear absent.
+            (Some(RenameShortcut::SameInode), PermissionMode::ServersOnly) => {
+                let ino = self.inodes.lock().add_alias(key, contents);
+                return Ok(FileAttr { ino, ..convert_attributes(&attributes) });
+            }
+            (Some(RenameShortcut::TypeMismatch { source }), PermissionMode::KernelAndServers)
+                if self.has_rename_source_moved(caller, &source, &entry).await? =>
+            {
+                return Err(Errno::ENOENT.into());
+            }
+            _ => {}
+        }
+        let inode = RecentInode { attributes, link_time, awaits_creation_check: false };
+        self.recent_lookups.lock().record_lookup(caller.thread_id, entry, inode);
+        Ok(self.register_entry(key, contents))
+    }
+
+    async fn read_entry_as(
+        &self,
+        caller: Caller,
+        parent: DirectoryHandle,
+        key: &DentryKey,
+    ) -> Result<EntryContents, Error> {
+        let last_known = self.inodes.lock().find_directory_attributes(key);
+        self.run_checked_read(caller, |client| read_entry(client, parent, &key.name, last_known))
+            .await
+    }
+
+    /// Runs a read that the kernel has permitted in `KernelAndServers` mode. Most such reads succeed
+    /// without the caller's groups, which cost a read of `/proc`.
+    pub(crate) async fn run_checked_read<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        caller: Caller,
+        read: impl Fn(Client) -> F,
+    ) -> Result<T, Error> {
+        if self.permission_mode == PermissionMode::KernelAndServers {
+            match read(caller.create_primary_client(&self.client)).await {
+                Err(error) if error == Errno::EACCES => {}
+                result => return result,
+            }
+        }
+        Box::pin(caller.run_read(&self.client, read)).await
+    }
+
+    async fn has_rename_source_moved(
+        &self,
+        caller: Caller,
+        source: &FoundEntry,
+        target: &FoundEntry,
+    ) -> Result<bool, Error> {
+        if source.parent == target.parent && source.name == target.name {
+            // A failed revalidation in any system call causes the same two lookups.
+            return Ok(self.classifier.wait_for_call(caller.thread_id).await == KernelCall::Rename);
+        }
+        let client = caller.create_client(&self.client)?;
+        match client.lookup_at(source.parent, source.name.clone()).await {
+            Err(Error::Errno(_)) => Ok(true),
+            result => Ok(result? != source.node),
+        }
+    }
+
+    /// Serves `stat` and the kernel's permission checks.
+    pub async fn get_attributes(&self, caller: Caller, number: INodeNo) -> Result<FileAttr, Error> {
+        let node = self.get_node(number);
+        let recent = self.take_recent_inode(caller, node);
+        let client = caller.create_primary_client(&self.client);
+        let result = match (node, recent) {
+            // The file exists, so an error from this request would misreport the `open` call.
+            (_, Some(RecentInode { mut attributes, awaits_creation_check: true, .. })) => {
+                client.overlay_attributes(&mut attributes);
+                Ok(attributes)
+            }
+            (Node::Directory(directory), _) => {
+                self.read_directory_attributes(&client, caller, number, directory).await
+            }
+            (Node::File(_), _) => read_attributes(&client, node).await,
+        };
+        let attributes = match result {
+            Err(error) if error == Errno::ENOENT => {
+                self.get_removed_attributes(caller, number, recent).await?
+            }
+            result => result?,
+        };
+        self.inodes.lock().update_attributes(number, attributes);
+        Ok(convert_attributes(&attributes))
+    }
+
+    /// Ends the caller's adjacent lookups. Its record of `node` stays for the OPEN that may follow.
+    fn take_recent_inode(&self, caller: Caller, node: Node) -> Option<RecentInode> {
+        let mut recent_lookups = self.recent_lookups.lock();
+        let recent = recent_lookups.take_inode(caller.thread_id);
+        let recent = recent.filter(|recent| recent.attributes.node == node)?;
+        recent_lookups
+            .record_inode(caller.thread_id, RecentInode { awaits_creation_check: false, ..recent });
+        Some(recent)
+    }
+
+    async fn read_directory_attributes(
         &self,
         client: &Client,
-        node: Node,
+        caller: Caller,
+        number: INodeNo,
+        directory: DirectoryHandle,
     ) -> Result<Attributes, Error> {
-        let mut attributes = client.get_attributes_of(node).await?;
-        client.overlay_attributes(&mut attributes);
-        Ok(attributes)
+        if self.classifier.wait_for_call(caller.thread_id).await.is_permission_check() {
+            let last_known = self.inodes.lock().find_attributes(number);
+            read_directory_permissions(client, directory, last_known).await
+        } else {
+            client.get_attributes_of(Node::Directory(directory)).await
+        }
     }
 
-    pub(crate) async fn get_attributes(
+    /// Returns the last known attributes of an inode that no longer exists. The kernel repeats a
+    /// path walk only once after `ESTALE`, which a name that is replaced continually would outlast.
+    async fn get_removed_attributes(
         &self,
         caller: Caller,
         number: INodeNo,
-    ) -> Result<FileAttr, Error> {
-        let client = self.client.with_credentials(caller.get_primary_credentials());
-        let attributes = self.read_attributes(&client, self.get_node(number)).await;
-        Ok(convert_attributes(&attributes.map_err(report_stale_inode)?))
+        recent: Option<RecentInode>,
+    ) -> Result<Attributes, Errno> {
+        let attributes = match recent {
+            // The `stat` takes effect at its lookup.
+            Some(recent)
+                if self.classifier.wait_for_call(caller.thread_id).await
+                    == KernelCall::PathStat =>
+            {
+                return Ok(recent.attributes);
+            }
+            Some(recent) => recent.attributes,
+            None => self.inodes.lock().find_attributes(number).ok_or(Errno::ESTALE)?,
+        };
+        Ok(Attributes { link_count: 0, ..attributes })
     }
 
-    /// Applies `change` and returns the attributes that its reply needs. Only their size counts,
-    /// so they are read at the same time as the change, which saves a round trip.
-    async fn change_file(
-        &self,
-        client: &Client,
-        file: FileHandle,
-        change: impl Future<Output = Result<(), Error>>,
-    ) -> Result<Attributes, Error> {
-        let (attributes, result) =
-            futures::join!(self.read_attributes(client, Node::File(file)), change);
-        result.map_err(report_stale_inode)?;
-        // The change was applied, so no error may say otherwise.
-        attributes.map_err(|_| Errno::EIO.into())
-    }
-
+    /// Serves `chmod`, `chown` and `utimensat`.
     pub(crate) async fn set_attributes(
         &self,
         caller: Caller,
         number: INodeNo,
-        handle: Option<HandleNumber>,
-        request: SetAttr,
+        changes: AttributeChanges,
     ) -> Result<FileAttr, Error> {
-        let (client, node) = (self.create_client(caller)?, self.get_node(number));
-        let changes = convert_changes(&request);
-        let change = async {
-            // The kernel sends a size with no other change but the time, which truncation sets.
-            match (request.size, handle) {
-                (Some(size), Some(handle)) => {
-                    self.files.get_handle(handle)?.file.truncate(size).await
-                }
-                (Some(size), None) => client.truncate_file(self.get_file(number)?, size).await,
-                (None, _) if changes == AttributeChanges::default() => Ok(()),
-                (None, _) => {
-                    // A later commit of earlier writes would overwrite the time or the mode.
-                    client.sync_file(node.get_inode()).await?;
-                    client.set_attributes_of(node, changes).await.map(drop)
-                }
+        let client = caller.create_client(&self.client)?;
+        let node = self.get_node(number);
+        if changes != AttributeChanges::default() {
+            // A later commit of earlier writes would overwrite the time or the mode.
+            client.sync_file(node.get_inode()).await?;
+            client.set_attributes_of(node, changes).await.map_err(report_stale_inode)?;
+        }
+        Ok(self.read_changed_attributes(caller, number).await?)
+    }
+
+    /// Returns the attributes for the reply to a SETATTR that was applied. No error says otherwise.
+    pub(crate) async fn read_changed_attributes(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+    ) -> Result<FileAttr, Errno> {
+        let client = caller.create_primary_client(&self.client);
+        let node = self.get_node(number);
+        let last_known = self.inodes.lock().find_attributes(number);
+        let result = match node {
+            Node::Directory(directory) => {
+                read_directory_entry(&client, directory, last_known).await
             }
+            Node::File(_) => read_attributes(&client, node).await,
         };
-        let mut attributes = match node {
-            Node::File(file) => self.change_file(&client, file, change).await?,
-            Node::Directory(_) => {
-                change.await.map_err(report_stale_inode)?;
-                create_directory_attributes(node, caller)
-            }
+        let attributes = match result {
+            Ok(attributes) => attributes,
+            Err(error) if error == Errno::ENOENT => create_placeholder(&client, node),
+            Err(_) => return Err(Errno::EIO),
         };
-        attributes.size = request.size.unwrap_or(attributes.size);
+        self.inodes.lock().update_attributes(number, attributes);
         Ok(convert_attributes(&attributes))
     }
 
-    /// Serves `access`, `chdir` and `opendir`. Returns the client that acts as `caller`.
+    /// Serves `access`, `chdir` and `opendir`, unless the kernel has made the check.
     pub(crate) async fn check_access(
         &self,
         caller: Caller,
         number: INodeNo,
         access: u16,
-    ) -> Result<Client, Error> {
-        let (client, node) = (self.create_client(caller)?, self.get_node(number));
+    ) -> Result<(), Error> {
+        if self.permission_mode == PermissionMode::KernelAndServers {
+            return Ok(());
+        }
+        let client = caller.create_client(&self.client)?;
+        let node = self.get_node(number);
         let permissions = client.get_permissions_of(node).await.map_err(report_stale_inode)?;
         let is_executable = node.is_directory() || permissions.mode & MODE_EXECUTE_ALL != 0;
         if access & ACCESS_EXECUTE != 0 && !is_executable {
             return Err(Errno::EACCES.into());
         }
-        permissions.check_access(client.get_effective_credentials(), access)?;
-        Ok(client)
+        Ok(permissions.check_access(client.get_effective_credentials(), access)?)
     }
 
-    pub(crate) async fn read_link(&self, caller: Caller, number: INodeNo) -> Result<Bytes, Error> {
-        let client = self.client.with_credentials(caller.get_primary_credentials());
+    pub async fn read_link(&self, caller: Caller, number: INodeNo) -> Result<Bytes, Error> {
+        if let Some(target) = self.inodes.lock().find_link_target(number) {
+            return Ok(target);
+        }
+        let client = caller.create_primary_client(&self.client);
         Ok(client.readlink_of(self.get_file(number)?).await.map_err(report_stale_inode)?.into())
     }
 
@@ -167,94 +335,100 @@ impl Mount {
     pub(crate) async fn create_node(
         &self,
         caller: Caller,
-        location: Location,
-        file: Result<NewFile, Errno>,
+        key: DentryKey,
+        file: NewFile,
         mode: u16,
     ) -> Result<FileAttr, Error> {
-        let (parent_number, file) = (location.parent, file?);
-        let (parent, name) = self.resolve_location(location)?;
-        let device = match file {
-            NewFile::CharacterDevice { device } | NewFile::BlockDevice { device } => device,
-            _ => 0,
-        };
-        let created =
-            self.create_client(caller)?.create_at(parent, name.clone(), file, mode).await?;
-        let attributes = create_entry_attributes(Node::File(created.handle), created.permissions);
-        Ok(self.register_entry((parent_number, name), &Attributes { device, ..attributes }))
+        let client = caller.create_client(&self.client)?;
+        let parent = self.get_directory(key.parent)?;
+        let created = client.create_at(parent, key.name.clone(), file.clone(), mode).await?;
+        let mut contents = EntryContents::from(create_partial_attributes(
+            Node::File(created.handle),
+            created.permissions,
+        ));
+        match file {
+            NewFile::CharacterDevice { device } | NewFile::BlockDevice { device } => {
+                contents.attributes.device = device;
+            }
+            NewFile::Symlink { target } => {
+                contents.attributes.size = target.len() as u64;
+                contents.link_target = Some(target.into());
+            }
+            _ => {}
+        }
+        Ok(self.register_entry(key, contents))
     }
 
     pub(crate) async fn create_directory(
         &self,
         caller: Caller,
-        location: Location,
+        key: DentryKey,
         mode: u16,
     ) -> Result<FileAttr, Error> {
-        let (parent_number, client) = (location.parent, self.create_client(caller)?);
-        let (parent, name) = self.resolve_location(location)?;
-        let created = client.mkdir_at(parent, name.clone(), mode, LayoutRequest::Default).await?;
-        let attributes = create_directory_attributes(Node::Directory(created.handle), caller);
-        Ok(self.register_entry((parent_number, name), &attributes))
+        let client = caller.create_client(&self.client)?;
+        let parent = self.get_directory(key.parent)?;
+        let created =
+            client.mkdir_at(parent, key.name.clone(), mode, LayoutRequest::Default).await?;
+        let attributes =
+            create_partial_attributes(Node::Directory(created.handle), created.permissions);
+        Ok(self.register_entry(key, attributes.into()))
     }
 
     pub(crate) async fn link_file(
         &self,
         caller: Caller,
         number: INodeNo,
-        location: Location,
+        key: DentryKey,
     ) -> Result<FileAttr, Error> {
-        let (parent_number, client) = (location.parent, self.create_client(caller)?);
-        let (file, (parent, name)) = (self.get_file(number)?, self.resolve_location(location)?);
-        let link = async { client.link_at(file, parent, name.clone()).await.map(drop) };
-        let attributes = self.change_file(&client, file, link).await?;
-        Ok(self.register_entry((parent_number, name), &attributes))
+        let client = caller.create_client(&self.client)?;
+        let file = self.get_file(number)?;
+        let parent = self.get_directory(key.parent)?;
+        // The read starts first, so that a lease can answer it before the change suspends that lease.
+        let (attributes, result) = futures::join!(
+            client.get_attributes_of(Node::File(file)),
+            client.link_at(file, parent, key.name.clone())
+        );
+        result.map_err(report_stale_inode)?;
+        let mut attributes = match attributes {
+            Ok(attributes) => attributes,
+            Err(error) if error == Errno::ENOENT => create_placeholder(&client, Node::File(file)),
+            // The link exists, so no error may say otherwise.
+            Err(_) => return Err(Errno::EIO.into()),
+        };
+        client.overlay_attributes(&mut attributes);
+        Ok(self.register_entry(key, attributes.into()))
     }
 
-    pub(crate) async fn unlink_file(
-        &self,
-        caller: Caller,
-        location: Location,
-    ) -> Result<(), Error> {
-        let (parent, name) = self.resolve_location(location)?;
-        self.create_client(caller)?.unlink_at(parent, name).await.map(drop)
+    pub(crate) async fn unlink_file(&self, caller: Caller, key: DentryKey) -> Result<(), Error> {
+        let client = caller.create_client(&self.client)?;
+        client.unlink_at(self.get_directory(key.parent)?, key.name).await?;
+        Ok(())
     }
 
     pub(crate) async fn remove_directory(
         &self,
         caller: Caller,
-        location: Location,
+        key: DentryKey,
     ) -> Result<(), Error> {
-        let operand = self.resolve_location(location)?;
-        self.check_refused_open(caller, &[&operand]).await?;
-        let (parent, name) = operand;
-        self.create_client(caller)?.rmdir_at(parent, name).await.map(drop)
-    }
-
-    pub(crate) async fn rename_entry(
-        &self,
-        caller: Caller,
-        source: Location,
-        target: Location,
-        no_replace: bool,
-    ) -> Result<(), Error> {
-        let source_position = (source.parent, source.name.clone()?);
-        let target_position = (target.parent, target.name.clone()?);
-        let (source, target) = (self.resolve_location(source)?, self.resolve_location(target)?);
-        // `mv --backup` first renames its target directory.
-        self.check_refused_open(caller, &[&source, &target]).await?;
-        self.create_client(caller)?.rename_at(source, target, no_replace).await?;
-        self.inodes.lock().move_entry(&source_position, target_position);
+        let client = caller.create_client(&self.client)?;
+        client.rmdir_at(self.get_directory(key.parent)?, key.name).await?;
         Ok(())
     }
 
-    /// Sums over the servers that answer.
-    pub(crate) async fn get_usage(&self) -> Result<Usage, Error> {
-        let (metadata, data) = futures::join!(self.client.statfs(), self.client.get_data_space());
-        let metadata = metadata?;
-        Ok(Usage {
-            total_bytes: data.total_bytes,
-            free_bytes: data.free_bytes,
-            used_inode_count: metadata.file_count + metadata.directory_count,
-            free_inode_count: metadata.free_bytes / BYTES_PER_INODE,
-        })
+    pub async fn rename_entry(
+        &self,
+        caller: Caller,
+        source: DentryKey,
+        target: DentryKey,
+        no_replace: bool,
+    ) -> Result<(), Error> {
+        let source_entry = (self.get_directory(source.parent)?, source.name.clone());
+        let target_entry = (self.get_directory(target.parent)?, target.name.clone());
+        caller
+            .create_client(&self.client)?
+            .rename_at(source_entry, target_entry, no_replace)
+            .await?;
+        self.inodes.lock().move_entry(&source, target);
+        Ok(())
     }
 }

@@ -12,6 +12,9 @@ use varve_client::Error;
 use varve_proto::limits::MAX_NAME_BYTES;
 use varve_proto::{Errno, FileLock, LockMode};
 
+use crate::errno::RequestKind;
+use crate::usage::Usage;
+
 /// How long the kernel may cache an entry or attributes. Its timeouts start when the caller next
 /// runs, which no lease can bound. See journal/mount-kernel-caching.md.
 const CACHE_TIMEOUT: Duration = Duration::ZERO;
@@ -28,33 +31,25 @@ pub(crate) trait Reply: Send + Sized + 'static {
 
     fn send_errno(self, errno: Errno);
 
-    fn send_result(self, result: Result<Self::Value, Error>) {
-        match result {
-            Ok(value) => self.send_value(value),
-            Err(Error::Errno(errno)) => self.send_errno(errno),
-            Err(error) => {
-                // The caller sees a number only. Calls that were not applied can fail by the
-                // thousand per second while a server is down.
-                match error.to_errno() {
-                    Errno::EAGAIN => tracing::debug!(%error, "call failed"),
-                    _ => tracing::warn!(%error, "call failed"),
-                }
-                self.send_errno(error.to_errno());
-            }
+    fn send_result(self, kind: RequestKind, result: Result<Self::Value, Error>) {
+        let error = match result {
+            Ok(value) => return self.send_value(value),
+            Err(error) => error,
+        };
+        // The caller sees a number only. Calls that were not applied can fail by the thousand per
+        // second while a server is down.
+        match error {
+            Error::Errno(_) => {}
+            Error::NotApplied { .. } => tracing::debug!(%error, "call failed"),
+            _ => tracing::warn!(%error, "call failed"),
         }
+        self.send_errno(kind.convert_error(&error));
     }
 }
 
 pub(crate) struct Opened {
     pub(crate) handle: HandleNumber,
     pub(crate) flags: FopenFlags,
-}
-
-pub(crate) struct Usage {
-    pub(crate) total_bytes: u64,
-    pub(crate) free_bytes: u64,
-    pub(crate) used_inode_count: u64,
-    pub(crate) free_inode_count: u64,
 }
 
 fn convert_errno(errno: Errno) -> fuser::Errno {

@@ -1,12 +1,11 @@
 //! Extended attributes.
 
-use fuser::{INodeNo, XattrFlags};
-use varve_client::Error;
-use varve_proto::{AttributeChanges, Errno, XattrChange};
+use fuser::XattrFlags;
+use varve_client::{Client, Error};
+use varve_proto::{AttributeChanges, Errno, Node, XattrChange};
 
 use crate::caller::Caller;
-use crate::mount::Mount;
-use crate::namespace::report_stale_inode;
+use crate::errno::report_stale_inode;
 
 /// A directory's default layout. It is not listed, so that archivers do not copy it.
 const DEFAULT_STRIPE_COUNT_NAME: &[u8] = b"user.varve.default_stripe_count";
@@ -37,55 +36,55 @@ fn parse_stripe_count(change: &XattrChange) -> Result<i16, Errno> {
     }
 }
 
-impl Mount {
-    pub(crate) async fn get_xattr(
-        &self,
-        caller: Caller,
-        number: INodeNo,
-        name: Vec<u8>,
-    ) -> Result<Vec<u8>, Error> {
-        let node = self.get_node(number);
-        let result = match name.as_slice() {
-            CAPABILITY_NAME => Err(Errno::ENODATA.into()),
-            name if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP.into()),
-            DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {
-                let attributes = self.create_client(caller)?.get_attributes_of(node).await;
-                attributes.map(|attributes| attributes.default_stripe_count.to_string().into())
-            }
-            name => self.create_client(caller)?.get_xattr_of(node, name).await,
-        };
-        result.map_err(report_stale_inode)
-    }
+pub(crate) async fn get_xattr(
+    client: &Client,
+    caller: Caller,
+    node: Node,
+    name: Vec<u8>,
+) -> Result<Vec<u8>, Error> {
+    let result = match name.as_slice() {
+        CAPABILITY_NAME => Err(Errno::ENODATA.into()),
+        name if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP.into()),
+        DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {
+            let attributes = caller.create_primary_client(client).get_attributes_of(node).await;
+            attributes.map(|attributes| attributes.default_stripe_count.to_string().into())
+        }
+        name => {
+            caller
+                .run_read(client, |client| async move { client.get_xattr_of(node, name).await })
+                .await
+        }
+    };
+    result.map_err(report_stale_inode)
+}
 
-    pub(crate) async fn list_xattrs(
-        &self,
-        caller: Caller,
-        number: INodeNo,
-    ) -> Result<Vec<u8>, Error> {
-        let client = self.client.with_credentials(caller.get_primary_credentials());
-        let names = client.list_xattrs_of(self.get_node(number)).await;
-        let names = names.map_err(report_stale_inode)?.into_iter();
-        Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
-    }
+pub(crate) async fn list_xattrs(
+    client: &Client,
+    caller: Caller,
+    node: Node,
+) -> Result<Vec<u8>, Error> {
+    let names = caller.create_primary_client(client).list_xattrs_of(node).await;
+    let names = names.map_err(report_stale_inode)?.into_iter();
+    Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
+}
 
-    pub(crate) async fn change_xattr(
-        &self,
-        caller: Caller,
-        number: INodeNo,
-        name: Vec<u8>,
-        change: XattrChange,
-    ) -> Result<(), Error> {
-        let (client, node) = (self.create_client(caller)?, self.get_node(number));
-        let result = match name.as_slice() {
-            CAPABILITY_NAME => Err(Errno::EOPNOTSUPP.into()),
-            DEFAULT_STRIPE_COUNT_NAME if !node.is_directory() => Err(Errno::ENOTDIR.into()),
-            DEFAULT_STRIPE_COUNT_NAME => {
-                let default_stripe_count = Some(parse_stripe_count(&change)?);
-                let changes = AttributeChanges { default_stripe_count, ..Default::default() };
-                client.set_attributes_of(node, changes).await
-            }
-            name => client.change_xattr_of(node, name, change).await,
-        };
-        result.map(drop).map_err(report_stale_inode)
-    }
+pub(crate) async fn change_xattr(
+    client: &Client,
+    caller: Caller,
+    node: Node,
+    name: Vec<u8>,
+    change: XattrChange,
+) -> Result<(), Error> {
+    let client = caller.create_client(client)?;
+    let result = match name.as_slice() {
+        CAPABILITY_NAME => Err(Errno::EOPNOTSUPP.into()),
+        DEFAULT_STRIPE_COUNT_NAME if !node.is_directory() => Err(Errno::ENOTDIR.into()),
+        DEFAULT_STRIPE_COUNT_NAME => {
+            let default_stripe_count = Some(parse_stripe_count(&change)?);
+            let changes = AttributeChanges { default_stripe_count, ..Default::default() };
+            client.set_attributes_of(node, changes).await
+        }
+        name => client.change_xattr_of(node, name, change).await,
+    };
+    result.map(drop).map_err(report_stale_inode)
 }

@@ -1,4 +1,4 @@
-//! `inotify` and `fanotify`, whose read check the kernel does not send to the mount.
+//! `inotify` and `fanotify`, which only the kernel can check.
 
 use std::ffi::CString;
 use std::fs::File;
@@ -13,7 +13,7 @@ use varve_cluster::Signal;
 use varve_cluster::testing::{report_skip, require_root};
 use varve_proto::ServerId;
 
-use crate::fixture::{MountedCluster, get_errno};
+use crate::fixture::MountedCluster;
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
 
 /// The user of `NON_MEMBER`.
@@ -32,16 +32,6 @@ fn run_as_user(test: impl FnOnce() + Send) {
         test();
     };
     std::thread::scope(|scope| scope.spawn(run_test).join().unwrap());
-}
-
-/// Runs `action` on a new thread of root. The caller is in `run_as_user`, whose saved user ID is 0.
-fn run_as_root(action: impl FnOnce() + Send) {
-    let run_action = || {
-        // SAFETY: the call takes no pointer.
-        assert_eq!(unsafe { libc::syscall(libc::SYS_setresuid, 0, 0, 0) }, 0);
-        action();
-    };
-    std::thread::scope(|scope| scope.spawn(run_action).join().unwrap());
 }
 
 fn convert_path(path: &Path) -> CString {
@@ -82,12 +72,6 @@ fn add_mark(directory: &Path, name: &str) -> Result<(), i32> {
     }
 }
 
-/// Opens `path` as `mv` opens its target.
-fn open_directory_path(path: &Path) -> Result<(), i32> {
-    let result = File::options().read(true).custom_flags(O_PATH | O_DIRECTORY).open(path);
-    result.map(drop).map_err(|error| error.raw_os_error().unwrap())
-}
-
 /// Returns the result of each call that gives a descriptor without opening `path`.
 fn open_handles(path: &Path) -> [Result<(), i32>; 4] {
     let (path, flags) = (convert_path(path), O_PATH | libc::O_CLOEXEC);
@@ -106,7 +90,7 @@ fn open_handles(path: &Path) -> [Result<(), i32>; 4] {
 }
 
 #[test]
-fn private_directory_gives_no_watch_and_no_handle() {
+fn private_directory_gives_handles_but_no_watch() {
     let Some(mounts) = start_shared_mounts() else { return };
     mounts.run_script(
         "mkdir -m 700 empty private; mkdir private/child; ln -s private link
@@ -114,11 +98,11 @@ fn private_directory_gives_no_watch_and_no_handle() {
         install -d -m 0 -o 1002 owned; mkdir public",
     );
     run_as_user(|| {
-        for name in ["empty", "private", "private/", "private/.", "link", "excluded"] {
+        for name in ["empty", "private", "private/", "link", "excluded", "owned"] {
             assert_eq!(add_watch(&mounts.first.join(name)), Err(EACCES), "{name}");
-            assert_eq!(open_handles(&mounts.first.join(name)), [Err(EACCES); 4], "{name}");
+            assert_eq!(open_handles(&mounts.first.join(name)), [Ok(()); 4], "{name}");
         }
-        for name in ["group", "owned", "public"] {
+        for name in ["group", "public"] {
             assert_eq!(add_watch(&mounts.first.join(name)), Ok(()), "{name}");
             assert_eq!(open_handles(&mounts.first.join(name)), [Ok(()); 4], "{name}");
         }
@@ -154,24 +138,33 @@ fn chmod_on_another_mount_governs_the_next_watch() {
 }
 
 #[test]
-fn unreadable_file_and_search_only_directory_refuse_only_a_direct_watch() {
+fn unreadable_file_and_search_only_directory_refuse_a_watch_by_any_path() {
     let Some(mounts) = start_shared_mounts() else { return };
     mounts.run_script(
         "mkdir -m 711 home; mkdir home/home; ln -s home link
         install -m 600 /dev/null home/secret; install -m 644 /dev/null home/public",
     );
     run_as_user(|| {
-        for name in ["home", "home/", "./home/.", "home/secret", "link/secret"] {
+        for name in
+            ["home", "home/", "./home/.", "home/secret", "link/secret", "link", "home/home/.."]
+        {
             assert_eq!(add_watch(&mounts.first.join(name)), Err(EACCES), "{name}");
         }
         for name in ["home/home", "link/home", "home/public", "home/.."] {
             assert_eq!(add_watch(&mounts.first.join(name)), Ok(()), "{name}");
         }
-        assert_eq!(open_handles(&mounts.first.join("home")), [Ok(()); 4]);
+        for name in ["home", "home/secret"] {
+            let handle = File::options()
+                .read(true)
+                .custom_flags(O_PATH)
+                .open(mounts.first.join(name))
+                .unwrap();
+            let path = format!("/proc/thread-self/fd/{}", handle.as_raw_fd());
+            assert_eq!(add_watch(path.as_ref()), Err(EACCES), "{name}");
+        }
     });
 }
 
-/// Older kernels drop their entry after a lookup that gives `EACCES`.
 #[test]
 fn refusal_keeps_working_directories_and_nested_mounts() {
     let Some(mounts) = start_shared_mounts() else { return };
@@ -188,7 +181,7 @@ fn refusal_keeps_working_directories_and_nested_mounts() {
     process.wait().unwrap();
     mounts.run_script("umount 'has mount/nested'");
     assert_eq!(working_directory, mounts.first.join("entered"));
-    assert_eq!(results, [Err(libc::ENOMEM); 2]);
+    assert_eq!(results, [Err(EACCES); 2]);
 }
 
 #[test]
@@ -250,66 +243,7 @@ fn calls_of_a_user_need_no_home_server_of_a_path_component() {
 }
 
 #[test]
-fn open_that_fails_during_a_server_pause_prevents_no_removal() {
-    let Some(mounts) = require_root().then(|| MountedCluster::start_with_timeout("3")).flatten()
-    else {
-        return;
-    };
-    mounts.cluster.run_successfully(["mkdir", "--servers", "1", "/healthy"]);
-    mounts.cluster.run_successfully(["mkdir", "--servers", "3", "/healthy/own"]);
-    mounts.run_script("chmod 777 healthy; chown 1002 healthy/own");
-    let path = mounts.first.join("healthy/own");
-    mounts.cluster.signal_server(ServerId(3), Signal::STOP).unwrap();
-    run_as_user(|| {
-        let result = open_directory_path(&path);
-        run_as_root(|| {
-            mounts.cluster.signal_server(ServerId(3), Signal::CONT).unwrap();
-            mounts.run_script("timeout 60 sh -c 'until stat healthy/own; do sleep 0.1; done'");
-        });
-        assert_eq!(result, Err(libc::EAGAIN));
-        std::fs::remove_dir(&path).unwrap();
-    });
-}
-
-#[test]
-fn refused_open_does_not_apply_to_a_replaced_or_accessible_directory() {
-    let Some(mounts) = start_shared_mounts() else { return };
-    mounts.run_script("mkdir -m 777 tree");
-    let path = mounts.first.join("tree/private");
-    for change in [
-        "rmdir private; install -d -o 1002 private",
-        "mv private moved; mkdir -m 700 private",
-        "chown 1002 private",
-    ] {
-        mounts.run_script("mkdir -m 700 tree/private");
-        run_as_user(|| {
-            assert_eq!(open_directory_path(&path), Err(EACCES));
-            run_as_root(|| drop(mounts.run_script(&format!(r#"cd "$SECOND/tree"; {change}"#))));
-            std::fs::remove_dir(&path).expect(change);
-        });
-    }
-}
-
-#[test]
-fn refused_open_applies_only_to_the_next_removal() {
-    let Some(mounts) = start_shared_mounts() else { return };
-    mounts.run_script("mkdir -m 777 tree tree/public; mkdir -m 700 tree/first tree/second");
-    let [public, first, second] =
-        ["public", "first", "second"].map(|name| mounts.first.join("tree").join(name));
-    run_as_user(|| {
-        assert_eq!([&first; 2].map(|path| open_directory_path(path)), [Err(EACCES); 2]);
-        assert_eq!(get_errno(std::fs::remove_dir(&first)), EACCES);
-        std::fs::remove_dir(&first).unwrap();
-        assert_eq!(open_directory_path(&second), Err(EACCES));
-        std::fs::remove_dir(&public).unwrap();
-        std::fs::remove_dir(&second).unwrap();
-    });
-}
-
-/// The lookup is the same through a mount that covers the directory and through one that does not,
-/// and the caller's mount table need not list the latter.
-#[test]
-fn covered_directory_is_checked_by_its_own_mode() {
+fn covered_directory_is_checked_only_where_it_is_visible() {
     let Some(mounts) = start_shared_mounts() else { return };
     mounts.run_script(r#"mkdir -m 700 covered; mkdir "$LOCAL/bind"; mount --bind . "$LOCAL/bind""#);
     let detached_root = File::open(mounts.cluster.get_scratch_path("local/bind")).unwrap();
@@ -319,10 +253,8 @@ fn covered_directory_is_checked_by_its_own_mode() {
     let child_path = mounts.first.join("covered/child");
     let mut results = Vec::new();
     run_as_user(|| {
-        results.extend([add_watch(uncovered_path.as_ref()), open_directory_path(&child_path)]);
+        results.extend([add_watch(uncovered_path.as_ref()), add_watch(&child_path)]);
     });
-    mounts.run_script(r#"chmod 755 "$SECOND/covered""#);
-    run_as_user(|| results.extend([add_watch(&child_path), open_directory_path(&child_path)]));
     mounts.run_script("umount covered");
-    assert_eq!(results, [Err(libc::ENOMEM), Err(libc::ENOMEM), Ok(()), Ok(())]);
+    assert_eq!(results, [Err(EACCES), Ok(())]);
 }

@@ -1,0 +1,84 @@
+//! The attributes in replies.
+//!
+//! All callers share the kernel's inode, and each reply overwrites its mode, owner and group. So
+//! every reply carries their true values. A directory's counts and times need all its stripes, and
+//! are exact only in the reply to a `stat`.
+
+use std::time::{Duration, SystemTime};
+
+use varve_client::{Client, Error};
+use varve_proto::{Attributes, DirectoryHandle, Node, Permissions};
+
+use crate::convert::convert_system_time;
+
+/// How long an entry reply waits for a directory's permissions. The caller holds the parent's lock,
+/// so a longer wait would delay calls that need only healthy servers.
+const ENTRY_PERMISSIONS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Reads exact attributes, with this node's uncommitted writes.
+pub(crate) async fn read_attributes(client: &Client, node: Node) -> Result<Attributes, Error> {
+    let mut attributes = client.get_attributes_of(node).await?;
+    client.overlay_attributes(&mut attributes);
+    Ok(attributes)
+}
+
+/// Reads the permissions of `directory` from one stripe. The rest is from `last_known`.
+pub(crate) async fn read_directory_permissions(
+    client: &Client,
+    directory: DirectoryHandle,
+    last_known: Option<Attributes>,
+) -> Result<Attributes, Error> {
+    let node = Node::Directory(directory);
+    let permissions = client.get_permissions_of(node).await?;
+    Ok(match last_known {
+        Some(attributes) => Attributes { permissions, ..attributes },
+        None => create_partial_attributes(node, permissions),
+    })
+}
+
+/// Like [`read_directory_permissions`], for a request that succeeds without the directory's servers.
+/// The kernel asks again before each permission check.
+pub(crate) async fn read_directory_entry(
+    client: &Client,
+    directory: DirectoryHandle,
+    last_known: Option<Attributes>,
+) -> Result<Attributes, Error> {
+    let unreachable_servers = client.get_unreachable_servers();
+    if directory.servers.iter().any(|server| !unreachable_servers.contains(server)) {
+        let client = client.with_timeout(ENTRY_PERMISSIONS_TIMEOUT);
+        match read_directory_permissions(&client, directory, last_known).await {
+            Err(error) if error.is_retryable() => {}
+            result => return result,
+        }
+    }
+    Ok(last_known.unwrap_or_else(|| create_placeholder(client, Node::Directory(directory))))
+}
+
+/// Returns attributes for an inode that cannot be read. They grant no access. The caller is the
+/// owner, or the kernel's sticky-directory and hard link rules would give `EPERM` for an outage;
+/// the servers apply those rules too.
+pub(crate) fn create_placeholder(client: &Client, node: Node) -> Attributes {
+    let credentials = client.get_credentials();
+    create_partial_attributes(
+        node,
+        Permissions { mode: 0, uid: credentials.uid, gid: credentials.gid },
+    )
+}
+
+/// Only `AT_STATX_DONT_SYNC` shows the other fields. To tree walkers, a link count of 1 means
+/// "unknown", and the current time makes no purge select the inode.
+pub(crate) fn create_partial_attributes(node: Node, permissions: Permissions) -> Attributes {
+    let time = convert_system_time(SystemTime::now());
+    Attributes {
+        node,
+        permissions,
+        link_count: 1,
+        size: 0,
+        device: 0,
+        default_stripe_count: 0,
+        access_time: time,
+        modify_time: time,
+        change_time: time,
+        contents: varve_proto::ContentState::Volatile,
+    }
+}

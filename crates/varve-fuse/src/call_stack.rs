@@ -1,0 +1,181 @@
+//! Why the kernel sent a request, according to the caller's kernel stack.
+//!
+//! The GETATTR of a permission check and that of a `stat` are identical, but the first needs one
+//! stripe of a directory and the second needs all. The stack is only a hint: `Unknown` selects the
+//! slower answer, which is always right. See journal/mount-permissions.md.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// Holds the innermost frames, of which about ten matter.
+const STACK_BUFFER_BYTES: usize = 2048;
+/// A stack is readable only while its thread is off the CPU, normally microseconds after the
+/// request. This many reads follow each other without a timer.
+const UNDELAYED_READ_COUNT: usize = 8;
+const RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_READ_COUNT: usize = 100;
+
+/// The kernel function that waits for a reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum KernelCall {
+    /// The search permission check of a path walk, during which the caller holds no inode lock.
+    WalkPermissionCheck,
+    /// Any other permission check.
+    PermissionCheck,
+    /// A `stat` of a path, not of a descriptor.
+    PathStat,
+    Rename,
+    Unknown,
+}
+
+impl KernelCall {
+    /// Returns whether the kernel uses only the mode, the owner and the group of the reply.
+    pub(crate) fn is_permission_check(self) -> bool {
+        matches!(self, Self::WalkPermissionCheck | Self::PermissionCheck)
+    }
+}
+
+/// A source of [`KernelCall`] hints.
+pub trait CallClassifier: Send + Sync {
+    /// Classifies the request that `thread_id` waits for. Returns `None` if the thread still runs.
+    fn classify_call(&self, thread_id: u32) -> Option<KernelCall>;
+}
+
+impl dyn CallClassifier {
+    pub(crate) async fn wait_for_call(&self, thread_id: u32) -> KernelCall {
+        for read_count in 1..=MAX_READ_COUNT {
+            if let Some(call) = self.classify_call(thread_id) {
+                return call;
+            } else if read_count >= UNDELAYED_READ_COUNT {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+        KernelCall::Unknown
+    }
+}
+
+/// Reads `/proc/TID/stack`. Symbol names are no stable interface, so every call is `Unknown` until
+/// `verify_symbols` has succeeded.
+#[derive(Default)]
+pub(crate) struct StackClassifier {
+    is_verified: AtomicBool,
+    probe: Mutex<Option<Probe>>,
+}
+
+struct Probe {
+    thread_id: u32,
+    latest_call: KernelCall,
+}
+
+impl StackClassifier {
+    /// Returns whether this process may read kernel stacks, which needs `CAP_SYS_ADMIN`.
+    pub(crate) fn is_available() -> bool {
+        std::fs::read("/proc/thread-self/stack").is_ok()
+    }
+
+    /// Makes a permission check and a `stat` of `mount_point`, and enables the hints if their stacks
+    /// are classified correctly. Returns whether they are.
+    pub(crate) fn verify_symbols(&self, mount_point: &Path) -> bool {
+        let access_call = self.run_probe(|| {
+            _ = rustix::fs::access(mount_point, rustix::fs::Access::EXEC_OK);
+        });
+        let stat_call = self.run_probe(|| {
+            _ = rustix::fs::stat(mount_point);
+        });
+        let is_verified = access_call.is_permission_check() && !stat_call.is_permission_check();
+        self.is_verified.store(is_verified, Ordering::Relaxed);
+        is_verified
+    }
+
+    fn run_probe(&self, system_call: impl FnOnce()) -> KernelCall {
+        let thread_id = rustix::thread::gettid().as_raw_pid().cast_unsigned();
+        *self.probe.lock() = Some(Probe { thread_id, latest_call: KernelCall::Unknown });
+        system_call();
+        self.probe.lock().take().expect("only this function takes the probe").latest_call
+    }
+
+    /// Call this for each GETATTR. A lease could answer the probe's without any classification.
+    pub(crate) fn observe_request(&self, thread_id: u32) {
+        if !self.is_verified.load(Ordering::Relaxed)
+            && let Some(probe) = self.probe.lock().as_mut()
+            && probe.thread_id == thread_id
+        {
+            let call = (0..MAX_READ_COUNT).find_map(|_| {
+                std::thread::sleep(RETRY_DELAY);
+                read_stack(thread_id)
+            });
+            probe.latest_call = call.unwrap_or(KernelCall::Unknown);
+        }
+    }
+}
+
+impl CallClassifier for StackClassifier {
+    fn classify_call(&self, thread_id: u32) -> Option<KernelCall> {
+        if self.is_verified.load(Ordering::Relaxed) {
+            read_stack(thread_id)
+        } else {
+            Some(KernelCall::Unknown)
+        }
+    }
+}
+
+fn read_stack(thread_id: u32) -> Option<KernelCall> {
+    let mut buffer = [0; STACK_BUFFER_BYTES];
+    let file = File::open(format!("/proc/{thread_id}/stack"));
+    match file.and_then(|file| file.read_at(&mut buffer, 0)) {
+        Ok(byte_count) => classify_stack(&String::from_utf8_lossy(&buffer[..byte_count])),
+        Err(_) => Some(KernelCall::Unknown),
+    }
+}
+
+/// Each line of `stack` is `[<0>] function.suffix+0x1/0x2 [module]`, the innermost first. The
+/// kernel truncates the stack of a thread that runs, which gives `None`.
+fn classify_stack(stack: &str) -> Option<KernelCall> {
+    let functions = stack.lines().filter_map(|line| line.split([' ', '+', '.']).nth(1));
+    let has_function = |name| functions.clone().any(|function| function == name);
+    let has_substring = |text| functions.clone().any(|function| function.contains(text));
+    // An unwinder that guesses also lists stale frames.
+    if has_function("fuse_permission") && !has_function("fuse_getattr") {
+        let is_walk = has_function("link_path_walk");
+        Some(if is_walk { KernelCall::WalkPermissionCheck } else { KernelCall::PermissionCheck })
+    } else if has_function("vfs_statx") {
+        Some(KernelCall::PathStat)
+    } else if has_substring("renameat2") {
+        Some(KernelCall::Rename)
+    } else {
+        let entry_points = ["sys_", "syscall", "ret_from_fork"];
+        entry_points.into_iter().any(has_substring).then_some(KernelCall::Unknown)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::KernelCall::*;
+    use super::*;
+
+    #[test]
+    fn only_an_unambiguous_stack_is_a_permission_check() {
+        let cases = [
+            (
+                "fuse_do_getattr fuse_permission link_path_walk.part.0 vfs_statx",
+                Some(WalkPermissionCheck),
+            ),
+            ("fuse_do_getattr fuse_permission may_delete do_renameat2", Some(PermissionCheck)),
+            ("fuse_do_getattr fuse_permission fuse_getattr vfs_statx", Some(PathStat)),
+            ("fuse_getattr vfs_statx_fd __x64_sys_statx", Some(Unknown)),
+            ("fuse_lookup filename_renameat2", Some(Rename)),
+            ("request_wait_answer", None),
+            ("", None),
+        ];
+        for (functions, expected_call) in cases {
+            let lines =
+                functions.split_whitespace().map(|name| format!("[<0>] {name}+0x1/0x2 [fuse]\n"));
+            assert_eq!(classify_stack(&lines.collect::<String>()), expected_call, "{functions}");
+        }
+    }
+}

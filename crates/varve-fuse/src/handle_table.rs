@@ -1,0 +1,38 @@
+//! Open files or directories, by the number that the kernel knows them under.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fuser::FileHandle as HandleNumber;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use varve_proto::Errno;
+
+pub(crate) struct HandleTable<T> {
+    handles: Mutex<FxHashMap<u64, Arc<T>>>,
+    next_number: AtomicU64,
+}
+
+impl<T> HandleTable<T> {
+    pub(crate) fn new() -> Self {
+        Self { handles: Mutex::default(), next_number: AtomicU64::new(1) }
+    }
+
+    pub(crate) fn insert_handle(&self, handle: T) -> HandleNumber {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        self.handles.lock().insert(number, Arc::new(handle));
+        HandleNumber(number)
+    }
+
+    pub(crate) fn get_handle(&self, number: HandleNumber) -> Result<Arc<T>, Errno> {
+        self.handles.lock().get(&number.0).cloned().ok_or(Errno::EBADF)
+    }
+
+    pub(crate) fn remove_handle(&self, number: HandleNumber) -> Option<Arc<T>> {
+        self.handles.lock().remove(&number.0)
+    }
+
+    pub(crate) fn list_numbers(&self) -> Vec<HandleNumber> {
+        self.handles.lock().keys().copied().map(HandleNumber).collect()
+    }
+}

@@ -1,0 +1,138 @@
+//! The life cycle of a mount: its threads, its options and its end.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use anyhow::anyhow;
+use fuser::{MountOption, SessionACL, SessionUnmounter};
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use tokio::runtime::Handle;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use varve_client::Client;
+
+use crate::adapter::{Adapter, FileSystem};
+use crate::call_stack::StackClassifier;
+use crate::directory::OpenDirectories;
+use crate::dispatch::Dispatcher;
+use crate::file::OpenFiles;
+use crate::namespace::{Namespace, PermissionMode};
+
+/// Threads that read the kernel's requests. None of them waits for a server.
+const SESSION_THREAD_COUNT: usize = 4;
+
+/// A file system that is mounted and served.
+pub(crate) struct Session {
+    pub(crate) file_system: &'static FileSystem,
+    thread: JoinHandle<std::io::Result<()>>,
+}
+
+impl Session {
+    /// Mounts `client`'s cluster on the absolute path `mount_point`, for all users if `is_shared`.
+    /// Requests that wait run on the current runtime.
+    pub(crate) fn start(
+        client: Client,
+        config_path: &Path,
+        mount_point: &Path,
+        is_shared: bool,
+    ) -> anyhow::Result<Self> {
+        let permission_mode = if is_shared || StackClassifier::is_available() {
+            PermissionMode::KernelAndServers
+        } else {
+            PermissionMode::ServersOnly
+        };
+        let classifier = Arc::new(StackClassifier::default());
+        // Requests borrow the file system for the life of the process.
+        let file_system = &*Box::leak(Box::new(FileSystem {
+            namespace: Namespace::new(client.clone(), permission_mode, classifier.clone()),
+            directories: OpenDirectories::new(),
+            files: OpenFiles::new(client.clone()),
+            client,
+        }));
+        let dispatcher = Dispatcher::new(Handle::current());
+        let adapter = Adapter { file_system, dispatcher, classifier: classifier.clone() };
+        let config = create_config(config_path, is_shared, permission_mode)?;
+        let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        let mut session = fuser::Session::new(adapter, mount_point, &config)?;
+        file_system.files.set_notifier(session.notifier());
+        let unmounter = session.unmount_callable();
+        let thread = std::thread::spawn(move || session.run());
+        let mount =
+            MountPoint { path: mount_point.into(), device: read_device(mount_point), unmounter };
+        if permission_mode == PermissionMode::KernelAndServers
+            && !classifier.verify_symbols(mount_point)
+        {
+            tracing::warn!(
+                "cannot recognize permission checks in /proc/TID/stack, which needs CAP_SYS_ADMIN: \
+                 path walks will be slow, and need every stripe of each directory"
+            );
+        }
+        tokio::spawn(mount.unmount_on_signal(signals));
+        Ok(Self { file_system, thread })
+    }
+
+    /// Returns when the file system is unmounted and its last file is closed.
+    pub(crate) fn wait_for_end(self) -> anyhow::Result<()> {
+        Ok(self.thread.join().map_err(|_| anyhow!("the session thread panicked"))??)
+    }
+}
+
+fn create_config(
+    config_path: &Path,
+    is_shared: bool,
+    permission_mode: PermissionMode,
+) -> anyhow::Result<fuser::Config> {
+    let config_path = config_path.canonicalize()?.into_os_string().into_string();
+    let config_path = config_path.map_err(|path| anyhow!("the path {path:?} is not UTF-8"))?;
+    let mut config = fuser::Config::default();
+    // `varve cluster stop` finds its mounts by this source and type.
+    config.mount_options = vec![
+        MountOption::FSName(config_path),
+        MountOption::Subtype("varve".into()),
+        MountOption::NoAtime,
+    ];
+    if permission_mode == PermissionMode::KernelAndServers {
+        config.mount_options.push(MountOption::DefaultPermissions);
+    }
+    if is_shared {
+        config.acl = SessionACL::All;
+    }
+    config.n_threads = Some(SESSION_THREAD_COUNT);
+    Ok(config)
+}
+
+/// Returns the device number of the file system at `path`, without a request to it.
+fn read_device(path: &Path) -> Option<(u32, u32)> {
+    let status =
+        rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+    Some((status.stx_dev_major, status.stx_dev_minor))
+}
+
+struct MountPoint {
+    path: PathBuf,
+    device: Option<(u32, u32)>,
+    unmounter: SessionUnmounter,
+}
+
+impl MountPoint {
+    /// Detaches the mount at one of `signals`. It is served until its last file is closed.
+    async fn unmount_on_signal(mut self, [mut terminate, mut interrupt]: [Signal; 2]) {
+        loop {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            // Unmounting goes by path, where another mount may have replaced or covered this one.
+            if read_device(&self.path) == self.device {
+                break;
+            }
+            tracing::warn!(path = ?self.path, "not unmounting: the path has another file system");
+        }
+        // On a thread of its own, because unmounting can send requests to this process.
+        std::thread::spawn(move || {
+            if let Err(error) = self.unmounter.unmount() {
+                tracing::error!(%error, "cannot unmount");
+            }
+        });
+    }
+}
