@@ -67,3 +67,17 @@ and aligning the columns are still serial. The rest was not profiled.
 Left as they are: `mv`, `ln` and `touch` of a path 1,000 levels deep take two to three times as long as `stat`, because commands
 have no cache and walk the path more than once. `varve --version` takes 9 to 13 ms, more than half of a simple command. The guess
 that mimalloc's huge pages cause this was wrong: `MIMALLOC_ALLOW_THP=0` changed nothing.
+
+## Paths that mean what the shell means
+
+Relative paths started at the cluster's root, so in `MOUNT/project`, `varve rm -r output` removed `/output`.
+
+| Option | Result |
+|---|---|
+| Strip the mount point from the text | Wrong for `..`, for local links into a mount, and for links in the cluster with absolute targets, which the kernel resolves from the machine's root and the library from the cluster's |
+| `realpath` through the mount | Right, but a dead server gives the mount's errno after the mount's timeout, not exit status 75 |
+| A hook in the library's path walk | Commands take prefixes of their operands (`mkdir -p`, `rmdir -p`). A prefix of `/mnt/varve/a` is `/mnt`, which would become a path in the cluster |
+| Chosen: one walk per operand, local outside a mount and with the library's lookups inside it | `Operand` is a type of its own, so a command cannot pass one to the library unresolved |
+
+The kernel keeps the old path of a working directory that another node has moved. The walk therefore compares the inode
+number of `.` with the one that the path leads to.

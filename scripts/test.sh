@@ -4,6 +4,6 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-scripts/install-packages.sh iproute2
+scripts/install-packages.sh iproute2 time
 scripts/install-mount-clients.sh
 cargo test --release --workspace --locked --no-fail-fast "$@"

@@ -19,9 +19,9 @@ use varve_proto::{Errno, Node, STRIPE_UNIT_BYTES};
 
 use crate::client::{ClientArgs, Failures};
 use crate::file::mode::read_umask;
-use crate::text::{StdoutClosed, VarvePath, escape_bytes};
+use crate::operand::{CLUSTER_PREFIX, Operand, OperandResolver};
+use crate::text::{StdoutClosed, escape_bytes};
 
-const CLUSTER_PREFIX: &[u8] = b"varve:";
 const CHUNK_BYTES: usize = STRIPE_UNIT_BYTES as usize;
 /// Threads for TLS, which limits one connection to 1 or 2 GB/s.
 const THREAD_COUNT: usize = 4;
@@ -42,7 +42,7 @@ pub(crate) struct CpArgs {
 pub(crate) struct CatArgs {
     /// Files in the cluster
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -50,14 +50,14 @@ pub(crate) struct CatArgs {
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Location {
     Local(PathBuf),
-    Cluster(VarvePath),
+    Cluster(Operand),
     StandardStream,
 }
 
 impl From<OsString> for Location {
     fn from(text: OsString) -> Self {
         match text.as_bytes().strip_prefix(CLUSTER_PREFIX) {
-            Some(path) => Self::Cluster(VarvePath(path.into())),
+            Some(_) => Self::Cluster(text.into()),
             None if text == "-" => Self::StandardStream,
             None => Self::Local(text.into()),
         }
@@ -68,20 +68,28 @@ impl std::fmt::Display for Location {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Local(path) => formatter.write_str(&escape_bytes(path.as_os_str().as_bytes())),
-            Self::Cluster(path) => write!(formatter, "varve:{path}"),
+            Self::Cluster(path) => path.fmt(formatter),
             Self::StandardStream => formatter.write_str("-"),
         }
     }
 }
 
 impl Location {
-    async fn is_directory(&self, client: &Client) -> anyhow::Result<bool> {
+    async fn is_directory(
+        &self,
+        client: &Client,
+        resolver: &OperandResolver,
+    ) -> anyhow::Result<bool> {
         match self {
             Self::Local(path) => Ok(path.is_dir()),
-            Self::Cluster(path) => match client.resolve_path(path, Symlinks::Follow).await {
-                Err(error) if error == Errno::ENOENT => Ok(false),
-                result => Ok(result.with_context(|| self.to_string())?.is_directory()),
-            },
+            Self::Cluster(path) => {
+                let path = resolver.resolve_path(client, path, Symlinks::Follow).await;
+                let path = path.with_context(|| self.to_string())?;
+                match client.resolve_path(path, Symlinks::Follow).await {
+                    Err(error) if error == Errno::ENOENT => Ok(false),
+                    result => Ok(result.with_context(|| self.to_string())?.is_directory()),
+                }
+            }
             Self::StandardStream => Ok(false),
         }
     }
@@ -90,14 +98,14 @@ impl Location {
     fn join_source_name(&self, source: &Self) -> anyhow::Result<Self> {
         let name = match source {
             Self::Local(path) => path.file_name().map(OsStr::as_bytes),
-            Self::Cluster(path) => Some(path.split_last().1),
+            Self::Cluster(path) => Some(path.get_name()),
             Self::StandardStream => None,
         };
         let name =
             name.with_context(|| format!("{source} has no file name to create in {self}"))?;
         Ok(match self {
             Self::Local(path) => Self::Local(path.join(OsString::from_vec(name.into()))),
-            Self::Cluster(path) => Self::Cluster(path.join_name(name)),
+            Self::Cluster(path) => Self::Cluster(Operand(path.0.join_name(name))),
             Self::StandardStream => Self::StandardStream,
         })
     }
@@ -111,7 +119,11 @@ enum Stream {
 
 impl Stream {
     /// Returns the stream and its permission bits.
-    async fn open_source(client: &Client, location: &Location) -> anyhow::Result<(Self, u16)> {
+    async fn open_source(
+        client: &Client,
+        resolver: &OperandResolver,
+        location: &Location,
+    ) -> anyhow::Result<(Self, u16)> {
         match location {
             Location::Local(path) => {
                 let file = open_local_file(path, fs::File::options().read(true)).await?;
@@ -120,6 +132,7 @@ impl Stream {
                 Ok((Self::Local(file), metadata.mode() as u16 & 0o777))
             }
             Location::Cluster(path) => {
+                let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
                 let file = client.open(path, OpenOptions::READ).await?;
                 let permissions = client.get_permissions_of(Node::File(file.get_handle())).await?;
                 Ok((Self::Cluster(file), permissions.mode & 0o777))
@@ -135,6 +148,7 @@ impl Stream {
     /// Creates or empties the target. A new file gets `mode`.
     async fn open_target(
         client: &Client,
+        resolver: &OperandResolver,
         location: &Location,
         source: &Self,
         mode: u16,
@@ -146,12 +160,15 @@ impl Stream {
                 Self::Local(open_local_file(path, &options).await?)
             }
             Location::StandardStream => Self::from_descriptor(io::stdout())?,
-            Location::Cluster(path) => match client.create_and_open(path, mode).await {
-                Err(error) if error == Errno::EEXIST => {
-                    Self::Cluster(client.open(path, OpenOptions::WRITE).await?)
+            Location::Cluster(path) => {
+                let path = &resolver.resolve_path(client, path, Symlinks::Follow).await?;
+                match client.create_and_open(path, mode).await {
+                    Err(error) if error == Errno::EEXIST => {
+                        Self::Cluster(client.open(path, OpenOptions::WRITE).await?)
+                    }
+                    result => return Ok(Self::Cluster(result?)),
                 }
-                result => return Ok(Self::Cluster(result?)),
-            },
+            }
         };
         ensure!(!target.is_same_file(client, source).await?, "source and target are the same file");
         match (&target, location) {
@@ -225,15 +242,17 @@ async fn open_local_file(path: &Path, options: &fs::OpenOptions) -> anyhow::Resu
 
 async fn copy_file(
     client: &Client,
+    resolver: &OperandResolver,
     source: &Location,
     target: &Location,
     umask: u16,
 ) -> anyhow::Result<()> {
     let (name_source, name_target) = (|| source.to_string(), || target.to_string());
-    let (reader, mode) = Stream::open_source(client, source).await.with_context(name_source)?;
+    let (reader, mode) =
+        Stream::open_source(client, resolver, source).await.with_context(name_source)?;
     // An unreadable source leaves the target as it is.
     let mut chunk = reader.read_chunk(0).await.with_context(name_source)?;
-    let writer = Stream::open_target(client, target, &reader, mode & !umask)
+    let writer = Stream::open_target(client, resolver, target, &reader, mode & !umask)
         .await
         .with_context(name_target)?;
     let mut offset = 0;
@@ -253,9 +272,10 @@ fn copy_files(
     target: &Location,
 ) -> anyhow::Result<ExitCode> {
     let (failures, umask) = (Failures::default(), read_umask());
+    let resolver = &OperandResolver::new(&args.config)?;
     args.run_with_clients(THREAD_COUNT, async |clients| {
         let client = &clients[0];
-        let is_directory = target.is_directory(client).await?;
+        let is_directory = target.is_directory(client, resolver).await?;
         let is_stream = matches!(target, Location::StandardStream);
         ensure!(is_directory || is_stream || sources.len() == 1, "{target}: {}", Errno::ENOTDIR);
         let mut written_targets = HashSet::new();
@@ -263,7 +283,7 @@ fn copy_files(
             let target = if is_directory { &target.join_source_name(source)? } else { target };
             let result = match is_directory && written_targets.contains(target) {
                 true => Err(anyhow!("{source}: an earlier source has the same last component")),
-                false => copy_file(client, source, target, umask).await,
+                false => copy_file(client, resolver, source, target, umask).await,
             };
             written_targets.extend(result.is_ok().then(|| target.clone()));
             match result {
@@ -289,9 +309,6 @@ pub(crate) fn run_cp(args: CpArgs) -> anyhow::Result<ExitCode> {
 }
 
 pub(crate) fn run_cat(args: CatArgs) -> anyhow::Result<ExitCode> {
-    let convert_path = |path: VarvePath| {
-        Location::Cluster(VarvePath(path.0.strip_prefix(CLUSTER_PREFIX).unwrap_or(&path.0).into()))
-    };
-    let sources: Vec<_> = args.paths.into_iter().map(convert_path).collect();
+    let sources: Vec<_> = args.paths.into_iter().map(Location::Cluster).collect();
     copy_files(&args.client, &sources, &Location::StandardStream)
 }

@@ -16,6 +16,7 @@ use varve_client::{Client, Error, Symlinks};
 use varve_proto::{Errno, Node};
 
 use crate::client::find_client_error;
+use crate::operand::{Operand, OperandResolver, OutsideCluster};
 use crate::text::VarvePath;
 
 #[derive(clap::Subcommand)]
@@ -71,6 +72,28 @@ async fn find_node(
 ) -> Result<Option<Node>, Error> {
     match client.resolve_path(path, symlinks).await {
         Err(Error::Errno(Errno::ENOENT)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns what `operand` leads to, or `None` if that is no inode of the cluster.
+async fn follow_operand(
+    client: &Client,
+    resolver: &OperandResolver,
+    operand: &Operand,
+) -> anyhow::Result<Option<Node>> {
+    let resolve_node = async {
+        let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
+        Ok(client.resolve_path(path, Symlinks::Follow).await?)
+    };
+    ignore_unresolvable(resolve_node.await)
+}
+
+/// Turns an errno, or a path that leaves the cluster, into `None`.
+fn ignore_unresolvable<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(error) if error.is::<OutsideCluster>() => Ok(None),
+        Err(error) if matches!(find_client_error(&error), Some(Error::Errno(_))) => Ok(None),
         result => result.map(Some),
     }
 }

@@ -8,6 +8,7 @@ mod fsck;
 mod growth;
 mod log_dump;
 mod manual;
+mod operand;
 mod setup;
 mod status;
 mod text;

@@ -1,23 +1,15 @@
 //! Paths and names as text, and output to the standard streams.
 
-use std::ffi::OsString;
 use std::fmt;
 use std::io::{self, Write};
-use std::os::unix::ffi::OsStringExt;
 use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use varve_proto::{FileKind, Node, ServerId, Timestamp};
 
-/// A path in the file system. A relative path starts at the root.
+/// A path as bytes. The library resolves it from the root of the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct VarvePath(pub Vec<u8>);
-
-impl From<OsString> for VarvePath {
-    fn from(path: OsString) -> Self {
-        Self(path.into_vec())
-    }
-}
 
 impl AsRef<[u8]> for VarvePath {
     fn as_ref(&self) -> &[u8] {

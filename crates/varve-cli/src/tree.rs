@@ -24,10 +24,10 @@ use tokio::task::JoinSet;
 use varve_client::{Client, DirectoryReader, Error, Symlinks};
 use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Node};
 
-use self::visitor::{Directory, Origin};
+use self::visitor::{Directory, Location, Origin};
 pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
-use crate::text::VarvePath;
+use crate::operand::{Operand, OperandResolver};
 
 const MAX_WORKER_COUNT: usize = 8;
 /// Directories that are read at the same time.
@@ -64,14 +64,15 @@ pub(crate) fn get_worker_count() -> usize {
 /// Visits each of `paths` and everything below it.
 pub(crate) fn walk_paths<V: Visitor>(
     client_args: &ClientArgs,
-    paths: &[VarvePath],
+    paths: &[Operand],
     symlinks: Symlinks,
     visitor: Arc<V>,
 ) -> anyhow::Result<ExitCode> {
+    let resolver = OperandResolver::new(&client_args.config)?;
     client_args.run_with_workers(get_worker_count(), async |workers| {
         let walker = TreeWalker::new(workers, visitor, Arc::default());
         for path in paths {
-            walker.walk_path(path, symlinks).await?;
+            walker.walk_path(&resolver, path, symlinks).await?;
         }
         Ok(walker.failures.get_exit_code())
     })
@@ -111,22 +112,26 @@ impl<V: Visitor> TreeWalker<V> {
         }
     }
 
-    /// Visits `path` and everything below it. Returns whether `path` exists.
+    /// Visits `operand` and everything below it. Returns whether `operand` exists.
     pub(crate) async fn walk_path(
         self: &Arc<Self>,
-        path: &VarvePath,
+        resolver: &OperandResolver,
+        operand: &Operand,
         symlinks: Symlinks,
     ) -> anyhow::Result<bool> {
         let client = &self.workers[0].client;
-        let result = client.resolve_path(path, symlinks).await;
-        let Some(node) =
-            self.check_result(result.with_context(|| format!("cannot access '{path}'")))
-        else {
+        let resolve_node = async {
+            let path = resolver.resolve_path(client, operand, symlinks).await?;
+            anyhow::Ok((client.resolve_path(&path, symlinks).await?, path))
+        };
+        let result = resolve_node.await.with_context(|| format!("cannot access '{operand}'"));
+        let Some((node, path)) = self.check_result(result) else {
             return Ok(false);
         };
-        self.visit_batch(client, vec![Entry { node, origin: Origin::Operand(path) }]).await?;
+        self.visit_batch(client, vec![Entry { node, origin: Origin::Operand(operand, &path) }])
+            .await?;
         if let (Node::Directory(handle), 1..) = (node, self.visitor.get_max_depth()) {
-            self.walk_directory(path, handle).await?;
+            self.walk_directory(operand, handle).await?;
         }
         Ok(true)
     }
@@ -134,11 +139,11 @@ impl<V: Visitor> TreeWalker<V> {
     /// Visits everything below the directory `handle`.
     pub(crate) async fn walk_directory(
         self: &Arc<Self>,
-        path: &VarvePath,
+        operand: &Operand,
         handle: DirectoryHandle,
     ) -> anyhow::Result<()> {
         // A stack, so that the count of waiting directories grows with depth rather than size.
-        let mut stack = vec![Directory::new(path.clone(), handle, None)];
+        let mut stack = vec![Directory::new(handle, Location::Operand(operand.clone()))];
         let mut tasks = JoinSet::new();
         loop {
             while tasks.len() < MAX_OPEN_DIRECTORY_COUNT
@@ -178,7 +183,9 @@ impl<V: Visitor> TreeWalker<V> {
             }
             Err(error) => Err(error),
         };
-        if !self.check_call(result, || format!("cannot read directory '{}'", directory.path))? {
+        if !self
+            .check_call(result, || format!("cannot read directory '{}'", directory.create_path()))?
+        {
             directory.has_failure.store(true, Ordering::Relaxed);
         }
         directory.pending_count.fetch_add(subdirectories.len(), Ordering::Relaxed);
@@ -213,9 +220,8 @@ impl<V: Visitor> TreeWalker<V> {
         let is_descending = directory.depth + 1 < self.visitor.get_max_depth();
         for DirectoryEntry { name, node } in entries {
             if let (&Node::Directory(handle), true) = (node, is_descending) {
-                let path = directory.path.join_name(name.as_bytes());
-                let parent = Some((directory.clone(), name.clone()));
-                subdirectories.push(Directory::new(path, handle, parent));
+                let location = Location::Child(directory.clone(), name.clone());
+                subdirectories.push(Directory::new(handle, location));
             }
         }
     }
@@ -302,13 +308,15 @@ impl<V: Visitor> TreeWalker<V> {
         mut directory: Arc<Directory>,
     ) -> anyhow::Result<()> {
         while directory.pending_count.fetch_sub(1, Ordering::AcqRel) == 1
-            && let Some((parent, name)) = directory.parent.clone()
+            && let Location::Child(parent, name) = directory.location.clone()
         {
             let node = Node::Directory(directory.handle);
             let entry = Entry { node, origin: Origin::Listing(&parent, &name) };
             let is_complete = !directory.has_failure.load(Ordering::Relaxed) && {
                 let result = self.visitor.leave_directory(client, entry).await;
-                self.check_call(result, || format!("cannot {} '{}'", V::VERB, directory.path))?
+                self.check_call(result, || {
+                    format!("cannot {} '{}'", V::VERB, directory.create_path())
+                })?
             };
             parent.has_failure.fetch_or(!is_complete, Ordering::Relaxed);
             directory = parent;

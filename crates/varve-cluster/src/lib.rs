@@ -15,6 +15,6 @@ pub mod testing;
 
 pub use creation::{ClusterSpecification, DEFAULT_BASE_PORT};
 pub use local_cluster::LocalCluster;
-pub use mounts::{MountEntry, list_mounts};
+pub use mounts::{MountEntry, MountTableEntry, list_mounts, read_mount_table};
 pub use ports::PortRange;
 pub use rustix::process::Signal;

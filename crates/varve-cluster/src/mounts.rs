@@ -17,19 +17,40 @@ pub struct MountEntry {
     pub mount_point: PathBuf,
 }
 
-/// Returns the mounts of all clusters.
-pub fn list_mounts() -> anyhow::Result<Vec<MountEntry>> {
-    let table = std::fs::read("/proc/self/mounts").context("cannot read /proc/self/mounts")?;
+/// One mount of any file system.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MountTableEntry {
+    /// `None` unless the file system is Varve.
+    pub config_path: Option<PathBuf>,
+    /// The mounted directory of the file system. It is `/` except in a bind mount.
+    pub root: PathBuf,
+    pub mount_point: PathBuf,
+}
+
+/// Returns the caller's mounts. Of several on one mount point, the last is visible.
+pub fn read_mount_table() -> anyhow::Result<Vec<MountTableEntry>> {
+    let table =
+        std::fs::read("/proc/self/mountinfo").context("cannot read /proc/self/mountinfo")?;
     Ok(table.split(|&byte| byte == b'\n').filter_map(parse_mount_line).collect())
 }
 
-fn parse_mount_line(line: &[u8]) -> Option<MountEntry> {
-    let mut fields = line.split(|&byte| byte == b' ');
-    let (config_path, mount_point) = (fields.next()?, fields.next()?);
-    (fields.next()? == b"fuse.varve").then(|| MountEntry {
-        config_path: unescape_field(config_path),
-        mount_point: unescape_field(mount_point),
-    })
+/// Returns the mounts of all clusters.
+pub fn list_mounts() -> anyhow::Result<Vec<MountEntry>> {
+    let convert_entry = |entry: MountTableEntry| {
+        Some(MountEntry { config_path: entry.config_path?, mount_point: entry.mount_point })
+    };
+    Ok(read_mount_table()?.into_iter().filter_map(convert_entry).collect())
+}
+
+/// The `procfs` crate rejects the whole table if any path in it is not UTF-8.
+fn parse_mount_line(line: &[u8]) -> Option<MountTableEntry> {
+    let mut fields = line.split(|&byte| byte == b' ').skip(3);
+    let root = unescape_field(fields.next()?);
+    let mount_point = unescape_field(fields.next()?);
+    fields.find(|field| field == b"-")?;
+    let is_varve = fields.next()? == b"fuse.varve";
+    let config_path = fields.next().filter(|_| is_varve).map(unescape_field);
+    Some(MountTableEntry { config_path, root, mount_point })
 }
 
 /// The kernel writes separators and backslashes as a backslash and three octal digits.
@@ -95,10 +116,14 @@ mod tests {
 
     #[test]
     fn mount_lines_are_filtered_and_unescaped() {
-        assert_eq!(parse_mount_line(b"/dev/vda / ext4 rw 0 0"), None);
-        let expected_entry =
-            MountEntry { config_path: "/a b/cluster.toml".into(), mount_point: "/m\\1".into() };
-        let line = br"/a\040b/cluster.toml /m\1341 fuse.varve rw 0 0";
+        let entry = parse_mount_line(b"20 1 8:0 / / rw - ext4 /dev/vda rw").unwrap();
+        assert_eq!(entry.config_path, None);
+        let expected_entry = MountTableEntry {
+            config_path: Some("/a b/cluster.toml".into()),
+            root: "/project".into(),
+            mount_point: "/m\\1".into(),
+        };
+        let line = br"31 20 0:40 /project /m\1341 rw shared:7 - fuse.varve /a\040b/cluster.toml rw";
         assert_eq!(parse_mount_line(line), Some(expected_entry));
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use varve_namespace::{Placement, PlanError};
 use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
-use varve_proto::{DirectoryHandle, Errno, LayoutKind, MonotonicTime, ServerId, ServerSet};
+use varve_proto::{Errno, MonotonicTime, ServerId, ServerSet};
 
 use crate::membership::Membership;
 
@@ -84,7 +84,7 @@ impl Placement for Placer<'_> {
     fn choose_servers(
         &mut self,
         stripe_count: i16,
-        parent: &DirectoryHandle,
+        _parent: &varve_proto::DirectoryHandle,
     ) -> Result<ServerSet, PlanError> {
         let open_servers = self.membership.get_all_servers() - self.get_closed_servers();
         let reachable = self.membership.get_reachable() & open_servers;
@@ -102,17 +102,10 @@ impl Placement for Placer<'_> {
             return Ok(candidates);
         }
         let mut servers = ServerSet::EMPTY;
-        // The coordinator takes part in any case. In a striped parent, the name's hash has already
-        // chosen it at random among the stripes, so it stands for any of them. Under any other
-        // parent, staying here would put a whole tree on one server.
-        if candidates.contains(self.server) {
-            if count > 1 {
-                servers.insert(self.server);
-            } else if parent.get_layout_kind() == LayoutKind::Striped {
-                let drawn = self.pick_random_server(candidates);
-                let preferred = if parent.servers.contains(drawn) { self.server } else { drawn };
-                servers.insert(self.pick_server(preferred, candidates, false));
-            }
+        // The coordinator takes part in any case. It gets no preference for a single directory: the
+        // name's hash has chosen it, so equal names in different parents would share one server.
+        if count > 1 && candidates.contains(self.server) {
+            servers.insert(self.server);
         }
         while servers.len() < count {
             candidates = candidates - servers;

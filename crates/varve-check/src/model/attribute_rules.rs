@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use varve_proto::limits::{
-    MAX_NAME_BYTES, MAX_SERVER_COUNT, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES,
-};
+use varve_proto::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
 use varve_proto::{
     AttributeChanges, Credentials, Errno, NewFile, Node, TimeChange, Timestamp, XattrChange,
 };
@@ -21,7 +19,7 @@ impl Model {
     ) -> Result<Vec<Update>, ErrnoSet> {
         let mut errnos = ErrnoSet::default();
         if let Some(count) = changes.default_stripe_count {
-            let is_valid = count == -1 || (1..=MAX_SERVER_COUNT as i16).contains(&count);
+            let is_valid = count == -1 || (1..=self.server_count as i16).contains(&count);
             errnos.insert_if(!is_valid, Errno::EINVAL);
             errnos.insert_if(!node.is_directory(), Errno::ENOTDIR);
         }

@@ -9,9 +9,9 @@ use serde::Serialize;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{AttributeChanges, Change, FileKind, Node};
 
-use super::change_runner::ChangeArgs;
+use super::change_runner::{ChangeArgs, StepRunner};
 use super::mode::{ModeChange, read_umask};
-use crate::text::VarvePath;
+use crate::operand::Operand;
 use crate::tree::{Entry, Visitor, walk_paths};
 use crate::users::{parse_group, parse_user};
 
@@ -39,7 +39,7 @@ struct Targets {
     #[arg(short = 'R', long, conflicts_with = "request_file")]
     recursive: bool,
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     #[serde(skip)]
     change: ChangeArgs,
@@ -87,8 +87,9 @@ fn run_update(
         return walk_paths(client_args, &targets.paths, Symlinks::Follow, Arc::new(update));
     }
     targets.change.run_operands(name, arguments, &targets.paths, async |step, path| {
-        let client = step.client;
+        let StepRunner { client, resolver, .. } = *step;
         let plan = async || {
+            let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
             let node = client.resolve_path(path, Symlinks::Follow).await?;
             Ok(update.plan_change(client, node).await?)
         };

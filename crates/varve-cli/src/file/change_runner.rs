@@ -10,6 +10,7 @@ use varve_proto::{Change, ChangeOutput, Errno, Node};
 
 use super::request_file::{RequestFile, Step};
 use crate::client::{ClientArgs, Failures, find_client_error};
+use crate::operand::OperandResolver;
 
 #[derive(clap::Args)]
 pub(super) struct ChangeArgs {
@@ -23,6 +24,7 @@ pub(super) struct ChangeArgs {
 
 pub(super) struct ChangeRunner {
     request_file: Option<RequestFile>,
+    resolver: OperandResolver,
     pub failures: Arc<Failures>,
 }
 
@@ -35,7 +37,8 @@ impl ChangeArgs {
     ) -> anyhow::Result<ChangeRunner> {
         let open_file = |path| RequestFile::open(path, serde_json::json!({ name: arguments }));
         let request_file = self.request_file.as_deref().map(open_file).transpose()?;
-        Ok(ChangeRunner { request_file, failures: Arc::default() })
+        let resolver = OperandResolver::new(&self.client.config)?;
+        Ok(ChangeRunner { request_file, resolver, failures: Arc::default() })
     }
 
     /// Calls `run_operand` for each of `operands`, and continues after failures.
@@ -64,13 +67,21 @@ impl ChangeRunner {
         operand_index: usize,
     ) -> StepRunner<'a> {
         let request_file = self.request_file.as_mut();
-        StepRunner { client, request_file, operand_index, step_count: 0, created_node: None }
+        StepRunner {
+            client,
+            resolver: &self.resolver,
+            request_file,
+            operand_index,
+            step_count: 0,
+            created_node: None,
+        }
     }
 }
 
 /// Performs the changes of one operand.
 pub(super) struct StepRunner<'a> {
     pub client: &'a Client,
+    pub resolver: &'a OperandResolver,
     request_file: Option<&'a mut RequestFile>,
     operand_index: usize,
     step_count: usize,

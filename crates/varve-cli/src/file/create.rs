@@ -15,6 +15,7 @@ use super::change_runner::{ChangeArgs, StepRunner};
 use super::layout::parse_stripe_count;
 use super::mode::{ModeChange, read_umask};
 use super::{find_node, has_errno, ignore_errno};
+use crate::operand::Operand;
 use crate::text::VarvePath;
 
 #[derive(clap::Args, Serialize)]
@@ -34,7 +35,7 @@ pub(crate) struct MkdirArgs {
     #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SERVER_COUNT as i64))]
     servers: Vec<u8>,
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     #[serde(skip)]
     change: ChangeArgs,
@@ -46,7 +47,7 @@ pub(crate) struct TouchArgs {
     #[arg(short = 'c', long)]
     no_create: bool,
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     #[serde(skip)]
     change: ChangeArgs,
@@ -64,24 +65,24 @@ async fn make_directory(
     args: &MkdirArgs,
     umask: u16,
     step: &mut StepRunner<'_>,
-    path: &VarvePath,
+    operand: &Operand,
 ) -> anyhow::Result<()> {
-    let client = step.client;
+    let StepRunner { client, resolver, .. } = *step;
     let layout = args.get_layout()?;
     let mode =
         args.mode.as_ref().map_or(0o777 & !umask, |mode| mode.compute_mode(0o777, true, umask));
     let is_directory = async || {
-        let node = find_node(client, path, Symlinks::Follow).await?;
-        Ok::<_, Error>(node.is_some_and(|node| node.is_directory()))
+        let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
+        let node = find_node(client, &path, Symlinks::Follow).await?;
+        anyhow::Ok(node.is_some_and(|node| node.is_directory()))
     };
     let plan = async || {
-        if args.parents {
-            if is_directory().await? {
-                return Ok(None);
-            }
-            if let Some(parent) = path.split_last().0 {
-                client.mkdir_all(parent, 0o777 & !umask | 0o300, LayoutRequest::Default).await?;
-            }
+        if args.parents && is_directory().await? {
+            return Ok(None);
+        }
+        let path = resolver.resolve_entry(client, operand).await?;
+        if let Some(parent) = path.split_last().0.filter(|_| args.parents) {
+            client.mkdir_all(parent, 0o777 & !umask | 0o300, LayoutRequest::Default).await?;
         }
         Ok(Some(client.resolve_change(PathChange::Mkdir { path: &path.0, mode, layout }).await?))
     };
@@ -125,8 +126,12 @@ impl MkdirArgs {
 pub(super) fn run_touch(args: TouchArgs) -> anyhow::Result<ExitCode> {
     let mode = (!args.no_create).then_some(0o666 & !read_umask());
     args.change.run_operands("touch", &args, &args.paths, async |step, path| {
-        let client = step.client;
-        let result = step.apply_change(async || Ok(plan_touch(client, path, mode).await?)).await;
+        let StepRunner { client, resolver, .. } = *step;
+        let plan = async || {
+            let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
+            Ok(plan_touch(client, &path, mode).await?)
+        };
+        let result = step.apply_change(plan).await;
         // A file that another client has just created has current times.
         ignore_errno(result, Errno::EEXIST, true).with_context(|| format!("cannot touch '{path}'"))
     })

@@ -9,8 +9,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{Attributes, Errno, FileKind, Node, Timestamp};
 
+use super::follow_operand;
 use super::mode::format_mode;
 use crate::client::{ClientArgs, Failures, Worker};
+use crate::operand::{Operand, OperandResolver, apply_default_operand};
 use crate::text::{
     VarvePath, align_columns, append_record, describe_type, escape_bytes, format_time, write_stdout,
 };
@@ -40,8 +42,9 @@ pub(crate) struct LsArgs {
     /// End each name with NUL, and escape nothing
     #[arg(long, conflicts_with = "long")]
     zero: bool,
-    #[arg(default_value = "/", value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    /// [default: the working directory in a mount, otherwise /]
+    #[arg(value_name = "PATH")]
+    paths: Vec<Operand>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -59,7 +62,7 @@ pub(crate) struct StatArgs {
     #[arg(long, conflicts_with = "format")]
     json: bool,
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -67,7 +70,7 @@ pub(crate) struct StatArgs {
 #[derive(clap::Args)]
 pub(crate) struct ReadlinkArgs {
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -77,13 +80,14 @@ fn print_each_path(
     client_args: &ClientArgs,
     worker_count: usize,
     verb: &str,
-    paths: &[VarvePath],
-    mut describe_path: impl AsyncFnMut(&[Worker], &VarvePath) -> anyhow::Result<Vec<u8>>,
+    paths: &[Operand],
+    mut describe_path: impl AsyncFnMut(&[Worker], &OperandResolver, &Operand) -> anyhow::Result<Vec<u8>>,
 ) -> anyhow::Result<ExitCode> {
+    let resolver = OperandResolver::new(&client_args.config)?;
     client_args.run_with_workers(worker_count, async |workers| {
         let failures = Failures::default();
         for path in paths {
-            let result = describe_path(workers, path).await;
+            let result = describe_path(workers, &resolver, path).await;
             let result = result.with_context(|| format!("cannot {verb} '{path}'"));
             failures.check_result(result).map_or(Ok(()), write_stdout)?;
         }
@@ -91,28 +95,38 @@ fn print_each_path(
     })
 }
 
-pub(super) fn run_ls(args: LsArgs) -> anyhow::Result<ExitCode> {
+pub(super) fn run_ls(mut args: LsArgs) -> anyhow::Result<ExitCode> {
+    apply_default_operand(&mut args.paths)?;
     // Whether the previous operand had a heading.
     let mut previous_has_heading = None;
     let worker_count = if args.long { get_worker_count() } else { 1 };
-    print_each_path(&args.client, worker_count, "list", &args.paths, async |workers, path| {
-        let (entries, is_directory) = list_path(&workers[0].client, &args, path).await?;
-        let has_heading = is_directory && args.paths.len() > 1 && !args.zero;
-        let mut output = Vec::new();
-        if previous_has_heading.replace(has_heading).is_some_and(|previous| previous || has_heading)
-        {
-            output.push(b'\n');
-        }
-        if has_heading {
-            output.extend(format!("{path}:\n").bytes());
-        }
-        if args.long {
-            output.extend(format_long_listing(workers, entries).await?.bytes());
-        } else {
-            entries.iter().for_each(|(name, _)| append_record(name, args.zero, &mut output));
-        }
-        Ok(output)
-    })
+    print_each_path(
+        &args.client,
+        worker_count,
+        "list",
+        &args.paths,
+        async |workers, resolver, path| {
+            let (entries, is_directory) =
+                list_path(&workers[0].client, resolver, &args, path).await?;
+            let has_heading = is_directory && args.paths.len() > 1 && !args.zero;
+            let mut output = Vec::new();
+            if previous_has_heading
+                .replace(has_heading)
+                .is_some_and(|previous| previous || has_heading)
+            {
+                output.push(b'\n');
+            }
+            if has_heading {
+                output.extend(format!("{path}:\n").bytes());
+            }
+            if args.long {
+                output.extend(format_long_listing(workers, entries).await?.bytes());
+            } else {
+                entries.iter().for_each(|(name, _)| append_record(name, args.zero, &mut output));
+            }
+            Ok(output)
+        },
+    )
 }
 
 type NamedNode = (Vec<u8>, Node);
@@ -120,22 +134,24 @@ type NamedNode = (Vec<u8>, Node);
 /// Returns the sorted entries to show for `path`, and whether they are a directory's contents.
 async fn list_path(
     client: &Client,
+    resolver: &OperandResolver,
     args: &LsArgs,
-    path: &VarvePath,
-) -> Result<(Vec<NamedNode>, bool), Error> {
+    operand: &Operand,
+) -> anyhow::Result<(Vec<NamedNode>, bool)> {
+    let path = resolver.resolve_path(client, operand, Symlinks::NoFollow).await?;
     let node = client.resolve_path(path, Symlinks::NoFollow).await?;
     let directory = match node {
         _ if args.directory => None,
         Node::Directory(directory) => Some(directory),
         Node::File(file) if file.kind == FileKind::Symlink && !args.long => {
-            match client.resolve_directory(path).await {
-                Err(Error::Errno(_)) => None,
-                result => Some(result?),
+            match follow_operand(client, resolver, operand).await? {
+                Some(Node::Directory(directory)) => Some(directory),
+                _ => None,
             }
         }
         Node::File(_) => None,
     };
-    let Some(directory) = directory else { return Ok((vec![(path.0.clone(), node)], false)) };
+    let Some(directory) = directory else { return Ok((vec![(operand.0.0.clone(), node)], false)) };
 
     let entries = client.read_directory_of(directory).await?.collect_entries().await?;
     let mut entries: Vec<_> = (entries.into_iter())
@@ -143,6 +159,7 @@ async fn list_path(
         .map(|entry| (entry.name.as_bytes().to_vec(), entry.node))
         .collect();
     if args.all {
+        let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
         let parent = client.resolve_path(path.join_name(b".."), Symlinks::Follow).await?;
         entries.extend([(b".".into(), Node::Directory(directory)), (b"..".into(), parent)]);
     }
@@ -204,10 +221,15 @@ pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
     if args.json && args.paths.len() > 1 {
         clap::Error::raw(ErrorKind::TooManyValues, "--json takes one PATH\n").exit();
     }
-    print_each_path(&args.client, 1, "stat", &args.paths, async |workers, path| {
+    print_each_path(&args.client, 1, "stat", &args.paths, async |workers, resolver, path| {
         let client = &workers[0].client;
-        let attributes =
-            if args.dereference { client.stat(path).await? } else { client.lstat(path).await? };
+        let symlinks = if args.dereference { Symlinks::Follow } else { Symlinks::NoFollow };
+        let cluster_path = resolver.resolve_path(client, path, symlinks).await?;
+        let attributes = if args.dereference {
+            client.stat(cluster_path).await?
+        } else {
+            client.lstat(cluster_path).await?
+        };
         let text = match &args.format {
             Some(format) => expand_format(format, path, &attributes)?,
             None => {
@@ -220,7 +242,7 @@ pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
     })
 }
 
-fn format_text(path: &VarvePath, attributes: &Attributes, target: Option<VarvePath>) -> String {
+fn format_text(path: &Operand, attributes: &Attributes, target: Option<VarvePath>) -> String {
     let Attributes { node, permissions, link_count, size, .. } = *attributes;
     [
         format!("  File: {path}{}", target.map_or(String::new(), |target| format!(" -> {target}"))),
@@ -239,7 +261,7 @@ fn format_text(path: &VarvePath, attributes: &Attributes, target: Option<VarvePa
     .join("\n")
 }
 
-fn format_json(path: &VarvePath, attributes: &Attributes, target: Option<VarvePath>) -> String {
+fn format_json(path: &Operand, attributes: &Attributes, target: Option<VarvePath>) -> String {
     let Attributes { node, permissions, .. } = *attributes;
     let object = serde_json::json!({
         "path": path,
@@ -259,11 +281,7 @@ fn format_json(path: &VarvePath, attributes: &Attributes, target: Option<VarvePa
     object.to_string()
 }
 
-fn expand_format(
-    format: &str,
-    path: &VarvePath,
-    attributes: &Attributes,
-) -> anyhow::Result<String> {
+fn expand_format(format: &str, path: &Operand, attributes: &Attributes) -> anyhow::Result<String> {
     let format_seconds = |time: Timestamp| time.0.div_euclid(1_000_000_000).to_string();
     let mut text = String::new();
     let mut characters = format.chars();
@@ -293,10 +311,17 @@ fn expand_format(
 }
 
 pub(super) fn run_readlink(args: ReadlinkArgs) -> anyhow::Result<ExitCode> {
-    print_each_path(&args.client, 1, "read the link", &args.paths, async |workers, path| {
-        let client = &workers[0].client;
-        let mut output = Vec::new();
-        append_record(&client.readlink(path).await?, false, &mut output);
-        Ok(output)
-    })
+    print_each_path(
+        &args.client,
+        1,
+        "read the link",
+        &args.paths,
+        async |workers, resolver, path| {
+            let client = &workers[0].client;
+            let mut output = Vec::new();
+            let path = resolver.resolve_path(client, path, Symlinks::NoFollow).await?;
+            append_record(&client.readlink(path).await?, false, &mut output);
+            Ok(output)
+        },
+    )
 }

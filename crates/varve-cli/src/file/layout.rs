@@ -3,20 +3,21 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Symlinks};
 use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{AttributeChanges, Change, LayoutKind, Node, ServerId};
 
-use super::change_runner::ChangeArgs;
-use crate::text::{VarvePath, join_servers, write_json, write_stdout};
+use super::change_runner::{ChangeArgs, StepRunner};
+use crate::operand::{Operand, OperandResolver};
+use crate::text::{join_servers, write_json, write_stdout};
 
 const ATTRIBUTE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Serialize)]
 pub(crate) struct LayoutArgs {
-    path: VarvePath,
+    path: Operand,
     /// Print one JSON object
     #[arg(long)]
     #[serde(skip)]
@@ -32,7 +33,7 @@ pub(crate) struct LayoutArgs {
 
 #[derive(Serialize)]
 struct Layout<'a> {
-    path: &'a VarvePath,
+    path: &'a Operand,
     /// A file is `single`, on the home of its inode.
     kind: LayoutKind,
     servers: Vec<ServerId>,
@@ -48,9 +49,15 @@ pub(super) fn parse_stripe_count(text: &str) -> Result<i16, String> {
 
 pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
     args.change.run_operands("layout", &args, &[&args.path], async |step, &path| {
-        let client = step.client;
-        if let default_stripe_count @ Some(_) = args.set_default_stripe_count {
+        let StepRunner { client, resolver, .. } = *step;
+        if let default_stripe_count @ Some(count) = args.set_default_stripe_count {
             let plan = async || {
+                let server_count = client.get_server_count();
+                ensure!(
+                    count <= server_count as i16,
+                    "the cluster has {server_count} metadata servers"
+                );
+                let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
                 let node = Node::Directory(client.resolve_directory(path).await?);
                 let changes = AttributeChanges { default_stripe_count, ..Default::default() };
                 Ok(Some(Change::SetAttributes { node, changes }))
@@ -61,14 +68,19 @@ pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
                 return Ok(());
             }
         }
-        let layout = (read_layout(client, path).await)
+        let layout = (read_layout(client, resolver, path).await)
             .with_context(|| format!("cannot read the layout of '{path}'"))?;
         if args.json { write_json(&layout) } else { write_stdout(format_layout(&layout)) }
     })
 }
 
-async fn read_layout<'a>(client: &Client, path: &'a VarvePath) -> anyhow::Result<Layout<'a>> {
-    let node = client.resolve_path(path, Symlinks::Follow).await?;
+async fn read_layout<'a>(
+    client: &Client,
+    resolver: &OperandResolver,
+    path: &'a Operand,
+) -> anyhow::Result<Layout<'a>> {
+    let cluster_path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
+    let node = client.resolve_path(cluster_path, Symlinks::Follow).await?;
     let Node::Directory(directory) = node else {
         let servers = vec![node.get_inode().get_home()];
         return Ok(Layout { path, kind: LayoutKind::Single, servers, default_stripe_count: None });

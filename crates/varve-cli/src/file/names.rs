@@ -7,8 +7,9 @@ use serde::Serialize;
 use varve_client::{Client, Error, PathChange, Symlinks};
 use varve_proto::{Change, Errno, FileKind, NewFile, Node, check_symlink_target};
 
-use super::change_runner::ChangeArgs;
-use super::{find_node, ignore_errno};
+use super::change_runner::{ChangeArgs, StepRunner};
+use super::{find_node, follow_operand, ignore_errno, ignore_unresolvable};
+use crate::operand::{Operand, OperandResolver, OutsideCluster};
 use crate::text::VarvePath;
 
 #[derive(clap::Args, Serialize)]
@@ -17,9 +18,9 @@ struct Operands {
     #[arg(short = 'T', long)]
     no_target_directory: bool,
     #[arg(required = true, value_name = "SOURCE")]
-    sources: Vec<VarvePath>,
+    sources: Vec<Operand>,
     /// The new name, or a directory that receives each SOURCE under its last component
-    destination: VarvePath,
+    destination: Operand,
 }
 
 #[derive(clap::Args, Serialize)]
@@ -60,23 +61,36 @@ impl Operands {
     async fn resolve_target(
         &self,
         client: &Client,
-        source: &VarvePath,
+        resolver: &OperandResolver,
+        source: &Operand,
         symlinks: Symlinks,
     ) -> anyhow::Result<VarvePath> {
         if self.no_target_directory {
             ensure!(self.sources.len() == 1, "-T takes one source");
-            return Ok(self.destination.clone());
+            return resolver.resolve_entry(client, &self.destination).await;
         }
-        match find_node(client, &self.destination, symlinks).await? {
-            Some(Node::Directory(_)) => {
-                let name = source.split_last().1;
-                let is_repeated = |other: &&VarvePath| other.split_last().1 == name;
+        let destination = match resolver.resolve_path(client, &self.destination, symlinks).await {
+            // A link to a file of another file system is replaced like any other link.
+            Err(error)
+                if error.downcast_ref().is_some_and(|OutsideCluster(path)| !path.is_dir()) =>
+            {
+                None
+            }
+            result => {
+                let path = result?;
+                find_node(client, &path, symlinks).await?.map(|node| (path, node))
+            }
+        };
+        match destination {
+            Some((path, Node::Directory(_))) => {
+                let name = source.get_name();
                 // Otherwise the second source would replace the first.
+                let is_repeated = |other: &&Operand| other.get_name() == name;
                 let first_source = self.sources.iter().find(is_repeated).unwrap_or(source);
                 ensure!(first_source == source, "'{first_source}' has the same last component");
-                Ok(self.destination.join_name(name))
+                Ok(path.join_name(name))
             }
-            _ if self.sources.len() == 1 => Ok(self.destination.clone()),
+            _ if self.sources.len() == 1 => resolver.resolve_entry(client, &self.destination).await,
             Some(_) => Err(Error::from(Errno::ENOTDIR).into()),
             None => Err(Error::from(Errno::ENOENT).into()),
         }
@@ -87,33 +101,37 @@ impl Operands {
 /// replace that file with a link to itself.
 async fn is_symlink_to(
     client: &Client,
-    source: &VarvePath,
+    resolver: &OperandResolver,
+    source: &Operand,
     target: &VarvePath,
-) -> Result<bool, Error> {
-    let find_file = async |path, symlinks| match client.resolve_path(path, symlinks).await {
-        Ok(Node::File(file)) => Ok(Some(file)),
-        // The rename reports its own errno.
-        Ok(Node::Directory(_)) | Err(Error::Errno(_)) => Ok(None),
-        Err(error) => Err(error),
-    };
-    let source_file = find_file(source, Symlinks::NoFollow).await?;
+) -> anyhow::Result<bool> {
+    let find_file =
+        async |path: &VarvePath| match client.resolve_path(path, Symlinks::NoFollow).await {
+            Ok(Node::File(file)) => Ok(Some(file)),
+            // The rename reports its own errno.
+            Ok(Node::Directory(_)) | Err(Error::Errno(_)) => Ok(None),
+            Err(error) => Err(error),
+        };
+    let source_file = find_file(&resolver.resolve_entry(client, source).await?).await?;
     if source_file.is_none_or(|file| file.kind != FileKind::Symlink) {
         return Ok(false);
     }
-    let target_file = find_file(target, Symlinks::NoFollow).await?;
-    Ok(target_file.is_some() && target_file == find_file(source, Symlinks::Follow).await?)
+    let target_node = find_file(target).await?.map(Node::File);
+    Ok(target_node.is_some() && target_node == follow_operand(client, resolver, source).await?)
 }
 
 pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
     let (operands, no_replace) = (&args.operands, args.no_clobber);
     args.change.run_operands("mv", &args, &operands.sources, async |step, source| {
-        let client = step.client;
+        let StepRunner { client, resolver, .. } = *step;
         let plan = async || {
-            let target = operands.resolve_target(client, source, Symlinks::Follow).await?;
+            let target =
+                operands.resolve_target(client, resolver, source, Symlinks::Follow).await?;
             if !no_replace {
-                let is_link = is_symlink_to(client, source, &target).await?;
+                let is_link = is_symlink_to(client, resolver, source, &target).await?;
                 ensure!(!is_link, "they are the same file");
             }
+            let source = resolver.resolve_entry(client, source).await?;
             let rename = PathChange::Rename { source: &source.0, target: &target.0, no_replace };
             Ok(Some(client.resolve_change(rename).await?))
         };
@@ -125,8 +143,8 @@ pub(super) fn run_mv(args: MvArgs) -> anyhow::Result<ExitCode> {
 pub(super) fn run_ln(args: LnArgs) -> anyhow::Result<ExitCode> {
     let destination = &args.operands.destination;
     args.change.run_operands("ln", &args, &args.operands.sources, async |step, source| {
-        let client = step.client;
-        (step.apply_change(async || plan_link(client, &args, source).await).await)
+        let StepRunner { client, resolver, .. } = *step;
+        (step.apply_change(async || plan_link(client, &args, resolver, source).await).await)
             .with_context(|| format!("cannot link '{destination}' to '{source}'"))
     })
 }
@@ -134,19 +152,27 @@ pub(super) fn run_ln(args: LnArgs) -> anyhow::Result<ExitCode> {
 async fn plan_link(
     client: &Client,
     args: &LnArgs,
-    source: &VarvePath,
+    resolver: &OperandResolver,
+    source: &Operand,
 ) -> anyhow::Result<Option<Change>> {
     let symlinks = if args.no_dereference { Symlinks::NoFollow } else { Symlinks::Follow };
-    let target = args.operands.resolve_target(client, source, symlinks).await?;
+    let target = args.operands.resolve_target(client, resolver, source, symlinks).await?;
     let (change, source) = if args.symbolic {
+        let Operand(source) = source;
         // Before `--force` removes the destination.
         check_symlink_target(&source.0).map_err(Error::from)?;
         let file = NewFile::Symlink { target: source.0.clone() };
         let create = PathChange::Create { path: &target.0, file, mode: 0o777 };
-        (client.resolve_change(create).await?, target.resolve_link_target(&source.0))
+        let mut linked_path = target.resolve_link_target(&source.0);
+        if args.force && source.0.starts_with(b"/") {
+            let result = resolver.resolve_entry(client, &Operand(source.clone())).await;
+            linked_path = ignore_unresolvable(result)?.unwrap_or(linked_path);
+        }
+        (client.resolve_change(create).await?, linked_path)
     } else {
+        let source = resolver.resolve_entry(client, source).await?;
         let link = PathChange::Link { source: &source.0, target: &target.0 };
-        (client.resolve_change(link).await?, source.clone())
+        (client.resolve_change(link).await?, source)
     };
     if args.force {
         let target_entry = client.resolve_parent(&target).await?;

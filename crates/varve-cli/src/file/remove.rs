@@ -10,6 +10,7 @@ use varve_proto::{Change, Errno, Node};
 
 use super::change_runner::ChangeArgs;
 use super::{find_node, ignore_errno};
+use crate::operand::Operand;
 use crate::text::VarvePath;
 use crate::tree::{Entry, TreeWalker, Visitor, get_worker_count};
 
@@ -25,7 +26,7 @@ pub(crate) struct RmArgs {
     #[arg(short = 'd', long = "dir")]
     removes_directories: bool,
     #[arg(required_unless_present = "force", value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     #[serde(skip)]
     change: ChangeArgs,
@@ -37,7 +38,7 @@ pub(crate) struct RmdirArgs {
     #[arg(short, long)]
     parents: bool,
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     #[serde(skip)]
     change: ChangeArgs,
@@ -48,11 +49,16 @@ pub(super) fn run_rm(args: RmArgs) -> anyhow::Result<ExitCode> {
     let worker_count = if args.recursive { get_worker_count() } else { 1 };
     args.change.client.run_with_workers(worker_count, async |workers| {
         let walker = TreeWalker::new(workers, Arc::new(Remover), runner.failures.clone());
-        for (index, path) in args.paths.iter().enumerate() {
-            let plan = async || plan_removal(&workers[0].client, &walker, &args, path).await;
-            let result = runner.start_operand(&workers[0].client, index).apply_change(plan).await;
-            let result = ignore_errno(result, Errno::ENOENT, args.force);
-            walker.check_result(result.with_context(|| format!("cannot remove '{path}'")));
+        let client = &workers[0].client;
+        for (index, operand) in args.paths.iter().enumerate() {
+            let mut step = runner.start_operand(client, index);
+            let resolver = step.resolver;
+            let plan = async || {
+                let path = resolver.resolve_entry(client, operand).await?;
+                plan_removal(client, &walker, &args, operand, &path).await
+            };
+            let result = ignore_errno(step.apply_change(plan).await, Errno::ENOENT, args.force);
+            walker.check_result(result.with_context(|| format!("cannot remove '{operand}'")));
         }
         Ok(runner.failures.get_exit_code())
     })
@@ -63,6 +69,7 @@ async fn plan_removal(
     client: &Client,
     walker: &Arc<TreeWalker<Remover>>,
     args: &RmArgs,
+    operand: &Operand,
     path: &VarvePath,
 ) -> anyhow::Result<Option<Change>> {
     if args.recursive || args.removes_directories {
@@ -77,7 +84,7 @@ async fn plan_removal(
             // Resolved first: the path may lead through entries that the walk removes.
             let rmdir = client.resolve_change(PathChange::Rmdir { path: &path.0 }).await?;
             if args.recursive {
-                walker.walk_directory(path, directory).await?;
+                walker.walk_directory(operand, directory).await?;
             }
             return Ok(Some(rmdir));
         }
@@ -106,10 +113,14 @@ impl Visitor for Remover {
 }
 
 pub(super) fn run_rmdir(args: RmdirArgs) -> anyhow::Result<ExitCode> {
-    args.change.run_operands("rmdir", &args, &args.paths, async |step, path| {
+    args.change.run_operands("rmdir", &args, &args.paths, async |step, operand| {
         let client = step.client;
-        let get_parent = |path: &VarvePath| path.split_last().0.filter(|_| args.parents);
-        for path in std::iter::successors(Some(path.clone()), get_parent) {
+        let paths = if args.parents {
+            step.resolver.resolve_entry_and_parents(client, operand).await
+        } else {
+            step.resolver.resolve_entry(client, operand).await.map(|path| vec![path])
+        };
+        for path in paths.with_context(|| format!("cannot remove directory '{operand}'"))? {
             let plan = async || {
                 Ok(Some(client.resolve_change(PathChange::Rmdir { path: &path.0 }).await?))
             };

@@ -12,7 +12,8 @@ use varve_proto::InodeId;
 
 use super::{Entry, TreeWalker, Visitor, get_worker_count};
 use crate::client::{ClientArgs, Failures};
-use crate::text::{VarvePath, write_json, write_stdout};
+use crate::operand::{Operand, OperandResolver, apply_default_operand};
+use crate::text::{write_json, write_stdout};
 
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
@@ -32,8 +33,9 @@ pub(crate) struct DuArgs {
     /// Print help
     #[arg(long, action = clap::ArgAction::Help)]
     help: Option<bool>,
-    #[arg(default_value = "/", value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    /// [default: the working directory in a mount, otherwise /]
+    #[arg(value_name = "PATH")]
+    paths: Vec<Operand>,
     #[command(flatten)]
     client: ClientArgs,
 }
@@ -48,7 +50,7 @@ struct Usage {
 
 #[derive(Serialize)]
 struct PathUsage<'a> {
-    path: &'a VarvePath,
+    path: &'a Operand,
     #[serde(flatten)]
     usage: Usage,
 }
@@ -96,14 +98,16 @@ impl Visitor for UsageCounter {
     }
 }
 
-pub(crate) fn run_du(args: DuArgs) -> anyhow::Result<ExitCode> {
+pub(crate) fn run_du(mut args: DuArgs) -> anyhow::Result<ExitCode> {
+    apply_default_operand(&mut args.paths)?;
+    let resolver = OperandResolver::new(&args.client.config)?;
     args.client.run_with_workers(get_worker_count(), async |workers| {
         let failures = Arc::new(Failures::default());
         let mut results = Vec::new();
         for path in &args.paths {
             let counter = Arc::new(UsageCounter(Mutex::default()));
             let walker = TreeWalker::new(workers, counter.clone(), failures.clone());
-            if walker.walk_path(path, Symlinks::NoFollow).await? {
+            if walker.walk_path(&resolver, path, Symlinks::NoFollow).await? {
                 results
                     .push(PathUsage { path, usage: std::mem::take(&mut counter.0.lock().usage) });
             }

@@ -12,13 +12,14 @@ use varve_proto::{Attributes, Node, ServerId};
 use super::output::OutputQueue;
 use super::{Entry, Visitor, walk_paths};
 use crate::client::ClientArgs;
-use crate::text::{VarvePath, append_escaped, append_record, describe_type};
+use crate::operand::Operand;
+use crate::text::{append_escaped, append_record, describe_type};
 use crate::users::{parse_group, parse_user};
 
 #[derive(clap::Args)]
 pub(crate) struct FindArgs {
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<VarvePath>,
+    paths: Vec<Operand>,
     #[command(flatten)]
     options: FindOptions,
     #[command(flatten)]
@@ -157,9 +158,10 @@ impl Visitor for Finder {
 
     fn finish_batch(&self, outputs: Vec<(Entry<'_>, Option<Match>)>) -> anyhow::Result<()> {
         let mut lines = Vec::new();
+        let mut parent_path = None;
         for (entry, output) in outputs {
             let Some(Match { link_count }) = output else { continue };
-            let path = entry.create_path();
+            let path = entry.create_batch_path(&mut parent_path);
             if !self.options.tsv {
                 append_record(&path.0, self.options.print0, &mut lines);
                 continue;

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::json;
 use varve_cluster::Signal;
-use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
 use varve_proto::ServerId;
 
 use crate::support::{PROGRAM, run_line, run_lines, sort_lines};
@@ -88,14 +88,20 @@ rm -rf absent";
 
 #[test]
 fn commands_match_their_unix_namesakes() {
+    if !require_fuse() {
+        return;
+    }
     let cluster = TestCluster::start(PROGRAM, 3, 0);
+    let mount = cluster.get_scratch_path("mount");
+    cluster.mount_cluster(&mount).unwrap();
     let local_directory = cluster.get_scratch_path("local");
     fs::create_dir(&local_directory).unwrap();
     let run_in_shell = |program: &[&str], line: &str| {
         let mut command = Command::new("sh");
         command.args(["-c", r#"umask 027; exec "$@""#, "sh"]).args(program).args(line.split(' '));
         command.env("VARVE_CONFIG", cluster.get_config_path()).env("LC_ALL", "C");
-        CommandOutput::capture(command.current_dir(&local_directory))
+        command.current_dir(if program.is_empty() { &local_directory } else { &mount });
+        CommandOutput::capture(&mut command)
     };
     for line in SCRIPT.lines() {
         let (expected, actual) = (run_in_shell(&[], line), run_in_shell(&[PROGRAM], line));
@@ -108,7 +114,7 @@ fn commands_match_their_unix_namesakes() {
         let paths = run_line(&cluster, "find /").expect_success();
         assert_eq!(sort_lines(&paths), sort_lines(&expected_paths), "{line}");
     }
-    let paths = run_line(&cluster, "find a b c").expect_success();
+    let paths = run_in_shell(&[PROGRAM], "find a b c").expect_success();
     let stat_line = format!("stat -c %n:%A:%h {}", sort_lines(&paths).join(" "));
     assert_eq!(run_in_shell(&[PROGRAM], &stat_line).stdout, run_in_shell(&[], &stat_line).stdout);
     run_lines(&cluster, &["fsck"]);
@@ -286,4 +292,19 @@ fn a_request_file_keeps_errors_and_refuses_other_commands() {
         assert_eq!(fs::read_to_string(cluster.get_scratch_path("other")).unwrap(), contents);
     }
     assert_eq!(sort_lines(&run_line(&cluster, "find /").expect_success()), ["/", "/d", "/f"]);
+}
+
+#[test]
+fn equal_names_in_striped_parents_are_spread_over_servers() {
+    let cluster = TestCluster::start(PROGRAM, 4, 0);
+    let get_server = |index| {
+        run_line(&cluster, &format!("mkdir -p /area-{index}/ocean")).expect_success();
+        let layout =
+            run_line(&cluster, &format!("layout --json /area-{index}/ocean")).expect_json();
+        layout["servers"][0].as_u64().unwrap()
+    };
+    let servers: std::collections::BTreeSet<_> = (0..32).map(get_server).collect();
+    assert!(servers.len() >= 3, "{servers:?}");
+    run_line(&cluster, "layout /area-0 --set-default-stripe-count 99")
+        .expect_failure(1, &["4 metadata servers"]);
 }

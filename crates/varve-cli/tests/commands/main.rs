@@ -7,6 +7,7 @@ mod file_commands;
 mod formats;
 mod main_job;
 mod monitoring;
+mod operands;
 mod resources;
 mod support;
 mod trees;

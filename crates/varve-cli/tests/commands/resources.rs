@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_net::{AdminConnection, AdminRequest, Role};
-use varve_proto::ServerId;
+use varve_proto::{LayoutRequest, Name, ServerId};
 
 use crate::support::{PROGRAM, block_on, run_lines};
 
@@ -32,4 +32,27 @@ fn metadata_server_writes_checkpoints_while_connections_exceed_its_open_file_lim
     });
     run_lines(&cluster, &["mv /before /after"]);
     assert_eq!(cluster.get_pid(ServerId(0)), Some(pid));
+}
+
+#[test]
+fn memory_of_a_tree_walk_is_linear_in_the_depth() {
+    const DEPTH: usize = 2000;
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    block_on(async {
+        let client = varve_client::Client::from_cluster_file(cluster.get_config_path()).unwrap();
+        let name = Name::new([b'd'; 255]).unwrap();
+        let mut parent = client.get_root();
+        for _ in 0..DEPTH {
+            let result = client.mkdir_at(parent, name.clone(), 0o755, LayoutRequest::Default).await;
+            parent = result.unwrap().handle;
+        }
+        client.close().await;
+    });
+    let mut command = std::process::Command::new("time");
+    command.args(["--format=%M", PROGRAM, "du", "--inodes", "/", "--config"]);
+    let output = command.arg(cluster.get_config_path()).output().unwrap();
+    assert_eq!(output.stdout, format!("{}\t/\n", DEPTH + 1).as_bytes());
+    // The paths of all directories together take 488 MiB.
+    let peak_kib: u64 = String::from_utf8(output.stderr).unwrap().trim().parse().unwrap();
+    assert!(peak_kib < 200 << 10, "{peak_kib} KiB");
 }

@@ -1,6 +1,5 @@
 //! chmod, chown and utimens. For a directory, they change every stripe.
 
-use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{
     ACCESS_WRITE, AttributeChanges, ChangeOutput, Credentials, Errno, FileKind, MODE_MASK,
     MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange,
@@ -30,9 +29,10 @@ impl Planner<'_> {
         });
         if let Some(count) = changes.default_stripe_count {
             old_permissions.check_owner(caller)?;
+            let server_count = self.context.placement.get_all_servers().len();
             if !node.is_directory() {
                 return Err(Errno::ENOTDIR.into());
-            } else if count != -1 && !(1..=MAX_SERVER_COUNT as i16).contains(&count) {
+            } else if count != -1 && !(1..=server_count as i16).contains(&count) {
                 return Err(Errno::EINVAL.into());
             }
         }

@@ -1,0 +1,108 @@
+//! Relative paths, and paths below a mount, mean what they mean to the shell.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
+
+use crate::support::{PROGRAM, run_line, run_lines, sort_lines};
+
+const OUTSIDE_MESSAGE: &str = "is not in a mount of this cluster";
+
+/// Returns a mounted cluster with `/output/keep` and `/project/output/result`.
+fn start_mounted_cluster() -> Option<(TestCluster, PathBuf)> {
+    require_fuse().then(|| {
+        let cluster = TestCluster::start(PROGRAM, 2, 1);
+        let mount = cluster.get_scratch_path("mount");
+        cluster.mount_cluster(&mount).unwrap();
+        run_lines(
+            &cluster,
+            &["mkdir -p /output /project/output", "touch /output/keep /project/output/result"],
+        );
+        (cluster, mount)
+    })
+}
+
+fn run_in_directory(cluster: &TestCluster, directory: &Path, line: &str) -> CommandOutput {
+    CommandOutput::capture(cluster.create_command().args(line.split(' ')).current_dir(directory))
+}
+
+#[track_caller]
+fn assert_tree(cluster: &TestCluster, expected_paths: &str) {
+    assert_eq!(sort_lines(&run_line(cluster, "find /").expect_success()).join(" "), expected_paths);
+}
+
+#[test]
+fn relative_paths_start_at_the_working_directory() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let project = mount.join("project");
+    let run_command = |line| run_in_directory(&cluster, &project, line).expect_success();
+    assert_eq!(sort_lines(&run_command("find .")), [".", "./output", "./output/result"]);
+    assert_eq!(run_command("ls"), "output\n");
+    assert_eq!(run_command("du --inodes"), "3\t.\n");
+    assert_eq!(run_command("ls ../output"), "keep\n");
+    fs::write(project.join("output/result"), "42").unwrap();
+    run_command("cp varve:output/result varve:copy");
+    run_command("mkdir -p new/deep");
+    run_command("mv copy new");
+    run_command("ln new/copy .");
+    assert_eq!(run_command("cat copy"), "42");
+    assert_eq!(run_command("find . --delete").lines().count(), 3);
+    run_command("rmdir -p new/deep");
+    run_command("rm -r output");
+    run_in_directory(&cluster, &project, "rm -r .").expect_failure(1, &["never removed"]);
+    run_in_directory(&cluster, &project, "rm -r missing/../../output")
+        .expect_failure(1, &["ENOENT"]);
+    assert_tree(&cluster, "/ /output /output/keep /project");
+}
+
+#[test]
+fn paths_below_a_mount_follow_links_as_the_kernel_does() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let scratch = mount.parent().unwrap();
+    let run_command =
+        |line: &str| run_line(&cluster, &line.replace('~', scratch.to_str().unwrap()));
+    symlink(mount.join("project"), scratch.join("shortcut")).unwrap();
+    symlink(mount.join("project/output"), mount.join("inside")).unwrap();
+    symlink("/output", mount.join("outside")).unwrap();
+    run_command("chmod 700 ~/mount/inside").expect_success();
+    assert_eq!(mount.join("project/output").metadata().unwrap().mode() & 0o777, 0o700);
+    assert_eq!(run_command("ls ~/mount/../shortcut/output").expect_success(), "result\n");
+    for line in
+        ["rm -rf ~/mount/outside/keep", "rm -rf ~/mount/../output", "chmod 0 ~/mount/outside"]
+    {
+        run_command(line).expect_failure(1, &[OUTSIDE_MESSAGE]);
+    }
+    run_command("rm -rf ~/mount").expect_failure(1, &["never removed"]);
+    run_command("rm -rf ~/shortcut/output ~/mount/inside ~/mount/outside").expect_success();
+    run_command("rmdir -p ~/mount/project").expect_success();
+    assert_tree(&cluster, "/ /output /output/keep");
+    run_command("stat varve:~/mount").expect_failure(1, &["ENOENT"]);
+}
+
+#[test]
+fn paths_outside_the_cluster_are_refused() {
+    let Some((cluster, _)) = start_mounted_cluster() else { return };
+    let (_other_cluster, other_mount) = start_mounted_cluster().unwrap();
+    for directory in [Path::new("/"), &other_mount] {
+        for line in ["rm -rf output", "find . --delete"] {
+            run_in_directory(&cluster, directory, line).expect_failure(1, &[OUTSIDE_MESSAGE]);
+        }
+    }
+    run_line(&cluster, &format!("rm -rf {}/output", other_mount.display()))
+        .expect_failure(1, &[OUTSIDE_MESSAGE]);
+    assert_tree(&cluster, "/ /output /output/keep /project /project/output /project/output/result");
+}
+
+#[test]
+fn moved_working_directory_is_not_confused_with_its_successor() {
+    let Some((cluster, mount)) = start_mounted_cluster() else { return };
+    let script = r#""$0" mv /project /old && "$0" mkdir -p /project/output && "$0" rm -rf output"#;
+    let mut command = Command::new("sh");
+    command.args(["-c", script, PROGRAM]).env("VARVE_CONFIG", cluster.get_config_path());
+    CommandOutput::capture(command.current_dir(mount.join("project")))
+        .expect_failure(1, &["has been moved"]);
+    assert_eq!(run_line(&cluster, "ls /project").expect_success(), "output\n");
+}
