@@ -1,13 +1,14 @@
 //! `varve log dump`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::Serialize;
 use varve_core::{LogRecord, TransactionRecord};
+use varve_host::LogEntry;
 use varve_log::{DirectoryStorage, LogReader};
-use varve_proto::codec::decode_next;
-use varve_proto::{ServerId, TransactionId};
+use varve_proto::{LogPosition, ServerId, TransactionId};
 use varve_txn::EngineRecord;
 
 use crate::text::{format_time, join_servers, write_stdout};
@@ -42,9 +43,10 @@ fn parse_transaction_id(text: &str) -> Result<TransactionId, &'static str> {
 
 #[derive(Serialize)]
 struct Line {
+    /// The shard.
     server: ServerId,
     position: u64,
-    /// The position of the first record that was written with the same fsync.
+    /// The position of the shard's first record that was written with the same fsync.
     batch_position: u64,
     kind: &'static str,
     transaction: Option<String>,
@@ -75,16 +77,17 @@ fn dump_log(
     let storage = DirectoryStorage::new(varve_mds::get_log_directory(directory));
     let mut reader = LogReader::open_oldest(&storage)?;
     while let Some(batch) = reader.read_batch()? {
-        let (mut records, mut output) = (batch.records, String::new());
-        while !records.is_empty() {
-            let position = batch.position.0 + (batch.records.len() - records.len()) as u64;
-            let record: LogRecord =
-                decode_next(&mut records).with_context(|| format!("position {position}"))?;
+        let mut output = String::new();
+        let mut batch_positions = BTreeMap::new();
+        let records = LogEntry::decode_records(server, batch.position, batch.records)
+            .with_context(|| format!("the batch at position {}", batch.position.0))?;
+        for (server, LogPosition(position), record) in records {
+            let batch_position = *batch_positions.entry(server).or_insert(position);
             let (kind, id) = classify_record(&record);
             if args.transaction.is_some_and(|selected_id| id != Some(selected_id)) {
                 continue;
             }
-            let (transaction, batch_position) = (id.map(|id| id.to_string()), batch.position.0);
+            let transaction = id.map(|id| id.to_string());
             let (participants, details) = describe_record(&record);
             let line =
                 Line { server, position, batch_position, kind, transaction, participants, details };

@@ -14,7 +14,7 @@ use varve_net::{
     ClusterConfig, ClusterFileError, ClusterId, Connection, Hello, Purpose, Role, ServerIdentity,
     ServerTable, append_frame_with,
 };
-use varve_proto::{Credentials, MonotonicTime};
+use varve_proto::{ChannelHeader, Credentials, MonotonicTime, SectionKind};
 
 use crate::engine::{Clock, ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
 use crate::file::DataService;
@@ -135,8 +135,11 @@ impl Connector {
         // Boxed, so that the handshake's state is freed when it ends.
         let cause = match Box::pin(self.connect_server(&engine, id)).await {
             Ok(connection) => {
-                let mut pump =
-                    Pump { engine: &engine, id, connection, output: Vec::new(), written_count: 0 };
+                let mut output = Vec::new();
+                append_frame_with(&mut output, |output| {
+                    create_header(SectionKind::Open, id).append_encoded(output)
+                });
+                let mut pump = Pump { engine: &engine, id, connection, output, written_count: 0 };
                 engine.handle_connected(
                     id,
                     poll_fn(|context| Poll::Ready(context.waker().clone())).await,
@@ -192,6 +195,10 @@ fn get_process_credentials() -> Credentials {
     }
 }
 
+fn create_header(kind: SectionKind, id: ConnectionId) -> ChannelHeader {
+    ChannelHeader { kind, shard: id.server, channel: 0 }
+}
+
 /// Moves frames between one connection and the engine.
 struct Pump<'a> {
     engine: &'a Engine,
@@ -217,7 +224,14 @@ impl Pump<'_> {
         let Connection { stream, decoder } = &mut self.connection;
         loop {
             while let Some(frame) = decoder.pop_frame()? {
-                self.engine.handle_frame(self.id, frame).map_err(io::Error::other)?;
+                let (header, body) = ChannelHeader::split_frame(frame).map_err(io::Error::other)?;
+                match header.kind {
+                    SectionKind::Data => {
+                        self.engine.handle_frame(self.id, body).map_err(io::Error::other)?
+                    }
+                    SectionKind::Close => Err(io::Error::other("the server closed the channel"))?,
+                    SectionKind::Open | SectionKind::Opened => {}
+                }
             }
             let mut buffer = ReadBuf::new(decoder.get_read_buffer());
             match ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer)) {
@@ -245,7 +259,11 @@ impl Pump<'_> {
                 self.written_count = 0;
             }
             if !append_frame_with(&mut self.output, |output| {
-                _ = self.engine.take_frame(self.id, output)
+                let start = output.len();
+                create_header(SectionKind::Data, self.id).append_encoded(output);
+                if !self.engine.take_frame(self.id, output) {
+                    output.truncate(start);
+                }
             }) {
                 return Poll::Ready(Ok(()));
             }

@@ -7,7 +7,10 @@ use varve_net::{
     TlsCredentials,
 };
 use varve_proto::codec::{decode_next, encode_value};
-use varve_proto::{ClientMessage, Credentials, Query, QueryOutput, ServerId, ServerMessage};
+use varve_proto::{
+    ChannelHeader, ClientMessage, Credentials, Query, QueryOutput, SectionKind, ServerId,
+    ServerMessage,
+};
 
 /// Bound on one probe, after which the caller checks again that the process lives.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,10 +33,19 @@ pub(crate) async fn probe_server(
         if server.kind == ServerKind::Data {
             return Ok(Vec::new());
         }
-        let query = Query::GetStatus { server: ServerId(server.index as u8) };
+        let shard = ServerId(server.index as u8);
+        let query = Query::GetStatus { server: shard };
         let message = ClientMessage::Query { tag: 0, credentials: Credentials::default(), query };
-        connection.write_frame(&encode_value(&message)).await?;
-        match decode_next(&mut connection.read_required_frame().await?)? {
+        for (kind, body) in
+            [(SectionKind::Open, Vec::new()), (SectionKind::Data, encode_value(&message))]
+        {
+            let header = ChannelHeader { kind, shard, channel: 0 };
+            connection.write_frame(&header.encode_section(&body)).await?;
+        }
+        let (header, _) = ChannelHeader::split_frame(connection.read_required_frame().await?)?;
+        anyhow::ensure!(header.kind == SectionKind::Opened, "{server} does not lead shard {shard}");
+        let (_, mut body) = ChannelHeader::split_frame(connection.read_required_frame().await?)?;
+        match decode_next(&mut body)? {
             ServerMessage::Answered { result: Ok(QueryOutput::Status(status)), .. } => {
                 Ok(status.unreachable_peers)
             }

@@ -90,6 +90,11 @@ impl LatencyHistogram {
         self.counts.iter().sum()
     }
 
+    pub fn add_samples(&mut self, other: &Self) {
+        self.total_nanoseconds = self.total_nanoseconds.wrapping_add(other.total_nanoseconds);
+        self.counts.iter_mut().zip(other.counts).for_each(|(sum, count)| *sum += count);
+    }
+
     /// Yields each bucket's upper bound, which is `None` for the last, and its own count.
     pub fn iterate_buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
         self.counts.iter().enumerate().map(|(index, &count)| {

@@ -15,6 +15,8 @@ pub enum LogError {
     NotEmpty,
     #[error("the log's header file is damaged")]
     DamagedHeader,
+    #[error("the log's start file is damaged")]
+    DamagedStart,
     #[error("the log has format version {0}, but this program supports version {LOG_VERSION}")]
     UnknownVersion(u32),
     #[error(

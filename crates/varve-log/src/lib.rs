@@ -28,6 +28,7 @@ mod reader;
 mod segment;
 pub mod server_directory;
 mod simulated;
+mod start;
 mod storage;
 mod writer;
 
@@ -36,5 +37,6 @@ pub use format::{LOG_VERSION, LogHeader};
 pub use reader::{Batch, LogReader};
 pub use segment::{Segment, SegmentPlan, format_log, read_log_header};
 pub use simulated::SimulatedStorage;
+pub use start::LogStart;
 pub use storage::{DirectoryStorage, Storage};
 pub use writer::LogWriter;

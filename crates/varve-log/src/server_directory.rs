@@ -42,6 +42,17 @@ pub fn create_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result<
     sync_directory(directory)
 }
 
+/// Replaces the file `name` in `directory` atomically and durably.
+pub fn replace_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let path = directory.join(name);
+    let temporary_path = path.with_added_extension("new");
+    File::create(&temporary_path)
+        .and_then(|mut file| file.write_all(contents).and_then(|()| file.sync_all()))
+        .and_then(|()| fs::rename(&temporary_path, &path))
+        .map_err(add_context("replace", &path))?;
+    sync_directory(directory)
+}
+
 pub fn sync_directory(path: &Path) -> io::Result<()> {
     File::open(path).and_then(|file| file.sync_all()).map_err(add_context("fsync", path))
 }

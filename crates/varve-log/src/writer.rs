@@ -166,6 +166,11 @@ impl<S: Storage> LogWriter<S> {
         self.get_current_payload_capacity() + self.free_segments.len() * capacity
     }
 
+    /// Returns whether [`LogWriter::release_segments`] would release one.
+    pub(crate) fn has_segment_below(&self, position: LogPosition) -> bool {
+        self.used_segments.front().is_some_and(|used| used.end_position < position.0)
+    }
+
     /// Permits the reuse of segments below `checkpoint`. No later replay may start below it.
     pub fn release_segments(&mut self, checkpoint: LogPosition) {
         // The fragment that ends at the checkpoint stays: it proves that the log reaches it.

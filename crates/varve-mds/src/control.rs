@@ -5,6 +5,7 @@ mod admin;
 mod exporter;
 mod maintenance;
 mod peers;
+mod shard;
 
 use std::io;
 use std::net::ToSocketAddrs;
@@ -29,7 +30,7 @@ use crate::event_loop::TlsSocket;
 use crate::inbox::{Event, Inbox};
 use crate::metrics::Metrics;
 use crate::server::ServerOptions;
-use crate::store::Store;
+use crate::store::Database;
 
 const CONTROL_THREAD_COUNT: usize = 2;
 const HANDSHAKE_THREAD_COUNT: usize = 4;
@@ -54,8 +55,8 @@ struct Control {
     handshake_runtime: Handle,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
-    /// Set once the store is open.
-    store: OnceLock<Weak<Store>>,
+    /// Set once it is open.
+    database: OnceLock<Weak<Database>>,
     last_warning_time: Mutex<Option<Instant>>,
 }
 
@@ -89,7 +90,7 @@ impl ControlThreads {
             handshake_runtime: handshake_runtime.handle().clone(),
             inbox,
             metrics,
-            store: OnceLock::new(),
+            database: OnceLock::new(),
             last_warning_time: Mutex::new(None),
         });
         let runtime = create_runtime("control", CONTROL_THREAD_COUNT)?;
@@ -106,20 +107,18 @@ impl ControlThreads {
         Ok(Self { _runtimes: [runtime, handshake_runtime], control })
     }
 
-    pub(crate) fn list_absent_peers(&self, timeout: Duration) -> ServerSet {
-        self.control.list_absent_peers(timeout)
+    /// Returns a function that lists the peers that have not answered for `timeout`, or ever before.
+    pub(crate) fn watch_absent_peers(&self, timeout: Duration) -> impl Fn() -> ServerSet + use<> {
+        let control = self.control.clone();
+        move || control.list_absent_peers(timeout)
     }
 
-    pub(crate) fn set_store(&self, store: &Arc<Store>) {
-        self.control.store.get_or_init(|| Arc::downgrade(store));
+    pub(crate) fn set_database(&self, database: &Arc<Database>) {
+        self.control.database.get_or_init(|| Arc::downgrade(database));
     }
 }
 
 impl Control {
-    fn get_store(&self) -> Option<Arc<Store>> {
-        self.store.get()?.upgrade()
-    }
-
     /// Keeps a misconfigured fleet of clients from flooding the log.
     fn is_warning_due(&self) -> bool {
         let mut last_time = self.last_warning_time.lock();

@@ -4,20 +4,24 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use varve_core::{Replacement, RootCopy, WriteBatch};
+use varve_core::{Replacement, RootCopy, ServerState, WriteBatch};
+use varve_host::StoreId;
 use varve_log::server_directory::{
-    create_empty_directory, create_file, lock_directory, sync_directory,
+    create_empty_directory, create_file, lock_directory, replace_file, sync_directory,
 };
-use varve_log::{DirectoryStorage, LogHeader, format_log, read_log_header};
+use varve_log::{DirectoryStorage, LogHeader, LogStart, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{DISK_VERSION, ServerId};
+use varve_proto::{HostId, LogPosition, ServerId};
 
-use crate::store::Store;
+use crate::store::Database;
 use crate::system::{generate_random_number, read_clocks};
 
+/// From version 2 on, the log is shared by several shards and has a start file.
+const DIRECTORY_VERSION: u32 = 2;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 pub(crate) const SEGMENT_BYTES: u32 = 8 << 20;
 const INITIAL_SEGMENT_COUNT: u32 = 2;
@@ -102,15 +106,21 @@ fn format_directories(
     }
     let log_id = generate_random_number()?;
     let header = LogHeader { log_id, segment_bytes: SEGMENT_BYTES, block_bytes: BLOCK_BYTES };
-    format_log(&DirectoryStorage::new(log_path), &header, INITIAL_SEGMENT_COUNT)?;
+    let storage = DirectoryStorage::new(log_path);
+    format_log(&storage, &header, INITIAL_SEGMENT_COUNT)?;
+    LogStart::create_file(&storage, LogPosition(0))?;
 
     let ClusterConfig { cluster_id, initial_server_count, .. } = *config;
-    Store::create(&get_store_directory(directory))?.write_atomically(writes.iter())?;
+    let database = Database::create(&get_store_directory(directory), HostId(server.0))?;
+    database
+        .create_store(StoreId { shard: server, generation: 0 })?
+        .write_atomically(writes.iter())?;
+    drop(database);
     sync_directory(directory)?;
 
     // The identity file comes last, so an interrupted format never yields a usable server.
     let identity = Identity {
-        disk_version: DISK_VERSION,
+        disk_version: DIRECTORY_VERSION,
         cluster_id,
         server: server.0,
         initial_server_count,
@@ -144,8 +154,8 @@ fn read_identity(directory: &Path) -> Result<Identity> {
     let describe_damage = || format!("{path:?} is damaged");
     let VersionedIdentity { disk_version } = toml::from_str(&text).with_context(describe_damage)?;
     ensure!(
-        disk_version == DISK_VERSION,
-        "{directory:?} has disk version {disk_version}, but this program supports {DISK_VERSION}"
+        (1..=DIRECTORY_VERSION).contains(&disk_version),
+        "{directory:?} has disk version {disk_version}, but this program supports 1 to {DIRECTORY_VERSION}"
     );
     toml::from_str(&text).with_context(describe_damage)
 }
@@ -182,6 +192,8 @@ impl ClosureMarker {
 pub(crate) struct ServerDirectory {
     pub store_directory: PathBuf,
     pub log_directory: PathBuf,
+    directory: PathBuf,
+    identity: Identity,
     _locks: [File; 2],
 }
 
@@ -214,6 +226,26 @@ impl ServerDirectory {
             header.log_id == identity.log_id.cast_unsigned(),
             "{log_directory:?} holds the update log of another server"
         );
-        Ok(Self { store_directory: get_store_directory(directory), log_directory, _locks: locks })
+        Ok(Self {
+            store_directory: get_store_directory(directory),
+            log_directory,
+            directory: directory.into(),
+            identity,
+            _locks: locks,
+        })
+    }
+
+    /// Converts a directory of disk version 1, whose log has no start file. Until the identity file
+    /// is replaced, which is atomic, the directory remains a valid one of that version.
+    pub(crate) fn migrate_format(&mut self, database: &Arc<Database>) -> Result<()> {
+        if self.identity.disk_version == DIRECTORY_VERSION {
+            return Ok(());
+        }
+        let store = StoreId { shard: ServerId(self.identity.server), generation: 0 };
+        let position = ServerState::read_from_store(&database.get_store(store))?.position;
+        LogStart::create_file(&DirectoryStorage::new(&self.log_directory), position)?;
+        self.identity.disk_version = DIRECTORY_VERSION;
+        let contents = toml::to_string(&self.identity)?;
+        Ok(replace_file(&self.directory, IDENTITY_FILE_NAME, contents.as_bytes())?)
     }
 }

@@ -1,12 +1,12 @@
-//! The thread that runs the state machine.
+//! The thread that runs the host.
 //!
-//! One iteration reads all ready sockets, feeds the state machine, submits one log batch and
-//! writes one packet per destination, so its cost is shared by all operations in flight.
+//! One iteration reads all ready sockets, runs the shards, submits one log batch and writes one
+//! packet per destination, so its cost is shared by all operations in flight.
 
 mod connection;
 mod connections;
 mod delay_queue;
-mod pacing;
+mod shards;
 mod socket;
 mod writers;
 
@@ -14,53 +14,45 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use tokio::sync::oneshot;
-use varve_core::{Server, StoreRequest};
+use anyhow::Result;
+use varve_host::{Host, Job, JobResult, Pacer};
 use varve_net::Faults;
-use varve_proto::MonotonicTime;
+use varve_proto::{MonotonicTime, ServerStatus};
 
 use self::connections::Connections;
-use self::pacing::Pacer;
+use self::shards::ShardRunners;
 pub(crate) use self::socket::TlsSocket;
-pub(crate) use self::writers::{SocketWrite, Writers};
-use crate::directory::BLOCK_BYTES;
-use crate::inbox::{Event, Inbox, Report};
+pub(crate) use self::writers::SocketWrite;
+use self::writers::Writers;
+use crate::inbox::{Event, Inbox};
 use crate::log_thread::{LogCommand, LogThread};
 use crate::metrics::Metrics;
+use crate::report::Report;
+use crate::server::ServerOptions;
 use crate::store::StoreWorkers;
-use crate::system::{read_clocks, read_monotonic_time};
+use crate::system::read_monotonic_time;
 
 /// How long a stopping server lets its transactions in flight finish.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const LOG_POLL_INTERVAL: Duration = Duration::from_micros(250);
 const MAX_EVENT_COUNT: usize = 4096;
-/// Log space that triggers a checkpoint. The state machine counts only record bytes, but a small
-/// batch occupies a whole block, and a restart reads all of it.
-const CHECKPOINT_PADDED_BYTES: usize = 64 << 20;
-
-/// Waits for a checkpoint whose contents were chosen after its request.
-struct CheckpointWaiter {
-    /// The first checkpoint that completes may have been cut before the request.
-    has_seen_checkpoint: bool,
-    reply: oneshot::Sender<()>,
-}
 
 pub(crate) struct EventLoop {
     /// Declared first, so that peers and clients see the stop before the threads are joined.
     connections: Connections,
-    server: Server,
+    host: Host,
+    shards: ShardRunners,
     poll: mio::Poll,
+    socket_events: mio::Events,
     pacer: Pacer,
     inbox: Arc<Inbox>,
+    events: Vec<Event>,
     log: LogThread,
     /// The buffer for the next batch. `None` while the log thread is writing.
     log_buffer: Option<Vec<u8>>,
-    /// Log space used since the last checkpoint started.
-    padded_log_bytes: usize,
     store: StoreWorkers,
     metrics: Arc<Metrics>,
-    checkpoint_waiters: Vec<CheckpointWaiter>,
     faults: Faults,
     /// Free and total bytes.
     disk_space: (u64, u64),
@@ -69,234 +61,238 @@ pub(crate) struct EventLoop {
 
 impl EventLoop {
     pub(crate) fn new(
-        server: Server,
+        options: &ServerOptions,
+        host: Host,
         poll: mio::Poll,
         inbox: Arc<Inbox>,
         log: LogThread,
         store: StoreWorkers,
-        writers: Writers,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
+        let writers = Writers::start(options.core_count, options.pins_event_loop, &inbox)?;
         Ok(Self {
             connections: Connections::new(poll.registry().try_clone()?, writers),
-            server,
+            host,
+            shards: ShardRunners::new(options.core_count, inbox.clone())?,
             poll,
+            socket_events: mio::Events::with_capacity(MAX_EVENT_COUNT),
             pacer: Pacer::default(),
             inbox,
+            events: Vec::new(),
             log,
             log_buffer: Some(Vec::new()),
-            padded_log_bytes: 0,
             store,
             metrics,
-            checkpoint_waiters: Vec::new(),
             faults: Faults::default(),
             disk_space: (0, 0),
             drain_deadline: None,
         })
     }
 
+    /// Returns once the shards that need no takeover have been replayed.
+    pub(crate) fn run_until_started(&mut self) -> Result<()> {
+        self.submit_disk_work();
+        while self.shards.get_count() < self.host.iterate_leaderships().count() {
+            self.run_period()?;
+        }
+        Ok(())
+    }
+
     /// Returns after [`Event::Stop`], or with the error that stops the server.
     pub(crate) fn run_until_stopped(&mut self) -> Result<()> {
-        let mut socket_events = mio::Events::with_capacity(MAX_EVENT_COUNT);
-        let mut events = Vec::new();
-        let mut is_serving = false;
-        loop {
-            self.wait_for_input(&mut socket_events)?;
-            let start_time = read_monotonic_time();
-            self.run_iteration(&mut events)?;
-            if !is_serving && self.server.is_serving() {
-                is_serving = true;
-                let in_doubt_count = self.server.get_status().counters.in_doubt_at_start_count;
-                tracing::info!(in_doubt_count, "serving");
-            }
-            let end_time = read_monotonic_time();
-            if self.drain_deadline.is_some_and(|deadline| end_time >= deadline || self.is_drained())
-            {
-                return Ok(());
-            }
-            let (busy_time, pause) = self.pacer.end_iteration(
-                end_time - start_time,
-                self.connections.take_system_call_count(),
-                self.connections.get_peer_count(),
-            );
-            self.metrics.iteration_seconds.observe(busy_time.as_secs_f64());
-            if !pause.is_zero() {
-                // Unlike `poll`, a sleep costs the senders of packets no wake-up.
-                std::thread::sleep(pause);
-            }
+        while !self.is_stop_due() {
+            self.run_period()?;
         }
+        Ok(())
+    }
+
+    fn is_stop_due(&self) -> bool {
+        self.drain_deadline.is_some_and(|deadline| {
+            read_monotonic_time() >= deadline
+                || self.log_buffer.is_some() && self.shards.is_drained()
+        })
+    }
+
+    /// Waits for input, runs one iteration, and pauses.
+    fn run_period(&mut self) -> Result<()> {
+        self.wait_for_input()?;
+        let start_time = read_monotonic_time();
+        let wait_time = self.run_iteration(start_time)?;
+        let elapsed_time = read_monotonic_time() - start_time;
+        let busy_time = elapsed_time.saturating_sub(wait_time);
+        let period = self.pacer.end_iteration(
+            busy_time,
+            self.connections.take_system_call_count(),
+            self.connections.get_peer_count(),
+        );
+        self.metrics.iteration_seconds.observe(busy_time.as_secs_f64());
+        if period > elapsed_time {
+            // Unlike `poll`, a sleep costs the senders of packets no wake-up.
+            std::thread::sleep(period - elapsed_time);
+        }
+        Ok(())
     }
 
     fn is_accepting_clients(&self) -> bool {
-        self.drain_deadline.is_none() && self.server.is_accepting_client_frames()
+        self.drain_deadline.is_none() && self.host.is_accepting_client_frames()
     }
 
-    fn is_log_batch_ready(&self) -> bool {
-        self.log_buffer.is_some() && self.server.is_log_flush_due()
-    }
-
-    fn is_drained(&self) -> bool {
-        self.log_buffer.is_some() && self.server.get_status().undecided_count == 0
-    }
-
-    fn wait_for_input(&mut self, socket_events: &mut mio::Events) -> Result<()> {
+    fn wait_for_input(&mut self) -> Result<()> {
         let socket_deadline = self.connections.get_next_deadline(self.is_accepting_clients());
-        let mut timeout =
-            socket_deadline.min(self.server.get_next_deadline()) - read_monotonic_time();
+        let deadline = socket_deadline.min(self.shards.get_next_deadline(&self.host));
+        let mut timeout = deadline - read_monotonic_time();
         if self.drain_deadline.is_some() {
             timeout = timeout.min(DRAIN_POLL_INTERVAL);
         }
-        if self.is_log_batch_ready() || !timeout.is_zero() && !self.inbox.prepare_wait() {
+        if !timeout.is_zero() && !self.inbox.prepare_wait() {
             timeout = Duration::ZERO;
         }
-        match self.poll.poll(socket_events, Some(timeout)) {
+        match self.poll.poll(&mut self.socket_events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             result => result?,
         }
-        socket_events.iter().for_each(|event| self.connections.handle_socket_event(event));
+        self.socket_events.iter().for_each(|event| self.connections.handle_socket_event(event));
         Ok(())
     }
 
-    fn run_iteration(&mut self, events: &mut Vec<Event>) -> Result<()> {
-        self.inbox.take_events(events);
+    /// Returns the time spent waiting for other threads.
+    fn run_iteration(&mut self, start_time: MonotonicTime) -> Result<Duration> {
+        self.inbox.take_events(&mut self.events);
         let is_accepting_clients = self.is_accepting_clients();
-        let now = read_clocks();
-        self.server.set_time(now);
         // These sockets can then be read in this iteration.
-        for event in events.extract_if(.., |event| matches!(event, Event::SocketsWritten(_))) {
-            self.handle_event(event, now.monotonic)?;
-        }
-        self.connections.read_sockets(&mut self.server, is_accepting_clients);
-        // Leases are timed from this reading, so it must follow the arrival of their requests.
-        let now = read_clocks();
-        self.server.set_time(now);
+        self.handle_events(|event| matches!(event, Event::SocketsWritten(_)))?;
+        self.connections.read_sockets(&mut self.host, is_accepting_clients);
+        let now = read_monotonic_time();
+        self.host.set_time(now);
+        self.shards.collect_output(&mut self.host, now);
         // Frames of a replaced connection precede the event that replaces it.
-        self.connections.deliver_peer_frames(&mut self.server, now.monotonic);
-        for event in events.drain(..) {
-            self.handle_event(event, now.monotonic)?;
-        }
+        self.connections.deliver_peer_frames(&mut self.host, now);
+        self.handle_events(|_| true)?;
         if self.drain_deadline.is_none() {
-            self.connections.deliver_client_frames(&mut self.server, now.monotonic);
+            self.connections.deliver_client_frames(&mut self.host, now);
         }
-        if self.server.get_next_deadline() <= now.monotonic {
-            self.server.handle_tick();
+        let period_end = start_time + self.pacer.get_period();
+        let mut wait_time = self.run_shards(now, period_end)?;
+        let log_deadline = start_time + self.pacer.get_log_timeout();
+        while self.log_buffer.is_none()
+            && let now = read_monotonic_time()
+            && now + LOG_POLL_INTERVAL <= log_deadline
+        {
+            std::thread::sleep(LOG_POLL_INTERVAL);
+            wait_time += read_monotonic_time() - now;
+            self.inbox.take_events(&mut self.events);
+            self.handle_events(|_| true)?;
+            wait_time += self.run_shards(now, period_end)?;
         }
-        self.submit_store_requests();
-        for result in self.store.take_cached_results()? {
-            self.server.handle_store_result(result);
-        }
-        self.check_fatal_error()?;
-        self.submit_disk_requests();
-        while self.log_buffer.is_none() && self.pacer.wait_for_log(now.monotonic) {
-            self.inbox.take_events(events);
-            let now = read_clocks();
-            self.server.set_time(now);
-            events.drain(..).try_for_each(|event| self.handle_event(event, now.monotonic))?;
-            self.check_fatal_error()?;
-        }
-        self.connections.write_sockets(&mut self.server, now.monotonic);
-        self.submit_disk_requests();
-        Ok(())
+        self.connections.write_sockets(&mut self.host, now);
+        Ok(wait_time)
     }
 
-    fn check_fatal_error(&self) -> Result<()> {
-        self.server.get_fatal_error().map_or(Ok(()), |error| bail!("{error}"))
+    /// Waits for the shards' threads until `deadline`, so that their output joins this iteration's
+    /// packets. Returns the time spent waiting.
+    fn run_shards(&mut self, now: MonotonicTime, deadline: MonotonicTime) -> Result<Duration> {
+        self.shards.start_iterations(&mut self.host, now);
+        let wait_time = self.shards.collect_output(&mut self.host, deadline);
+        if let Some(error) = self.host.get_fatal_error() {
+            return Err(error.clone().into());
+        }
+        while let Some(notice) = self.host.pop_notice() {
+            tracing::info!("{notice}");
+        }
+        self.connections.close_rejected(&mut self.host);
+        self.submit_disk_work();
+        Ok(wait_time)
     }
 
-    fn submit_disk_requests(&mut self) {
-        if self.server.is_log_flush_due()
+    fn submit_disk_work(&mut self) {
+        if self.host.has_log_batch()
             && let Some(mut batch) = self.log_buffer.take()
         {
-            batch.clear();
-            self.server.take_log_batch(&mut batch);
-            self.padded_log_bytes += batch.len().next_multiple_of(BLOCK_BYTES as usize);
-            self.log.send_command(LogCommand::Append(batch));
-            if self.padded_log_bytes >= CHECKPOINT_PADDED_BYTES {
-                self.padded_log_bytes = 0;
-                self.server.request_checkpoint();
-            }
+            let trim_position = self.host.take_log_batch(&mut batch);
+            self.log.send_command(LogCommand::Append { batch, trim_position });
         }
-        self.submit_store_requests();
+        while let Some(job) = self.host.pop_job() {
+            if let Job::StopShard(leadership) = job {
+                self.store.release_memory(Box::new(self.shards.remove_shard(leadership)));
+            }
+            self.store.submit_job(job);
+        }
         self.store.flush_reads();
     }
 
-    fn submit_store_requests(&mut self) {
-        while let Some(request) = self.server.pop_store_request() {
-            if matches!(request, StoreRequest::Checkpoint(_)) {
-                self.padded_log_bytes = 0;
-            }
-            self.store.submit_request(request);
-        }
+    /// Handles and removes the taken events for which `is_selected` holds.
+    fn handle_events(&mut self, is_selected: impl FnMut(&mut Event) -> bool) -> Result<()> {
+        let mut events = std::mem::take(&mut self.events);
+        events.extract_if(.., is_selected).try_for_each(|event| self.handle_event(event))?;
+        self.events = events;
+        Ok(())
     }
 
-    fn handle_event(&mut self, event: Event, now: MonotonicTime) -> Result<()> {
+    fn handle_event(&mut self, event: Event) -> Result<()> {
         match event {
             Event::LogDurable { position, buffer } => {
                 self.log_buffer = Some(buffer);
-                self.server.handle_log_durable(position);
+                self.host.handle_log_durable(position);
             }
-            Event::StoreResults(results) => {
-                results.into_iter().for_each(|result| self.server.handle_store_result(result));
+            Event::JobResults(results) => {
+                results.into_iter().for_each(|result| self.host.handle_job_result(result));
             }
-            Event::CheckpointWritten { position, result } => {
-                self.log.send_command(LogCommand::Release(position));
-                self.server.handle_store_result(result);
-                self.advance_checkpoint_waiters();
+            Event::ShardStarted { led, shard, task } => {
+                self.host.handle_job_result(JobResult::ShardStarted(led.leadership));
+                self.shards.add_shard(led, shard, task)?;
             }
+            Event::ShardReturned => {}
             Event::SocketsWritten(writes) => {
                 for write in writes {
-                    self.connections.finish_write(&mut self.server, write);
+                    self.connections.finish_write(&mut self.host, write);
                 }
             }
-            Event::ClientConnected(socket) => self.connections.add_client(&mut self.server, socket),
+            Event::ClientConnected(socket) => self.connections.add_client(&mut self.host, socket),
             Event::PeerConnected { peer, socket, lifetime } => {
-                self.connections.add_peer(&mut self.server, peer, socket, lifetime);
+                self.connections.add_peer(&mut self.host, peer, socket, lifetime);
             }
             Event::DiskSpace { free_bytes, total_bytes } => {
                 self.disk_space = (free_bytes, total_bytes);
-                self.report_disk_space();
+                self.update_conditions();
             }
-            Event::ServerCount(server_count) => self.server.raise_server_count(server_count),
-            Event::SetClosed(is_closed) => self.server.set_closed(is_closed),
-            Event::GetReport(reply) => drop(reply.send(Report {
-                status: self.server.get_status(),
-                is_serving: self.server.is_serving(),
-                client_connection_count: self.connections.get_client_count(),
-                latencies: self.server.get_latency_histograms(),
-            })),
+            Event::ServerCount(server_count) => self.host.raise_host_count(server_count),
+            Event::SetClosed(is_closed) => {
+                self.host.update_conditions(|conditions| conditions.is_closed = is_closed);
+            }
+            Event::GetReport(reply) => {
+                let _ = reply.send((self.shards.list_shards(), self.create_report()));
+            }
             Event::SetFaults(faults, reply) => {
                 self.faults = faults;
                 self.log.send_command(LogCommand::SetFaults(faults));
-                self.connections.set_faults(&mut self.server, faults);
-                self.report_disk_space();
+                self.connections.set_faults(&mut self.host, faults);
+                self.update_conditions();
                 let _ = reply.send(());
             }
-            Event::WriteCheckpoint(reply) => {
-                self.checkpoint_waiters
-                    .push(CheckpointWaiter { has_seen_checkpoint: false, reply });
-                self.server.request_checkpoint();
-            }
-            Event::Call(call) => call(&mut self.server),
+            Event::Call(leadership, call) => self.host.call_server(leadership, call),
             Event::Failed(error) => return Err(error),
-            Event::Stop => drop(self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT)),
+            Event::Stop => {
+                self.drain_deadline.get_or_insert(read_monotonic_time() + DRAIN_TIMEOUT);
+            }
         }
         Ok(())
     }
 
-    fn report_disk_space(&mut self) {
-        let (free_bytes, total_bytes) = self.disk_space;
-        self.server.set_disk_space(self.faults.free_bytes.unwrap_or(free_bytes), total_bytes);
+    fn create_report(&self) -> Report {
+        let mut report = self.shards.get_stopped_totals().clone();
+        let status = self.host.get_status();
+        report.status = ServerStatus { counters: report.status.counters, ..status };
+        report.is_serving = self.host.is_serving();
+        report.client_connection_count = self.connections.get_client_count();
+        report
     }
 
-    fn advance_checkpoint_waiters(&mut self) {
-        let waiters = &mut self.checkpoint_waiters;
-        for waiter in waiters
-            .extract_if(.., |waiter| std::mem::replace(&mut waiter.has_seen_checkpoint, true))
-        {
-            let _ = waiter.reply.send(());
-        }
-        if !waiters.is_empty() {
-            self.server.request_checkpoint();
-        }
+    fn update_conditions(&mut self) {
+        let (free_bytes, total_bytes) = self.disk_space;
+        self.host.update_conditions(|conditions| {
+            conditions.disk_space =
+                Some((self.faults.free_bytes.unwrap_or(free_bytes), total_bytes));
+            conditions.is_withholding_outcomes = self.faults.is_withholding_outcomes;
+        });
     }
 }

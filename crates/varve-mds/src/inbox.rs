@@ -1,14 +1,17 @@
 //! The event loop's input from other threads.
 
 use std::io;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use varve_core::{LatencyHistogram, StoreResult};
+use varve_host::{JobResult, Leadership, ServerCall, Shard};
 use varve_net::Faults;
-use varve_proto::{LogPosition, ServerId, ServerStatus};
+use varve_proto::{HostId, LogPosition};
 
 use crate::event_loop::{SocketWrite, TlsSocket};
+use crate::report::Report;
+use crate::store::Store;
 
 pub(crate) enum Event {
     /// `buffer` is the written batch, returned for reuse.
@@ -16,16 +19,20 @@ pub(crate) enum Event {
         position: LogPosition,
         buffer: Vec<u8>,
     },
-    StoreResults(Vec<StoreResult>),
-    CheckpointWritten {
-        position: LogPosition,
-        result: StoreResult,
+    JobResults(Vec<JobResult>),
+    /// `task` is dropped when the shard stops.
+    ShardStarted {
+        led: LedShard,
+        shard: Box<Shard>,
+        task: Option<Box<dyn Send>>,
     },
+    /// A shard's thread has finished an iteration.
+    ShardReturned,
     SocketsWritten(Vec<SocketWrite>),
     ClientConnected(Box<TlsSocket>),
     /// The event loop drops `lifetime` when the connection ends.
     PeerConnected {
-        peer: ServerId,
+        peer: HostId,
         socket: Box<TlsSocket>,
         lifetime: oneshot::Sender<()>,
     },
@@ -36,23 +43,25 @@ pub(crate) enum Event {
     /// The count of metadata servers whose addresses are known.
     ServerCount(usize),
     SetClosed(bool),
-    GetReport(oneshot::Sender<Report>),
+    /// The reply holds the running shards, and a report to which they are yet to be added.
+    GetReport(oneshot::Sender<(Vec<LedShard>, Report)>),
     SetFaults(Faults, oneshot::Sender<()>),
-    /// Answered once the store holds every change that preceded this event.
-    WriteCheckpoint(oneshot::Sender<()>),
-    /// Runs on the event loop, so it must be short.
-    Call(Box<dyn FnOnce(&mut varve_core::Server) + Send>),
+    Call(Leadership, ServerCall),
     Failed(anyhow::Error),
     Stop,
 }
 
-/// The event loop's state, for administrators and metrics.
-#[derive(Debug)]
-pub(crate) struct Report {
-    pub status: ServerStatus,
-    pub is_serving: bool,
-    pub client_connection_count: usize,
-    pub latencies: Vec<LatencyHistogram>,
+/// A shard that runs on this server.
+#[derive(Clone)]
+pub(crate) struct LedShard {
+    pub leadership: Leadership,
+    pub store: Arc<Store>,
+}
+
+impl From<JobResult> for Event {
+    fn from(result: JobResult) -> Self {
+        Self::JobResults(vec![result])
+    }
 }
 
 #[derive(Default)]

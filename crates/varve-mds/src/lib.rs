@@ -21,6 +21,7 @@ mod log_thread;
 mod metrics;
 mod reclaim;
 mod recovery;
+mod report;
 mod server;
 mod store;
 mod system;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use flume::{Receiver, RecvTimeoutError, Sender, unbounded};
-use varve_log::{DirectoryStorage, LogError, LogWriter, Segment, SegmentPlan};
+use varve_log::{DirectoryStorage, LogError, LogStart, LogWriter, Segment, SegmentPlan};
 use varve_net::Faults;
 use varve_proto::LogPosition;
 
@@ -21,8 +21,11 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 type PreparedSegment = Result<Segment<DirectoryStorage>, LogError>;
 
 pub(crate) enum LogCommand {
-    Append(Vec<u8>),
-    Release(LogPosition),
+    /// Once `batch` is durable, the log is trimmed below `trim_position`.
+    Append {
+        batch: Vec<u8>,
+        trim_position: LogPosition,
+    },
     SetFaults(Faults),
 }
 
@@ -35,6 +38,7 @@ pub(crate) struct LogThread {
 impl LogThread {
     pub(crate) fn start(
         log: LogWriter<DirectoryStorage>,
+        start: LogStart<DirectoryStorage>,
         inbox: Arc<Inbox>,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
@@ -53,6 +57,8 @@ impl LogThread {
         })?;
         let mut appender = Appender {
             log,
+            trim_position: start.get_position(),
+            start,
             commands: command_receiver,
             plans,
             segments,
@@ -78,6 +84,8 @@ impl LogThread {
 
 struct Appender {
     log: LogWriter<DirectoryStorage>,
+    start: LogStart<DirectoryStorage>,
+    trim_position: LogPosition,
     commands: Receiver<LogCommand>,
     plans: Sender<SegmentPlan<DirectoryStorage>>,
     segments: Receiver<PreparedSegment>,
@@ -98,8 +106,10 @@ impl Appender {
                 false => self.commands.recv().map_err(RecvTimeoutError::from),
             };
             match command {
-                Ok(LogCommand::Append(batch)) => pending_batch = Some(batch),
-                Ok(LogCommand::Release(position)) => self.log.release_segments(position),
+                Ok(LogCommand::Append { batch, trim_position }) => {
+                    pending_batch = Some(batch);
+                    self.trim_position = trim_position;
+                }
                 Ok(LogCommand::SetFaults(faults)) => self.faults = faults,
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
@@ -135,6 +145,7 @@ impl Appender {
         self.inbox.push_event(Event::LogDurable { position, buffer: batch });
         self.metrics.log_sync_seconds.observe(start_time.elapsed().as_secs_f64());
         self.metrics.log_batch_bytes.observe(batch_bytes as f64);
+        self.start.trim_prefix(&mut self.log, self.trim_position)?;
         Ok(None)
     }
 

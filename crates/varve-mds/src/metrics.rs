@@ -1,6 +1,7 @@
 //! Prometheus metrics. The runtime records them once per batch; the rest is read at each scrape.
 
 use std::fmt;
+use std::sync::Arc;
 
 use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
@@ -13,8 +14,8 @@ use prometheus_client::registry::Registry;
 use varve_core::LatencyHistogram;
 use varve_proto::{ServerCounters, ServerId};
 
-use crate::inbox::Report;
-use crate::store::Store;
+use crate::report::Report;
+use crate::store::{Database, Store};
 
 pub(crate) struct Metrics {
     server: ServerId,
@@ -43,12 +44,12 @@ impl Metrics {
     pub(crate) fn encode_text(
         &self,
         report: Report,
-        store: Option<&Store>,
+        database: Option<&Arc<Database>>,
     ) -> Result<String, fmt::Error> {
         let labels = [("server".into(), self.server.to_string().into())];
         let mut registry = Registry::with_prefix_and_labels("varve_mds", labels.into_iter());
         self.register_runtime(&mut registry);
-        register_gauges(&mut registry, &report, store);
+        register_gauges(&mut registry, &report, database);
         register_counters(&mut registry, &report.status.counters);
         let help = "Time from the arrival of a request until its reply may be sent";
         registry.register("operation_seconds", help, OperationLatencies(report.latencies));
@@ -98,8 +99,9 @@ impl EncodeMetric for OperationLatencies {
     }
 }
 
-fn register_gauges(registry: &mut Registry, report: &Report, store: Option<&Store>) {
+fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&Arc<Database>>) {
     let status = &report.status;
+    let sum_stores = |measure_store| database.map_or(0, |it| it.sum_stores(measure_store));
     for (name, help, value) in [
         ("serving", "1 once the server answers requests", u64::from(report.is_serving)),
         ("uptime_seconds", "Time since the server started", status.uptime_milliseconds / 1000),
@@ -113,16 +115,16 @@ fn register_gauges(registry: &mut Registry, report: &Report, store: Option<&Stor
         ("locked_keys", "Keys that transactions have locked", status.locked_key_count),
         ("sessions", "Client sessions", status.session_count),
         ("client_connections", "Open client connections", report.client_connection_count as u64),
-        ("store_bytes", "Size of the store's files", store.map_or(0, Store::get_file_bytes)),
+        ("store_bytes", "Size of the store's files", sum_stores(Store::get_file_bytes)),
         (
             "store_cache_bytes",
             "Memory of the store's cache",
-            store.map_or(0, Store::get_cache_bytes),
+            database.map_or(0, |database| database.get_cache_bytes()),
         ),
         (
             "store_unmerged_files",
             "Checkpoint files that await compaction",
-            store.map_or(0, Store::get_unmerged_file_count),
+            sum_stores(Store::get_unmerged_file_count),
         ),
     ] {
         registry.register(name, help, ConstGauge::new(value));

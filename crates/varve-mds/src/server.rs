@@ -6,19 +6,20 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
 use varve_core::Settings;
+use varve_host::{Host, HostConfig, HostSettings};
 use varve_net::{ClusterConfig, CpuClaim, avoid_claimable_cpus};
-use varve_proto::ServerId;
+use varve_proto::{HostId, ServerId};
 
 use crate::control::ControlThreads;
 use crate::directory::{ServerDirectory, get_server_address};
-use crate::event_loop::{EventLoop, Writers};
+use crate::event_loop::EventLoop;
 use crate::inbox::{Event, Inbox};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::reclaim::ReclaimThread;
-use crate::recovery::recover_state;
-use crate::store::{Store, StoreWorkers, start_compaction_threads};
-use crate::system::spawn_thread;
+use crate::recovery::open_log;
+use crate::store::{Database, ShardHook, StoreWorkers, Worker, start_compaction_threads};
+use crate::system::{read_monotonic_time, spawn_thread};
 
 pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
 
@@ -30,6 +31,7 @@ pub struct ServerOptions {
     /// A directory that [`format_server`](crate::format_server) has formatted.
     pub directory: PathBuf,
     pub settings: Settings,
+    pub host_settings: HostSettings,
     /// Bound on RocksDB's cache of blocks, indexes and Bloom filters.
     pub store_cache_bytes: usize,
     /// The cores that this server may use. With 4 or more, other threads send its replies.
@@ -53,6 +55,7 @@ impl ServerOptions {
             server,
             directory: directory.into(),
             settings: Settings { hold_term, checkpoint_interval, ..defaults },
+            host_settings: HostSettings::default(),
             store_cache_bytes: (DEFAULT_STORE_CACHE_MIB as usize) << 20,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             pins_event_loop: false,
@@ -112,7 +115,7 @@ fn join_thread(thread: JoinHandle<Result<()>>) -> Result<()> {
 /// The body of the event loop's thread. The directory's lock is released last.
 fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> Result<()> {
     get_server_address(&options.config, options.server)?;
-    let directory = ServerDirectory::open(&options.config, options.server, &options.directory)?;
+    let mut directory = ServerDirectory::open(&options.config, options.server, &options.directory)?;
     let poll = mio::Poll::new()?;
     let inbox = Arc::new(Inbox::new(&poll)?);
     let metrics = Arc::new(Metrics::new(options.server));
@@ -121,23 +124,48 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let prepare_background_thread =
         if options.pins_event_loop { avoid_claimable_cpus } else { || () };
     start_compaction_threads(prepare_background_thread)?;
-    let store = Arc::new(Store::open(&directory.store_directory, options.store_cache_bytes)?);
-    control.set_store(&store);
-    let (mut server, log) = recover_state(options, &directory, &store)?;
-    server.set_absent_peers(control.list_absent_peers(options.settings.start_timeout));
-    let log = LogThread::start(log, inbox.clone(), metrics.clone())?;
-    let _reclaim = ReclaimThread::start(&options.config, store.clone())?;
-    let store =
-        StoreWorkers::start(store, inbox.clone(), metrics.clone(), prepare_background_thread)?;
-    let writers = Writers::start(options.core_count, options.pins_event_loop, &inbox)?;
-    let mut event_loop = EventLoop::new(server, poll, inbox.clone(), log, store, writers, metrics)?;
-    on_started(inbox.clone());
+    let host = HostId(options.server.0);
+    let database = Database::open(&directory.store_directory, host, options.store_cache_bytes)?;
+    directory
+        .migrate_format(&database)
+        .context("cannot convert the directory of disk version 1")?;
+    control.set_database(&database);
+    let describe_failure = || format!("cannot replay the update log {:?}", directory.log_directory);
+    let (restored, log, log_start) =
+        open_log(host, &directory.log_directory, &database).with_context(describe_failure)?;
+    let config = HostConfig {
+        host,
+        host_count: options.config.metadata_servers.len(),
+        settings: options.host_settings.clone(),
+        shard_settings: Settings {
+            root_squash: options.config.root_squash,
+            ..options.settings.clone()
+        },
+    };
+    let host = Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
+    let log = LogThread::start(log, log_start, inbox.clone(), metrics.clone())?;
+    let prepare_shard = create_shard_hook(options, &control);
+    let worker = Worker::new(database, inbox.clone(), metrics.clone(), prepare_shard);
+    let store = StoreWorkers::start(worker, prepare_background_thread)?;
+    let mut event_loop = EventLoop::new(options, host, poll, inbox.clone(), log, store, metrics)?;
 
     // Last, because threads inherit the affinity.
     let _claim = options.pins_event_loop.then(CpuClaim::pin_current_thread);
-    let result = event_loop.run_until_stopped();
+    let result = event_loop.run_until_started().and_then(|()| {
+        on_started(inbox.clone());
+        event_loop.run_until_stopped()
+    });
     inbox.close_queue();
     // Closes the listener before the slower teardown of the store and the cache.
     drop(control);
     result
+}
+
+fn create_shard_hook(options: &ServerOptions, control: &ControlThreads) -> ShardHook {
+    let list_absent_peers = control.watch_absent_peers(options.settings.start_timeout);
+    let config = options.config.clone();
+    Box::new(move |led, shard| {
+        shard.get_server_mut().set_absent_peers(list_absent_peers());
+        Ok(Some(Box::new(ReclaimThread::start(&config, led.store.clone())?)))
+    })
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, append_encoded, decode_next};
+use crate::codec::{DecodeError, append_encoded, decode_next, encode_value};
 use crate::{HostId, ServerId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,13 @@ impl ChannelHeader {
     #[inline]
     pub fn append_encoded(&self, output: &mut Vec<u8>) {
         append_encoded(self, output);
+    }
+
+    /// Returns the frame payload with this header and `body`.
+    pub fn encode_section(&self, body: &[u8]) -> Vec<u8> {
+        let mut frame = encode_value(self);
+        frame.extend_from_slice(body);
+        frame
     }
 
     /// Returns the header and the body of `frame`.

@@ -10,7 +10,7 @@ use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use varve_client::Client;
 use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
-use varve_proto::MonotonicTime;
+use varve_proto::{ChannelHeader, MonotonicTime, SectionKind};
 
 use crate::environment::Environment;
 use crate::network::{Packet, SocketId};
@@ -106,9 +106,17 @@ impl ClientMachine {
             );
             match packet {
                 Packet::Connect => unreachable!("a server does not connect to clients"),
-                Packet::Accept => self.engine.handle_connected(connection, Waker::noop().clone()),
+                Packet::Accept => {
+                    environment.send_frame(socket, start_section(SectionKind::Open, connection));
+                    self.engine.handle_connected(connection, Waker::noop().clone());
+                }
                 Packet::Frame(frame) => {
-                    if let Err(error) = self.engine.handle_frame(connection, &frame) {
+                    let (header, body) =
+                        ChannelHeader::split_frame(&frame).expect("a valid header");
+                    assert_ne!(header.kind, SectionKind::Close, "a server closed {connection:?}");
+                    if header.kind == SectionKind::Data
+                        && let Err(error) = self.engine.handle_frame(connection, body)
+                    {
                         panic!("client {} rejected a frame of {connection:?}: {error}", self.index);
                     }
                 }
@@ -180,12 +188,17 @@ impl ClientMachine {
     fn send_frames(&mut self, environment: &mut Environment) -> bool {
         let mut has_sent = false;
         for (&socket, &connection) in &self.sockets {
-            let mut frame = Vec::new();
+            let mut frame = start_section(SectionKind::Data, connection);
             while self.engine.take_frame(connection, &mut frame) {
-                environment.send_frame(socket, std::mem::take(&mut frame));
+                let next_frame = start_section(SectionKind::Data, connection);
+                environment.send_frame(socket, std::mem::replace(&mut frame, next_frame));
                 has_sent = true;
             }
         }
         has_sent
     }
+}
+
+fn start_section(kind: SectionKind, connection: ConnectionId) -> Vec<u8> {
+    ChannelHeader { kind, shard: connection.server, channel: 0 }.encode_section(&[])
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use varve_client::ClientOptions;
 use varve_core::{CacheLimits, EngineSettings, Settings};
+use varve_host::HostSettings;
 
 use crate::random::RandomExt;
 
@@ -15,6 +16,7 @@ pub struct ClusterConfig {
     pub seed: u64,
     pub server_count: usize,
     pub settings: Settings,
+    pub host_settings: HostSettings,
     /// One for each client.
     pub client_options: Vec<ClientOptions>,
     /// The least one-way latency. The actual one is up to twice this, as for the next two.
@@ -37,6 +39,7 @@ impl ClusterConfig {
             seed,
             server_count,
             settings: Settings::default(),
+            host_settings: HostSettings::default(),
             client_options: vec![ClientOptions::default(); 2],
             network_latency: Duration::from_micros(100),
             disk_latency: Duration::from_micros(500),
@@ -80,6 +83,10 @@ impl ClusterConfig {
         }
         if !random.draw_one_in(4) {
             draw_bounds(&mut config.settings, random);
+            config.host_settings = HostSettings {
+                client_queue_bytes: random.draw_from(&[300, 16 << 20]),
+                pinned_log_bytes: random.draw_from(&[4096, 64 << 20]),
+            };
         }
         config
     }

@@ -4,8 +4,11 @@ use std::fmt::Debug;
 
 use serde::Deserialize;
 use varve_core::{LogRecord, PeerMessage};
+use varve_host::{HostMessage, LogEntry};
 use varve_proto::codec::{decode_next, decode_value};
-use varve_proto::{ChangeBody, ClientMessage, ServerMessage};
+use varve_proto::{
+    ChangeBody, ChannelHeader, ClientMessage, LogPosition, SectionKind, ServerId, ServerMessage,
+};
 
 use crate::scheduler::Machine;
 
@@ -13,6 +16,16 @@ use crate::scheduler::Machine;
 pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || {
         (!bytes.is_empty()).then(|| decode_next(&mut bytes).expect("the encoding is valid"))
+    })
+}
+
+/// Returns the encoded records in a batch of a physical log, with their shards.
+pub(crate) fn decode_log_batch(batch: &[u8]) -> impl Iterator<Item = (ServerId, &[u8])> {
+    // Only a batch of disk version 1 needs the first two arguments.
+    let entries = LogEntry::decode_batch(ServerId::default(), LogPosition::default(), batch);
+    entries.expect("the encoding is valid").into_iter().filter_map(|entry| match entry {
+        LogEntry::Records { shard, records, .. } => Some((shard, records)),
+        _ => None,
     })
 }
 
@@ -39,8 +52,23 @@ pub(crate) fn describe_records(records: &[u8]) -> Vec<String> {
     decode_all::<LogRecord>(records).map(describe_value).collect()
 }
 
-/// Leaves out heartbeats, and the contents of a record, which its coordinator's log write shows.
 pub(crate) fn describe_frame(source: Machine, destination: Machine, frame: &[u8]) -> Vec<String> {
+    if let (Machine::Server(_), Machine::Server(_)) = (source, destination) {
+        return match decode_value(frame).expect("the encoding is valid") {
+            HostMessage::ShardFrame { frame, .. } => describe_messages(source, destination, frame),
+            message => vec![describe_value(message)],
+        };
+    }
+    match ChannelHeader::split_frame(frame).expect("the encoding is valid") {
+        (ChannelHeader { kind: SectionKind::Data, .. }, body) => {
+            describe_messages(source, destination, body)
+        }
+        (header, _) => vec![describe_value(header)],
+    }
+}
+
+/// Leaves out heartbeats, and the contents of a record, which its coordinator's log write shows.
+fn describe_messages(source: Machine, destination: Machine, frame: &[u8]) -> Vec<String> {
     match (source, destination) {
         (Machine::Server(_), Machine::Server(_)) => decode_all(frame)
             .filter_map(|message| match message {

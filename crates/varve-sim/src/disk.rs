@@ -6,10 +6,13 @@ use std::ops::Bound;
 use std::rc::Rc;
 
 use varve_core::{ScanVisitor, StoreReader, WriteBatch, create_initial_writes};
-use varve_log::{LogHeader, SimulatedStorage, format_log};
-use varve_proto::{ServerId, Timestamp};
+use varve_host::StoreId;
+use varve_log::{LogHeader, LogStart, SimulatedStorage, format_log};
+use varve_proto::{LogPosition, ServerId, Timestamp};
 
 use crate::config::ClusterConfig;
+
+pub(crate) const BLOCK_BYTES: u32 = 64;
 
 /// An ordered store whose writes are atomic and durable. A clone is a snapshot.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -58,7 +61,10 @@ pub enum DiskSpace {
 #[derive(Debug)]
 pub struct Disk {
     pub log: SimulatedStorage,
+    /// The store that the format created, and its ID.
     pub store: MemoryStore,
+    pub store_id: StoreId,
+    pub other_stores: BTreeMap<StoreId, MemoryStore>,
 }
 
 impl Disk {
@@ -68,16 +74,35 @@ impl Disk {
         let header = LogHeader {
             log_id: server.0.into(),
             segment_bytes: config.segment_bytes,
-            block_bytes: 64,
+            block_bytes: BLOCK_BYTES,
         };
         format_log(&log, &header, 1).expect("an empty simulated disk can be formatted");
+        LogStart::create_file(&log, LogPosition(0)).expect("the disk has space");
         let mut store = MemoryStore::default();
         store.apply_writes(&create_initial_writes(server, config.server_count, time));
-        Self { log, store }
+        let store_id = StoreId { shard: server, generation: 0 };
+        Self { log, store, store_id, other_stores: BTreeMap::new() }
     }
 
     /// Returns an independent copy, such as a backup.
     pub fn copy_disk(&self) -> Self {
-        Self { log: self.log.copy_disk(), store: self.store.clone() }
+        Self {
+            log: self.log.copy_disk(),
+            store: self.store.clone(),
+            store_id: self.store_id,
+            other_stores: self.other_stores.clone(),
+        }
+    }
+
+    pub fn list_stores(&self) -> Vec<StoreId> {
+        self.other_stores.keys().copied().chain([self.store_id]).collect()
+    }
+
+    pub fn find_store(&self, id: StoreId) -> Option<&MemoryStore> {
+        if id == self.store_id { Some(&self.store) } else { self.other_stores.get(&id) }
+    }
+
+    pub(crate) fn find_store_mut(&mut self, id: StoreId) -> Option<&mut MemoryStore> {
+        if id == self.store_id { Some(&mut self.store) } else { self.other_stores.get_mut(&id) }
     }
 }

@@ -4,7 +4,7 @@ use varve_proto::{ServerId, ServerSet};
 
 use crate::audit::LogAudit;
 use crate::config::ClusterConfig;
-use crate::description::{describe_frame, describe_records};
+use crate::description::{decode_log_batch, describe_frame, describe_records};
 use crate::network::{Network, Packet, SocketId};
 use crate::scheduler::{Machine, Scheduler, trace};
 
@@ -40,13 +40,21 @@ impl Environment {
         self.network.send_packet(socket, Packet::Frame(frame), &mut self.scheduler);
     }
 
-    pub(crate) fn observe_log_write(&mut self, server: ServerId, records: &[u8]) {
+    pub(crate) fn observe_log_write(&mut self, server: ServerId, batch: &[u8]) {
         self.last_log_write = (self.last_log_write.0 + 1, server);
-        self.scheduler.update_digest(records);
+        self.scheduler.update_digest(batch);
         if self.scheduler.is_tracing {
-            for record in describe_records(records) {
-                trace!(self.scheduler, "server {server} writes {record}");
+            for (shard, records) in decode_log_batch(batch) {
+                for record in describe_records(records) {
+                    trace!(self.scheduler, "server {server} writes for shard {shard}: {record}");
+                }
             }
+        }
+    }
+
+    pub(crate) fn observe_durable_batch(&mut self, batch: &[u8]) {
+        for (shard, records) in decode_log_batch(batch) {
+            self.observe_durable_records(shard, records);
         }
     }
 

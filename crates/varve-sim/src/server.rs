@@ -1,12 +1,13 @@
 //! A metadata server's machine: its disk and clock, and the life cycle of its process.
 
 mod connections;
+mod jobs;
 mod process;
 
 use std::time::Duration;
 
-use varve_core::{Config, Server, ServerState};
-use varve_log::{LogError, LogWriter, Storage};
+use varve_core::Server;
+use varve_log::{LogError, LogStart, LogWriter, Storage};
 use varve_proto::ServerId;
 
 use self::process::Process;
@@ -70,7 +71,7 @@ impl ServerMachine {
     }
 
     pub(crate) fn get_server(&self) -> Option<&Server> {
-        self.process.as_ref().map(|process| &process.server)
+        self.process.as_ref()?.find_server(self.host.id)
     }
 
     pub(crate) fn get_log_bytes(&self) -> Option<u64> {
@@ -83,28 +84,24 @@ impl ServerMachine {
         }
         self.host.generation += 1;
         self.exit_cause = None;
-        let config = Config {
-            server: self.host.id,
-            server_count: environment.config.server_count,
-            settings: environment.config.settings.clone(),
-        };
-        match Process::start_process(config, &self.host, environment) {
+        match Process::start_process(&mut self.host, environment) {
             Ok(process) => {
                 self.process = Some(process);
                 self.run_process(environment, |_, _, _| Ok(()));
             }
-            Err(cause) => self.exit_process(cause, environment),
+            Err(error) => self.exit_process(ExitCause::StartFailed(error.to_string()), environment),
         }
     }
 
     pub(crate) fn interrupt_start(&mut self, environment: &mut Environment) {
         if self.process.is_none() {
-            let Disk { log, store } = &self.host.disk;
-            let state = ServerState::read_from_store(store).expect("the store has a checkpoint");
+            let log = &self.host.disk.log;
             let file_count = log.list_files().expect("listing cannot fail").len() as u64;
             // Each file is synced first, and the repair of a torn tail follows.
             log.set_operation_budget(Some(environment.scheduler.random.u64(..file_count + 4)));
-            let _ = LogWriter::open(log.clone(), state.position, |_| Ok::<_, LogError>(()));
+            let _ = LogStart::open(log.clone()).and_then(|start| {
+                LogWriter::open(log.clone(), start.get_position(), |_| Ok::<_, LogError>(()))
+            });
             self.kill_process(true, environment);
         }
     }
@@ -167,8 +164,8 @@ impl ServerMachine {
     ) -> Option<T> {
         let mut output = None;
         if self.deferred_events.is_none() {
-            self.run_process(environment, |process, _, _| {
-                output = Some(update(&mut process.server));
+            self.run_process(environment, |process, host, environment| {
+                output = process.update_server(host.id, host.read_clocks(environment), update);
                 Ok(())
             });
         }
@@ -198,7 +195,6 @@ impl ServerMachine {
         handle_input: impl FnOnce(&mut Process, &mut Host, &mut Environment) -> Result<(), ExitCause>,
     ) {
         let Some(process) = &mut self.process else { return };
-        process.server.set_time(self.host.read_clocks(environment));
         let result = handle_input(process, &mut self.host, environment)
             .and_then(|()| process.finish_iteration(&self.host, environment));
         if let Err(cause) = result {
@@ -219,6 +215,14 @@ impl Host {
     fn schedule_event(&self, delay: Duration, event: ServerEvent, environment: &mut Environment) {
         let event = Event::Server { server: self.id, generation: self.generation, event };
         environment.scheduler.schedule_after(delay, event);
+    }
+
+    /// The range is wide, so that reads and checkpoints overtake each other.
+    fn schedule_store_event(&self, event: ServerEvent, environment: &mut Environment) {
+        let scheduler = &mut environment.scheduler;
+        let latency = scheduler.random.draw_duration(self.disk_latency / 16, self.disk_latency * 2);
+        let delay = scheduler.draw_latency(latency);
+        self.schedule_event(delay, event, environment);
     }
 
     fn schedule_disk_event(&self, event: ServerEvent, environment: &mut Environment) {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustc_hash::FxHashMap;
 use varve_core::LogRecord;
+use varve_host::LogEntry;
 use varve_log::{DirectoryStorage, LogReader};
-use varve_proto::codec::decode_next;
 use varve_proto::{LogPosition, ServerId, ServerSet, TransactionId};
 use varve_txn::{EngineRecord, Outcome};
 
@@ -53,6 +53,7 @@ pub(super) struct LogAudit {
 }
 
 struct LogFollower {
+    server: ServerId,
     storage: DirectoryStorage,
     position: Option<LogPosition>,
     /// The server recycled records before they were read.
@@ -78,9 +79,9 @@ impl LogFollower {
             None => LogReader::open_oldest(&self.storage)?,
         };
         while let Some(batch) = reader.read_batch()? {
-            let mut records = batch.records;
-            while !records.is_empty() {
-                events.extend(match decode_next(&mut records)? {
+            let records = LogEntry::decode_records(self.server, batch.position, batch.records)?;
+            for (_, _, record) in records.into_iter().filter(|(shard, ..)| *shard == self.server) {
+                events.extend(match record {
                     LogRecord::Transaction(record) if !record.is_local() => {
                         Some(Event::Prepared(record.header.id, record.header.participants))
                     }
@@ -163,7 +164,7 @@ impl LogAudit {
         testbed.wait_until_settled()?;
         let create_follower = |server| {
             let storage = DirectoryStorage::new(testbed.get_log_directory(server));
-            let mut follower = LogFollower { storage, position: None, has_gap: false };
+            let mut follower = LogFollower { server, storage, position: None, has_gap: false };
             follower.read_events().map(|_| follower)
         };
         let readers =

@@ -2,17 +2,20 @@
 
 use anyhow::{Context, Result, ensure};
 use varve_net::{AdminRequest, AdminResponse, Connection};
+use varve_proto::ServerId;
 use varve_proto::codec::{decode_value, encode_value};
 
 use super::Control;
-use super::maintenance::MaintenanceState;
-use crate::inbox::{Event, Report};
+use super::maintenance::Maintenance;
+use super::shard::{POLL_INTERVAL, ShardHandle};
+use crate::inbox::Event;
+use crate::report::Report;
 
-pub(super) const STOPPING_MESSAGE: &str = "the server is stopping";
+const STOPPING_MESSAGE: &str = "the server is stopping";
 
 impl Control {
     pub(super) async fn serve_administrator(&self, mut connection: Connection) {
-        let mut maintenance = MaintenanceState::default();
+        let mut maintenance = None;
         while let Ok(Some(frame)) = connection.read_frame().await {
             let response = match decode_value(frame) {
                 Ok(request) => self.answer_request(request, &mut maintenance).await,
@@ -24,17 +27,47 @@ impl Control {
                 break;
             }
         }
-        self.end_cluster_snapshot(&mut maintenance);
+    }
+
+    /// Returns the running shards, and the report that lacks them.
+    async fn list_shards(&self) -> Result<(Vec<ShardHandle>, Report)> {
+        let reply = self.inbox.request_reply(Event::GetReport).await;
+        let (shards, report) = reply.context(STOPPING_MESSAGE)?;
+        let create_handle = |led| ShardHandle { inbox: self.inbox.clone(), led };
+        Ok((shards.into_iter().map(create_handle).collect(), report))
+    }
+
+    /// Waits for the shards that are starting. Returns `None` unless this server leads `shard`.
+    async fn find_shard(&self, shard: ServerId) -> Result<Option<ShardHandle>> {
+        loop {
+            let (shards, report) = self.list_shards().await?;
+            let handle = shards.into_iter().find(|handle| handle.led.leadership.shard == shard);
+            if handle.is_some() || report.is_serving {
+                return Ok(handle);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     pub(super) async fn get_report(&self) -> Result<Report> {
-        self.inbox.request_reply(Event::GetReport).await.context(STOPPING_MESSAGE)
+        'attempt: loop {
+            let (shards, mut report) = self.list_shards().await?;
+            for shard in shards {
+                let sum = shard.call_server(move |server| {
+                    report.add_shard(server);
+                    report
+                });
+                let Ok(sum) = sum.await else { continue 'attempt };
+                report = sum;
+            }
+            return Ok(report);
+        }
     }
 
     async fn answer_request(
         &self,
         request: AdminRequest,
-        maintenance: &mut MaintenanceState,
+        maintenance: &mut Option<Maintenance>,
     ) -> Result<AdminResponse> {
         match request {
             AdminRequest::GetStatus => {
@@ -65,11 +98,22 @@ impl Control {
                 Ok(AdminResponse::Done)
             }
             AdminRequest::Maintenance(bytes) => {
-                let response = self.answer_maintenance(decode_value(&bytes)?, maintenance).await?;
+                let maintenance = match maintenance {
+                    Some(maintenance) => maintenance,
+                    None => {
+                        let shard = self.find_shard(self.server).await?;
+                        let describe_failure =
+                            || format!("another server leads shard {}", self.server);
+                        maintenance.insert(Maintenance::new(shard.with_context(describe_failure)?))
+                    }
+                };
+                let response = maintenance.answer_request(decode_value(&bytes)?).await?;
                 Ok(AdminResponse::Maintenance(encode_value(&response).into()))
             }
             AdminRequest::WriteCheckpoint => {
-                self.inbox.request_reply(Event::WriteCheckpoint).await.context(STOPPING_MESSAGE)?;
+                for shard in self.list_shards().await?.0 {
+                    shard.write_checkpoint().await?;
+                }
                 Ok(AdminResponse::Done)
             }
         }

@@ -1,6 +1,6 @@
 //! The Prometheus endpoint.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::Result;
 use tokio::net::TcpStream;
@@ -11,7 +11,8 @@ impl Control {
     pub(super) async fn serve_metrics(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         let metrics_text = async {
             let report = self.get_report().await?;
-            Ok(self.metrics.encode_text(report, self.get_store().as_deref())?)
+            let database = self.database.get().and_then(Weak::upgrade);
+            Ok(self.metrics.encode_text(report, database.as_ref())?)
         };
         varve_net::answer_scrape(socket, metrics_text).await
     }

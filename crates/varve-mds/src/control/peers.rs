@@ -18,7 +18,7 @@ use varve_net::{
     ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity,
     set_connection_timeout,
 };
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{HostId, ServerId, ServerSet};
 
 use super::Control;
 use crate::event_loop::TlsSocket;
@@ -101,7 +101,7 @@ impl Control {
         set_connection_timeout(connection.stream.get_ref().0, PEER_TIMEOUT)?;
         let socket = TlsSocket::from_connection(connection)?;
         let (lifetime, receiver) = oneshot::channel();
-        self.inbox.push_event(Event::PeerConnected { peer, socket, lifetime });
+        self.inbox.push_event(Event::PeerConnected { peer: HostId(peer.0), socket, lifetime });
         Ok(receiver)
     }
 

@@ -1,9 +1,9 @@
-//! One established connection, and the transfer of its frames to and from the state machine.
+//! One established connection, and the transfer of its frames to and from the host.
 
 use std::io::{self, ErrorKind};
 
 use tokio::sync::oneshot;
-use varve_core::{Destination, Server};
+use varve_host::{Endpoint, Host};
 use varve_net::{Faults, append_frame_with};
 use varve_proto::MonotonicTime;
 
@@ -17,7 +17,7 @@ pub(super) struct Connection {
     /// `None` while a writer thread has it. The connection is then in no input queue, so nothing
     /// reads or closes it.
     pub(super) socket: Option<Box<TlsSocket>>,
-    pub(super) destination: Destination,
+    pub(super) endpoint: Endpoint,
     /// The kernel may hold input. Events are edge-triggered, so only a read clears this.
     pub(super) is_readable: bool,
     /// A short read does not prove that no end of stream follows.
@@ -26,6 +26,8 @@ pub(super) struct Connection {
     pub(super) is_output_blocked: bool,
     /// Frames wait for the socket to return from a writer thread.
     pub(super) has_deferred_output: bool,
+    /// Why the connection is closed once its socket has returned.
+    pub(super) deferred_error: Option<io::Error>,
     pub(super) incoming_frames: DelayQueue,
     pub(super) outgoing_frames: DelayQueue,
     _lifetime: Option<oneshot::Sender<()>>,
@@ -33,18 +35,19 @@ pub(super) struct Connection {
 
 impl Connection {
     pub(super) fn new(
-        destination: Destination,
+        endpoint: Endpoint,
         socket: Box<TlsSocket>,
         lifetime: Option<oneshot::Sender<()>>,
     ) -> Self {
         Self {
             socket: Some(socket),
-            destination,
+            endpoint,
             is_readable: true,
             is_hung_up: false,
             is_input_queued: false,
             is_output_blocked: false,
             has_deferred_output: false,
+            deferred_error: None,
             incoming_frames: DelayQueue::default(),
             outgoing_frames: DelayQueue::default(),
             _lifetime: lifetime,
@@ -56,8 +59,8 @@ impl Connection {
     }
 
     pub(super) fn apply_faults(&mut self, faults: &Faults) {
-        self.incoming_frames.set_delay(faults.incoming_delay, self.destination);
-        self.outgoing_frames.set_delay(faults.outgoing_delay, self.destination);
+        self.incoming_frames.set_delay(faults.incoming_delay, self.endpoint);
+        self.outgoing_frames.set_delay(faults.outgoing_delay, self.endpoint);
     }
 
     pub(super) fn has_frame(&self) -> bool {
@@ -65,35 +68,31 @@ impl Connection {
     }
 
     pub(super) fn is_peer(&self) -> bool {
-        matches!(self.destination, Destination::Peer(_))
+        matches!(self.endpoint, Endpoint::Peer(_))
     }
 
-    /// Hands the complete frames to the state machine, for as long as it accepts them.
-    pub(super) fn pass_frames(
-        &mut self,
-        server: &mut Server,
-        now: MonotonicTime,
-    ) -> io::Result<()> {
+    /// Hands the complete frames to the host, for as long as it accepts them.
+    pub(super) fn pass_frames(&mut self, host: &mut Host, now: MonotonicTime) -> io::Result<()> {
         let convert_error = |error| io::Error::new(ErrorKind::InvalidData, error);
         let Self { socket: Some(socket), incoming_frames, .. } = self else { return Ok(()) };
-        match self.destination {
-            Destination::Client(client) => {
-                while server.is_accepting_client_frames()
+        match self.endpoint {
+            Endpoint::Client(_) => {
+                while host.is_accepting_client_frames()
                     && let Some(frame) = socket.decoder.pop_frame()?
                 {
-                    server.handle_client_frame(client, frame).map_err(convert_error)?;
+                    host.handle_frame(self.endpoint, frame).map_err(convert_error)?;
                 }
             }
-            Destination::Peer(peer) => {
+            Endpoint::Peer(_) => {
                 while let Some(frame) = socket.decoder.pop_frame()? {
                     if incoming_frames.is_active() {
                         incoming_frames.push_frame(now, frame);
                     } else {
-                        server.handle_peer_frame(peer, frame).map_err(convert_error)?;
+                        host.handle_frame(self.endpoint, frame).map_err(convert_error)?;
                     }
                 }
                 while let Some(frame) = incoming_frames.pop_due_frame(now) {
-                    server.handle_peer_frame(peer, &frame).map_err(convert_error)?;
+                    host.handle_frame(self.endpoint, &frame).map_err(convert_error)?;
                 }
             }
         }
@@ -103,14 +102,14 @@ impl Connection {
     /// Sends the ready frames through `buffer` until the socket blocks. Returns the count of writes.
     pub(super) fn write_frames(
         &mut self,
-        server: &mut Server,
+        host: &mut Host,
         buffer: &mut Vec<u8>,
         now: MonotonicTime,
     ) -> io::Result<u32> {
         let (mut has_more_frames, mut write_count) = (true, 0);
         self.is_output_blocked = !self.get_socket().flush_output()?;
         while has_more_frames && !self.is_output_blocked {
-            has_more_frames = take_frames(server, self.destination, buffer);
+            has_more_frames = take_frames(host, self.endpoint, buffer);
             if self.outgoing_frames.is_active() && !buffer.is_empty() {
                 self.outgoing_frames.push_frame(now, buffer);
             } else if !buffer.is_empty() {
@@ -127,18 +126,14 @@ impl Connection {
     }
 }
 
-/// Replaces the contents of `frames` with one write for `destination`. Returns whether more may be
+/// Replaces the contents of `frames` with one write for `endpoint`. Returns whether more may be
 /// ready.
-pub(super) fn take_frames(
-    server: &mut Server,
-    destination: Destination,
-    frames: &mut Vec<u8>,
-) -> bool {
+pub(super) fn take_frames(host: &mut Host, endpoint: Endpoint, frames: &mut Vec<u8>) -> bool {
     let mut has_more_frames = true;
     frames.clear();
     while has_more_frames && frames.len() < WRITE_BYTES {
         append_frame_with(frames, |payload| {
-            has_more_frames = server.take_frame(destination, payload);
+            has_more_frames = host.take_frame(endpoint, payload);
         });
     }
     has_more_frames

@@ -1,7 +1,7 @@
-//! Moves frames between the established sockets and the state machine.
+//! Moves frames between the established sockets and the host.
 //!
 //! Memory per connection is bounded: no frame is taken for a blocked socket, and a client is not
-//! read while its output is blocked or while it has a frame that the state machine has not taken.
+//! read while its output is blocked or while it has a frame that the host has not taken.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -10,9 +10,9 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
-use varve_core::{Destination, Server};
+use varve_host::{Endpoint, Host};
 use varve_net::Faults;
-use varve_proto::{MonotonicTime, ServerId};
+use varve_proto::{HostId, MonotonicTime, ServerId};
 
 use super::TlsSocket;
 use super::connection::{Connection, take_frames};
@@ -28,12 +28,12 @@ pub(super) struct Connections {
     registry: Registry,
     writers: Writers,
     slots: Slab<Connection>,
-    keys: FxHashMap<Destination, usize>,
+    keys: FxHashMap<Endpoint, usize>,
     peer_count: usize,
     peer_input_queue: VecDeque<usize>,
     client_input_queue: VecDeque<usize>,
     output_queue: Vec<usize>,
-    destinations: Vec<Destination>,
+    endpoints: Vec<Endpoint>,
     /// Peer connections that have, or had, an injected delay.
     delayed_keys: Vec<usize>,
     faults: Faults,
@@ -53,7 +53,7 @@ impl Connections {
             peer_input_queue: VecDeque::new(),
             client_input_queue: VecDeque::new(),
             output_queue: Vec::new(),
-            destinations: Vec::new(),
+            endpoints: Vec::new(),
             delayed_keys: Vec::new(),
             faults: Faults::default(),
             read_buffer: vec![0; PEER_READ_BYTES],
@@ -62,80 +62,87 @@ impl Connections {
         }
     }
 
-    pub(super) fn add_client(&mut self, server: &mut Server, socket: Box<TlsSocket>) {
-        let connection = server.connect_client();
-        if socket.get_peer_role() == varve_net::Role::Server {
-            server.mark_administrator(connection);
-        }
-        self.add_connection(server, Destination::Client(connection), socket, None);
+    pub(super) fn add_client(&mut self, host: &mut Host, socket: Box<TlsSocket>) {
+        let connection = host.connect_client(socket.get_peer_role() == varve_net::Role::Server);
+        self.add_connection(host, Endpoint::Client(connection), socket, None);
     }
 
     pub(super) fn add_peer(
         &mut self,
-        server: &mut Server,
-        peer: ServerId,
+        host: &mut Host,
+        peer: HostId,
         socket: Box<TlsSocket>,
         lifetime: oneshot::Sender<()>,
     ) {
-        if !self.faults.disconnected_peers.contains(peer) {
-            self.close_peer(server, peer, "a new connection replaces it");
-            server.connect_peer(peer);
-            self.add_connection(server, Destination::Peer(peer), socket, Some(lifetime));
+        if !self.faults.disconnected_peers.contains(ServerId(peer.0)) {
+            self.close_peer(host, peer, "a new connection replaces it");
+            host.connect_peer(peer);
+            self.add_connection(host, Endpoint::Peer(peer), socket, Some(lifetime));
             self.apply_link_delays();
         }
     }
 
     fn add_connection(
         &mut self,
-        server: &mut Server,
-        destination: Destination,
+        host: &mut Host,
+        endpoint: Endpoint,
         socket: Box<TlsSocket>,
         lifetime: Option<oneshot::Sender<()>>,
     ) {
-        let key = self.slots.insert(Connection::new(destination, socket, lifetime));
-        self.keys.insert(destination, key);
-        self.peer_count += usize::from(matches!(destination, Destination::Peer(_)));
+        let key = self.slots.insert(Connection::new(endpoint, socket, lifetime));
+        self.keys.insert(endpoint, key);
+        self.peer_count += usize::from(matches!(endpoint, Endpoint::Peer(_)));
         self.queue_input(key);
         let stream = &mut self.slots[key].get_socket().stream;
         let interests = Interest::READABLE | Interest::WRITABLE;
         if let Err(error) = self.registry.register(stream, Token(key), interests) {
-            self.close_connection(server, key, &error);
+            self.close_connection(host, key, &error);
         }
     }
 
-    fn close_peer(&mut self, server: &mut Server, peer: ServerId, cause: &str) {
-        if let Some(&key) = self.keys.get(&Destination::Peer(peer)) {
-            self.close_connection(server, key, &io::Error::other(cause));
+    fn close_peer(&mut self, host: &mut Host, peer: HostId, cause: &str) {
+        if let Some(&key) = self.keys.get(&Endpoint::Peer(peer)) {
+            self.close_connection(host, key, &io::Error::other(cause));
         }
     }
 
-    fn close_connection(&mut self, server: &mut Server, key: usize, cause: &io::Error) {
-        let Connection { destination, socket, .. } = self.slots.remove(key);
-        self.keys.remove(&destination);
-        self.peer_count -= usize::from(matches!(destination, Destination::Peer(_)));
-        match destination {
-            Destination::Peer(peer) => {
+    fn close_connection(&mut self, host: &mut Host, key: usize, cause: &io::Error) {
+        let Connection { endpoint, socket, .. } = self.slots.remove(key);
+        self.keys.remove(&endpoint);
+        self.peer_count -= usize::from(matches!(endpoint, Endpoint::Peer(_)));
+        match endpoint {
+            Endpoint::Peer(peer) => {
                 tracing::warn!(%peer, %cause, "peer connection closed");
                 self.peer_input_queue.retain(|&queued| queued != key);
-                server.disconnect_peer(peer);
             }
-            Destination::Client(connection) => {
+            Endpoint::Client(_) => {
                 if cause.kind() == ErrorKind::InvalidData {
                     let address = socket.and_then(|socket| socket.stream.peer_addr().ok());
                     let address = address.map(tracing::field::display);
                     tracing::warn!(address, %cause, "client connection closed");
                 }
                 self.client_input_queue.retain(|&queued| queued != key);
-                server.disconnect_client(connection);
+            }
+        }
+        host.disconnect_endpoint(endpoint);
+    }
+
+    /// Closes the connections whose frames a shard has rejected.
+    pub(super) fn close_rejected(&mut self, host: &mut Host) {
+        while let Some((endpoint, error)) = host.pop_protocol_error() {
+            let Some(&key) = self.keys.get(&endpoint) else { continue };
+            let error = io::Error::new(ErrorKind::InvalidData, error);
+            match &mut self.slots[key] {
+                Connection { socket: None, deferred_error, .. } => *deferred_error = Some(error),
+                _ => self.close_connection(host, key, &error),
             }
         }
     }
 
-    pub(super) fn set_faults(&mut self, server: &mut Server, faults: Faults) {
+    pub(super) fn set_faults(&mut self, host: &mut Host, faults: Faults) {
         self.faults = faults;
-        server.set_withholding_outcomes(faults.is_withholding_outcomes);
         for peer in faults.disconnected_peers.iter() {
-            self.close_peer(server, peer, "injected fault");
+            self.close_peer(host, HostId(peer.0), "injected fault");
         }
         self.apply_link_delays();
     }
@@ -207,7 +214,7 @@ impl Connections {
     }
 
     /// Reads each queued socket once.
-    pub(super) fn read_sockets(&mut self, server: &mut Server, is_accepting_clients: bool) {
+    pub(super) fn read_sockets(&mut self, host: &mut Host, is_accepting_clients: bool) {
         let client_count = if is_accepting_clients { self.client_input_queue.len() } else { 0 };
         let mut failures = Vec::new();
         for &key in
@@ -228,51 +235,50 @@ impl Connections {
             }
         }
         for (key, error) in failures {
-            self.close_connection(server, key, &error);
+            self.close_connection(host, key, &error);
         }
     }
 
-    pub(super) fn deliver_peer_frames(&mut self, server: &mut Server, now: MonotonicTime) {
+    pub(super) fn deliver_peer_frames(&mut self, host: &mut Host, now: MonotonicTime) {
         for _ in 0..self.peer_input_queue.len() {
             let Some(key) = self.peer_input_queue.pop_front() else { break };
             self.slots[key].is_input_queued = false;
-            self.deliver_frames(server, key, now);
+            self.deliver_frames(host, key, now);
         }
         for index in 0..self.delayed_keys.len() {
             let key = self.delayed_keys[index];
             if self.slots.get(key).is_some_and(Connection::is_peer) {
-                self.deliver_frames(server, key, now);
+                self.deliver_frames(host, key, now);
                 self.output_queue.push(key);
             }
         }
     }
 
     /// Serves clients in turn, so that backpressure delays all of them equally.
-    pub(super) fn deliver_client_frames(&mut self, server: &mut Server, now: MonotonicTime) {
+    pub(super) fn deliver_client_frames(&mut self, host: &mut Host, now: MonotonicTime) {
         for _ in 0..self.client_input_queue.len() {
-            let is_accepting = server.is_accepting_client_frames();
+            let is_accepting = host.is_accepting_client_frames();
             let Some(key) = self.client_input_queue.pop_front_if(|_| is_accepting) else { break };
             self.slots[key].is_input_queued = false;
-            self.deliver_frames(server, key, now);
+            self.deliver_frames(host, key, now);
         }
     }
 
-    fn deliver_frames(&mut self, server: &mut Server, key: usize, now: MonotonicTime) {
-        match self.slots[key].pass_frames(server, now) {
+    fn deliver_frames(&mut self, host: &mut Host, key: usize, now: MonotonicTime) {
+        match self.slots[key].pass_frames(host, now) {
             Ok(()) => self.queue_input(key),
-            Err(error) => self.close_connection(server, key, &error),
+            Err(error) => self.close_connection(host, key, &error),
         }
     }
 
-    /// Sends all frames that the state machine has ready, peers first.
-    pub(super) fn write_sockets(&mut self, server: &mut Server, now: MonotonicTime) {
+    /// Sends all frames that the host has ready, peers first.
+    pub(super) fn write_sockets(&mut self, host: &mut Host, now: MonotonicTime) {
         loop {
-            server.take_ready_destinations(&mut self.destinations);
-            self.destinations
-                .sort_by_key(|destination| matches!(destination, Destination::Client(_)));
+            host.take_ready_endpoints(&mut self.endpoints);
+            self.endpoints.sort_by_key(|endpoint| matches!(endpoint, Endpoint::Client(_)));
             let peer_count =
-                self.destinations.partition_point(|ready| matches!(ready, Destination::Peer(_)));
-            let ready_keys = self.destinations.drain(..).filter_map(|ready| self.keys.get(&ready));
+                self.endpoints.partition_point(|ready| matches!(ready, Endpoint::Peer(_)));
+            let ready_keys = self.endpoints.drain(..).filter_map(|ready| self.keys.get(&ready));
             // A blocked socket is queued when it becomes writable.
             self.output_queue.extend(ready_keys.filter(|&&key| !self.slots[key].is_output_blocked));
             if self.output_queue.is_empty() {
@@ -282,10 +288,10 @@ impl Connections {
             let batch_size = self.writers.choose_batch_size(client_count);
             for index in 0..self.output_queue.len() {
                 let key = self.output_queue[index];
-                match self.write_socket(server, key, batch_size, now) {
+                match self.write_socket(host, key, batch_size, now) {
                     Ok(()) => self.queue_input(key),
-                    // Closing a connection can make other destinations ready.
-                    Err(error) => self.close_connection(server, key, &error),
+                    // Closing a connection can make other endpoints ready.
+                    Err(error) => self.close_connection(host, key, &error),
                 }
             }
             self.output_queue.clear();
@@ -294,13 +300,13 @@ impl Connections {
     }
 
     /// Takes a client's socket back from a writer thread.
-    pub(super) fn finish_write(&mut self, server: &mut Server, write: SocketWrite) {
+    pub(super) fn finish_write(&mut self, host: &mut Host, write: SocketWrite) {
         let SocketWrite { key, socket, result, .. } = write;
         let connection = &mut self.slots[key];
         connection.socket = Some(socket);
-        match result {
+        match connection.deferred_error.take().map_or(result, Err) {
             Ok(is_flushed) => connection.is_output_blocked = !is_flushed,
-            Err(error) => return self.close_connection(server, key, &error),
+            Err(error) => return self.close_connection(host, key, &error),
         }
         // A blocked socket may have become writable before it was returned.
         if std::mem::take(&mut connection.has_deferred_output) || connection.is_output_blocked {
@@ -314,7 +320,7 @@ impl Connections {
     /// With a `batch_size`, a writer thread takes the write if the connection has no other work.
     fn write_socket(
         &mut self,
-        server: &mut Server,
+        host: &mut Host,
         key: usize,
         batch_size: Option<usize>,
         now: MonotonicTime,
@@ -326,13 +332,13 @@ impl Connections {
         } else if let Some(batch_size) = batch_size
             && !(connection.is_peer() || connection.is_input_queued || connection.is_output_blocked)
         {
-            connection.has_deferred_output = take_frames(server, connection.destination, frames);
+            connection.has_deferred_output = take_frames(host, connection.endpoint, frames);
             if let Some(socket) = connection.socket.take_if(|_| !frames.is_empty()) {
                 self.system_call_count += 1;
                 self.writers.add_write((key, socket), frames, batch_size);
             }
         } else {
-            self.system_call_count += connection.write_frames(server, frames, now)?;
+            self.system_call_count += connection.write_frames(host, frames, now)?;
         }
         Ok(())
     }

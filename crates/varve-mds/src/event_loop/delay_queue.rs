@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use varve_core::Destination;
+use varve_host::Endpoint;
 use varve_net::LinkDelay;
-use varve_proto::MonotonicTime;
+use varve_proto::{MonotonicTime, ServerId};
 
 #[derive(Default)]
 pub(super) struct DelayQueue {
@@ -15,9 +15,9 @@ pub(super) struct DelayQueue {
 }
 
 impl DelayQueue {
-    pub(super) fn set_delay(&mut self, link: LinkDelay, destination: Destination) {
+    pub(super) fn set_delay(&mut self, link: LinkDelay, endpoint: Endpoint) {
         let is_affected =
-            matches!(destination, Destination::Peer(peer) if link.peers.contains(peer));
+            matches!(endpoint, Endpoint::Peer(peer) if link.peers.contains(ServerId(peer.0)));
         self.delay = if is_affected { link.delay } else { Duration::ZERO };
     }
 

@@ -2,20 +2,20 @@
 
 use rocksdb::properties::BLOCK_CACHE_USAGE;
 
-use super::Store;
+use super::Database;
 
-impl Store {
+impl Database {
     /// Returns the bytes of the blocks, indexes and filters in the block cache.
     pub(crate) fn get_cache_bytes(&self) -> u64 {
-        self.database.property_int_value(BLOCK_CACHE_USAGE).ok().flatten().unwrap_or(0)
+        self.rocksdb.property_int_value(BLOCK_CACHE_USAGE).ok().flatten().unwrap_or(0)
     }
 
     /// If a point read spans the end of a compaction, RocksDB keeps that compaction's input files,
     /// and their cached blocks, until the next one. Enabling deletions is its only way to search
     /// for them earlier.
     pub(super) fn delete_obsolete_files(&self) -> Result<(), rocksdb::Error> {
-        self.database.disable_file_deletions()?;
-        self.database.enable_file_deletions()
+        self.rocksdb.disable_file_deletions()?;
+        self.rocksdb.enable_file_deletions()
     }
 }
 
@@ -24,7 +24,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::time::{Duration, Instant};
 
-    use super::*;
+    use crate::store::{Store, tests};
 
     const KEY_COUNT: u32 = 10_000;
     const VALUE: [u8; 200] = [1; 200];
@@ -32,9 +32,9 @@ mod tests {
     const RESIDUAL_CACHE_BYTES: u64 = 200_000;
 
     fn open_store(directory: &std::path::Path) -> (Store, Vec<[u8; 4]>) {
-        drop(Store::create(directory).unwrap());
+        drop(tests::create_store(directory));
         let keys = (0..KEY_COUNT).map(u32::to_be_bytes).collect();
-        (Store::open(directory, 64 << 20).unwrap(), keys)
+        (tests::open_store(directory, 64 << 20).unwrap(), keys)
     }
 
     fn write_keys(store: &Store, keys: &[[u8; 4]]) {
@@ -46,13 +46,13 @@ mod tests {
     }
 
     fn compact_store(store: &Store) {
-        store.database.compact_range(None::<&[u8]>, None::<&[u8]>);
+        store.database.rocksdb.compact_range(None::<&[u8]>, None::<&[u8]>);
     }
 
     /// RocksDB erases blocks on its own threads.
     fn wait_until_uncached(store: &Store) {
         let deadline = Instant::now() + Duration::from_secs(30);
-        while let byte_count @ RESIDUAL_CACHE_BYTES.. = store.get_cache_bytes() {
+        while let byte_count @ RESIDUAL_CACHE_BYTES.. = store.database.get_cache_bytes() {
             assert!(Instant::now() < deadline, "the cache still holds {byte_count} bytes");
             std::thread::sleep(Duration::from_millis(10));
         }
@@ -64,7 +64,7 @@ mod tests {
         let (store, keys) = open_store(directory.path());
         write_keys(&store, &keys);
         read_keys(&store, &keys[keys.len() / 2..]);
-        assert!(store.get_cache_bytes() > RESIDUAL_CACHE_BYTES);
+        assert!(store.database.get_cache_bytes() > RESIDUAL_CACHE_BYTES);
         write_keys(&store, &keys);
         compact_store(&store);
         wait_until_uncached(&store);
@@ -79,7 +79,7 @@ mod tests {
         for _ in 0..5 {
             write_keys(&store, &keys);
             read_keys(&store, &keys);
-            assert!(store.get_cache_bytes() > RESIDUAL_CACHE_BYTES);
+            assert!(store.database.get_cache_bytes() > RESIDUAL_CACHE_BYTES);
             write_keys(&store, &keys);
             let is_compacted = AtomicBool::new(false);
             std::thread::scope(|scope| {
@@ -94,7 +94,7 @@ mod tests {
                 compact_store(&store);
                 is_compacted.store(true, Relaxed);
             });
-            store.delete_obsolete_files().unwrap();
+            store.database.delete_obsolete_files().unwrap();
             wait_until_uncached(&store);
         }
     }

@@ -1,233 +1,177 @@
-//! The threads that execute the state machine's store requests.
+//! Distributes the host's jobs to pools of threads.
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result};
-use flume::{Receiver, RecvTimeoutError, Sender, unbounded};
+use flume::{Sender, unbounded};
 use rustc_hash::FxHashMap;
-use varve_core::{Checkpoint, KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
+use varve_core::{KeyRead, SnapshotId, StoreRequest, StoreResult};
+use varve_host::{Job, Leadership, StoreId};
 
-use super::{Snapshot, Store};
-use crate::inbox::{Event, Inbox};
-use crate::metrics::Metrics;
+use super::{Snapshot, Store, Worker};
 use crate::system::{ThreadGroup, request_short_time_slice};
 
 /// Enough to keep a flash disk's queue filled when reads miss the page cache.
 const READ_THREAD_COUNT: usize = 8;
 const PAGE_THREAD_COUNT: usize = 4;
+const CHECKPOINT_THREAD_COUNT: usize = 3;
+/// A dead server's shards are spread over the others, so few start on one server at once.
+const START_THREAD_COUNT: usize = 4;
 /// Keys per hand-over. A reader fetches their blocks one after another.
 const READ_BATCH_SIZE: usize = 64;
-/// Up to this many reads of one iteration try the store's cache on the event loop. More of them
+/// Up to this many reads of one iteration try the store's cache on the shard's thread. More of them
 /// share the cost of a hand-over, and would delay other requests.
 const MAX_INLINE_READ_COUNT: usize = 24;
-/// Each unmerged file costs every read a filter probe. Above this count a checkpoint waits, and
-/// the state machine in turn slows its clients.
-const MAX_UNMERGED_FILE_COUNT: u64 = 24;
-/// Bounds that wait, so that a compaction error surfaces as the checkpoint's error.
-const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
-type PageJob = (PageRead, Arc<Snapshot>);
+type Task = Box<dyn FnOnce(&Worker) + Send>;
 
-/// Dropping it ends the threads.
-pub(crate) struct StoreWorkers {
-    store: Arc<Store>,
-    snapshots: FxHashMap<SnapshotId, Arc<Snapshot>>,
-    pending_reads: Vec<KeyRead>,
-    reads: Sender<Vec<KeyRead>>,
-    pages: Sender<PageJob>,
-    checkpoints: Sender<Checkpoint>,
-    releases: Sender<Box<dyn Send>>,
+/// Dropping it completes the submitted tasks and ends the threads.
+struct ThreadPool {
+    tasks: Sender<Task>,
     _threads: ThreadGroup,
 }
 
-#[derive(Clone)]
-struct Worker {
-    store: Arc<Store>,
-    inbox: Arc<Inbox>,
-    metrics: Arc<Metrics>,
-}
-
-impl StoreWorkers {
-    pub(crate) fn start(
-        store: Arc<Store>,
-        inbox: Arc<Inbox>,
-        metrics: Arc<Metrics>,
-        prepare_background_thread: fn(),
-    ) -> Result<Self> {
-        let worker = Worker { store: store.clone(), inbox, metrics };
-        let mut threads = ThreadGroup::default();
-        let reads = worker.start_pool(
-            &mut threads,
-            "read",
-            READ_THREAD_COUNT,
-            request_short_time_slice,
-            Worker::read_keys,
-        )?;
-        let pages = worker.start_pool(
-            &mut threads,
-            "page",
-            PAGE_THREAD_COUNT,
-            || (),
-            Worker::read_pages,
-        )?;
-        let checkpoints = worker.start_pool(
-            &mut threads,
-            "checkpoint",
-            1,
-            prepare_background_thread,
-            Worker::write_checkpoints,
-        )?;
-        let releases = worker.start_pool(
-            &mut threads,
-            "release",
-            1,
-            prepare_background_thread,
-            Worker::release_memory,
-        )?;
-        let (snapshots, pending_reads) = Default::default();
-        Ok(Self {
-            store,
-            snapshots,
-            pending_reads,
-            reads,
-            pages,
-            checkpoints,
-            releases,
-            _threads: threads,
-        })
-    }
-
-    /// Point reads start at the next [`Self::flush_reads`]. A send fails only after a worker has
-    /// reported a fatal error.
-    pub(crate) fn submit_request(&mut self, request: StoreRequest) {
-        match request {
-            StoreRequest::Read(read) => {
-                self.pending_reads.push(read);
-                if self.pending_reads.len() == READ_BATCH_SIZE {
-                    self.flush_reads();
-                }
-            }
-            StoreRequest::Checkpoint(checkpoint) => drop(self.checkpoints.send(checkpoint)),
-            StoreRequest::OpenSnapshot(id) => {
-                self.snapshots.insert(id, Arc::new(Snapshot::new(self.store.clone())));
-            }
-            StoreRequest::ReadPage(page) => {
-                let snapshot = self.snapshots[&page.get_snapshot()].clone();
-                drop(self.pages.send((page, snapshot)));
-            }
-            StoreRequest::CloseSnapshot(id) => drop(self.snapshots.remove(&id)),
-            StoreRequest::Release(memory) => drop(self.releases.send(memory)),
-        }
-    }
-
-    /// Removes a few pending reads that the store's cache can answer, and returns their results.
-    /// A hand-over would cost two wake-ups and delay them by an iteration.
-    pub(crate) fn take_cached_results(&mut self) -> Result<Vec<StoreResult>> {
-        let mut results = Vec::new();
-        if self.pending_reads.len() <= MAX_INLINE_READ_COUNT {
-            for read in std::mem::take(&mut self.pending_reads) {
-                match self.store.find_cached_value(read.get_key()) {
-                    Some(value) => results
-                        .push(read.complete(value.as_deref()).context("cannot read the store")?),
-                    None => self.pending_reads.push(read),
-                }
-            }
-        }
-        Ok(results)
-    }
-
-    pub(crate) fn flush_reads(&mut self) {
-        if !self.pending_reads.is_empty() {
-            drop(self.reads.send(std::mem::take(&mut self.pending_reads)));
-        }
-    }
-}
-
-impl Worker {
-    fn start_pool<Job: Send + 'static>(
-        &self,
-        threads: &mut ThreadGroup,
+impl ThreadPool {
+    fn start(
+        worker: &Arc<Worker>,
         name: &str,
         thread_count: usize,
         prepare_thread: fn(),
-        run_jobs: fn(&Self, &Receiver<Job>) -> Result<()>,
-    ) -> io::Result<Sender<Job>> {
-        let (sender, receiver) = unbounded();
+    ) -> io::Result<Self> {
+        let mut threads = ThreadGroup::default();
+        let (tasks, receiver) = unbounded::<Task>();
         for _ in 0..thread_count {
-            let (worker, receiver) = (self.clone(), receiver.clone());
+            let worker = worker.clone();
+            let receiver = receiver.clone();
             threads.spawn_thread(name, move || {
                 prepare_thread();
-                if let Err(error) = run_jobs(&worker, &receiver) {
-                    worker.inbox.push_event(Event::Failed(error));
-                }
+                receiver.into_iter().for_each(|task| task(&worker));
             })?;
         }
-        Ok(sender)
+        Ok(Self { tasks, _threads: threads })
     }
 
-    fn read_keys(&self, batches: &Receiver<Vec<KeyRead>>) -> Result<()> {
-        for reads in batches {
-            let values = self.store.get_values(reads.iter().map(KeyRead::get_key));
-            let results = (reads.into_iter().zip(values))
-                .map(|(read, value)| read.complete(value?.as_deref()))
-                .collect::<io::Result<_>>();
-            self.inbox.push_event(Event::StoreResults(results.context("cannot read the store")?));
-        }
-        Ok(())
+    fn submit_task(&self, task: impl FnOnce(&Worker) + Send + 'static) {
+        self.tasks.send(Box::new(task)).expect("the threads outlive the sender");
+    }
+}
+
+pub(crate) struct StoreWorkers {
+    worker: Arc<Worker>,
+    stores: FxHashMap<StoreId, Arc<Store>>,
+    snapshots: FxHashMap<(Leadership, SnapshotId), Arc<Snapshot>>,
+    /// Point reads that have not been handed over, with the shard and the store of all of them.
+    pending_reads: Option<(Leadership, StoreId, Vec<KeyRead>)>,
+    reads: ThreadPool,
+    pages: ThreadPool,
+    starts: ThreadPool,
+    checkpoints: ThreadPool,
+    releases: ThreadPool,
+}
+
+impl StoreWorkers {
+    pub(crate) fn start(worker: Worker, prepare_background_thread: fn()) -> io::Result<Self> {
+        let worker = Arc::new(worker);
+        let start_background_pool =
+            |name, count| ThreadPool::start(&worker, name, count, prepare_background_thread);
+        Ok(Self {
+            stores: FxHashMap::default(),
+            snapshots: FxHashMap::default(),
+            pending_reads: None,
+            reads: ThreadPool::start(&worker, "read", READ_THREAD_COUNT, request_short_time_slice)?,
+            pages: ThreadPool::start(&worker, "page", PAGE_THREAD_COUNT, || ())?,
+            starts: ThreadPool::start(&worker, "start", START_THREAD_COUNT, || ())?,
+            checkpoints: start_background_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
+            releases: start_background_pool("release", 1)?,
+            worker,
+        })
     }
 
-    fn read_pages(&self, jobs: &Receiver<PageJob>) -> Result<()> {
-        for (page, snapshot) in jobs {
-            let result = page.execute(&*snapshot).context("cannot scan the store")?;
-            self.inbox.push_event(Event::StoreResults(vec![result]));
-        }
-        Ok(())
+    fn open_store(&mut self, id: StoreId) -> Arc<Store> {
+        let open_store = || Arc::new(self.worker.database.get_store(id));
+        self.stores.entry(id).or_insert_with(open_store).clone()
     }
 
-    fn release_memory(&self, releases: &Receiver<Box<dyn Send>>) -> Result<()> {
-        releases.iter().for_each(drop);
-        Ok(())
-    }
-
-    fn write_checkpoints(&self, checkpoints: &Receiver<Checkpoint>) -> Result<()> {
-        // The next checkpoint is requested only after this one, so the channel can only close.
-        let wait_unless_stopping =
-            || matches!(checkpoints.recv_timeout(RETRY_INTERVAL), Err(RecvTimeoutError::Timeout));
-        for checkpoint in checkpoints {
-            let start_time = Instant::now();
-            while self.store.get_unmerged_file_count() > MAX_UNMERGED_FILE_COUNT
-                && start_time.elapsed() < COMPACTION_TIMEOUT
-                && wait_unless_stopping()
-            {}
-            let writes = checkpoint.encode_writes();
-            let (mut is_full, mut is_staged) = (false, false);
-            let mut attempt_checkpoint = || {
-                if !is_staged {
-                    self.store.stage_writes(writes.iter())?;
-                    is_staged = true;
-                }
-                self.store.ingest_staged_writes()
-            };
-            while let Err(error) = attempt_checkpoint() {
-                if error.kind() != io::ErrorKind::StorageFull {
-                    return Err(error).context("cannot write a checkpoint");
-                }
-                if !std::mem::replace(&mut is_full, true) {
-                    tracing::error!(%error, "the store's disk is full; the checkpoint waits");
-                }
-                if !wait_unless_stopping() {
-                    return Ok(());
-                }
+    /// Point reads start at the next [`Self::flush_reads`].
+    pub(crate) fn submit_job(&mut self, job: Job) {
+        match job {
+            Job::StartShard { leadership, store, replay } => {
+                let store = self.open_store(store);
+                self.starts
+                    .submit_task(move |worker| worker.start_shard(leadership, store, &replay));
             }
-            let position = checkpoint.get_position();
-            let result = checkpoint.complete();
-            self.inbox.push_event(Event::CheckpointWritten { position, result });
-            self.metrics.checkpoint_seconds.observe(start_time.elapsed().as_secs_f64());
-            self.store.delete_obsolete_files().context("cannot delete obsolete table files")?;
+            Job::StopShard(leadership) => {
+                self.snapshots.retain(|(owner, _), _| *owner != leadership)
+            }
+            Job::Request { leadership, store, request } => {
+                self.submit_request(leadership, store, request);
+            }
+            Job::WriteCheckpoint { store, source } => {
+                let store = self.open_store(store);
+                self.checkpoints.submit_task(move |worker| worker.write_checkpoint(&store, source));
+            }
         }
-        Ok(())
     }
+
+    fn submit_request(&mut self, leadership: Leadership, store: StoreId, request: StoreRequest) {
+        match request {
+            StoreRequest::Read(read) => {
+                if self.pending_reads.as_ref().is_some_and(|(reader, _, reads)| {
+                    *reader != leadership || reads.len() == READ_BATCH_SIZE
+                }) {
+                    self.flush_reads();
+                }
+                self.pending_reads.get_or_insert((leadership, store, Vec::new())).2.push(read);
+            }
+            StoreRequest::OpenSnapshot(id) => {
+                let snapshot = Snapshot::new(self.open_store(store));
+                self.snapshots.insert((leadership, id), Arc::new(snapshot));
+            }
+            StoreRequest::ReadPage(page) => {
+                let snapshot = self.snapshots[&(leadership, page.get_snapshot())].clone();
+                self.pages.submit_task(move |worker| worker.read_page(leadership, page, &snapshot));
+            }
+            StoreRequest::CloseSnapshot(id) => {
+                self.snapshots.remove(&(leadership, id));
+            }
+            StoreRequest::Release(memory) => self.release_memory(memory),
+            StoreRequest::Checkpoint(_) => unreachable!("a checkpoint is a job of its own"),
+        }
+    }
+
+    pub(crate) fn release_memory(&self, memory: Box<dyn Send>) {
+        self.releases.submit_task(move |_| drop(memory));
+    }
+
+    pub(crate) fn flush_reads(&mut self) {
+        if let Some((leadership, store, reads)) = self.pending_reads.take() {
+            let store = self.open_store(store);
+            self.reads.submit_task(move |worker| worker.read_keys(leadership, &store, reads));
+        }
+    }
+}
+
+impl Drop for StoreWorkers {
+    fn drop(&mut self) {
+        self.worker.is_stopping.store(true, Relaxed);
+    }
+}
+
+/// Removes those of a few `reads` that the store's cache can answer, and returns their results. A
+/// hand-over would cost two wake-ups and delay them by an iteration.
+pub(crate) fn complete_cached_reads(
+    store: &Store,
+    reads: &mut Vec<KeyRead>,
+) -> io::Result<Vec<StoreResult>> {
+    let mut results = Vec::new();
+    if reads.len() <= MAX_INLINE_READ_COUNT {
+        for read in std::mem::take(reads) {
+            match store.find_cached_value(read.get_key()) {
+                Some(value) => results.push(read.complete(value.as_deref())?),
+                None => reads.push(read),
+            }
+        }
+    }
+    Ok(results)
 }

@@ -21,7 +21,7 @@ async fn malformed_frames_close_only_their_connection() {
     let mut healthy = cluster.connect_client(0).await;
     for bytes in [&[3, 0, 0, 0, 0xff, 0xff, 0xff][..], &[0xff; 4]] {
         let mut connection = cluster.connect_client(0).await.connection;
-        write_bytes(&mut connection.stream, bytes).await.unwrap();
+        write_bytes(&mut connection.socket.stream, bytes).await.unwrap();
         assert!(timeout(TIMEOUT, connection.read_required_frame()).await.unwrap().is_err());
     }
     assert_eq!(healthy.look_up(cluster.config.get_root(), "name").await, Err(Errno::ENOENT));

@@ -1,5 +1,6 @@
 //! A cluster inside the test process, and a minimal client.
 
+use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -93,6 +94,9 @@ impl Cluster {
 
     pub(crate) async fn connect_client(&self, index: u8) -> Client {
         let connection = self.connect(index, Role::Client, Purpose::Client).await.unwrap();
+        let mut connection = Channel { socket: connection, shard: ServerId(index) };
+        connection.write_section(SectionKind::Open, &[]).await.unwrap();
+        assert_eq!(connection.read_section().await.unwrap().0, SectionKind::Opened);
         Client { connection, last_id: None }
     }
 
@@ -157,9 +161,38 @@ pub(crate) fn encode_query(query: Query) -> Vec<u8> {
     encode_value(&ClientMessage::Query { tag: 0, credentials: Credentials::default(), query })
 }
 
+/// A connection with one channel.
+pub(crate) struct Channel {
+    pub socket: Connection,
+    shard: ServerId,
+}
+
+impl Channel {
+    async fn write_section(&mut self, kind: SectionKind, body: &[u8]) -> io::Result<()> {
+        let header = ChannelHeader { kind, shard: self.shard, channel: 0 };
+        self.socket.write_frame(&header.encode_section(body)).await
+    }
+
+    async fn read_section(&mut self) -> io::Result<(SectionKind, &[u8])> {
+        let frame = self.socket.read_required_frame().await?;
+        let (header, body) = ChannelHeader::split_frame(frame).unwrap();
+        Ok((header.kind, body))
+    }
+
+    pub(crate) async fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {
+        self.write_section(SectionKind::Data, body).await
+    }
+
+    pub(crate) async fn read_required_frame(&mut self) -> io::Result<&[u8]> {
+        let (kind, body) = self.read_section().await?;
+        assert_eq!(kind, SectionKind::Data);
+        Ok(body)
+    }
+}
+
 /// Sends one request at a time to one server.
 pub(crate) struct Client {
-    pub connection: Connection,
+    pub connection: Channel,
     last_id: Option<RequestId>,
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_core::{ConnectionId, Destination, Server};
-use varve_proto::ServerId;
+use varve_host::{Endpoint, Host as Server};
+use varve_proto::{HostId, ServerId};
 
 use super::{Host, ServerEvent};
 use crate::environment::Environment;
@@ -25,9 +25,9 @@ struct Peer {
 
 pub(super) struct Connections {
     peers: Vec<Peer>,
-    clients: BTreeMap<SocketId, ConnectionId>,
-    client_sockets: BTreeMap<ConnectionId, SocketId>,
-    ready_destinations: Vec<Destination>,
+    clients: BTreeMap<SocketId, varve_host::SocketId>,
+    client_sockets: BTreeMap<varve_host::SocketId, SocketId>,
+    ready_endpoints: Vec<Endpoint>,
     /// A client's frame was left in its socket.
     has_unread_frames: bool,
 }
@@ -38,7 +38,7 @@ impl Connections {
             peers: vec![Peer::default(); environment.config.server_count],
             clients: BTreeMap::new(),
             client_sockets: BTreeMap::new(),
-            ready_destinations: Vec::new(),
+            ready_endpoints: Vec::new(),
             has_unread_frames: false,
         };
         for index in 0..environment.config.server_count {
@@ -111,10 +111,10 @@ impl Connections {
                 }
                 self.peers[peer.to_index()] =
                     Peer { socket: Some(socket), is_connected: true, failure_count: 0 };
-                server.connect_peer(peer);
+                server.connect_peer(HostId(peer.0));
             }
             Packet::Frame(frame) => {
-                if let Err(error) = server.handle_peer_frame(peer, &frame) {
+                if let Err(error) = server.handle_frame(Endpoint::Peer(HostId(peer.0)), &frame) {
                     panic!("server {} rejected a frame of server {peer}: {error}", host.id);
                 }
             }
@@ -137,8 +137,9 @@ impl Connections {
         environment.network.close_socket(socket, &mut environment.scheduler);
         if std::mem::take(&mut state.is_connected) {
             trace!(environment.scheduler, "server {} disconnects server {peer}", host.id);
-            self.ready_destinations.retain(|destination| *destination != Destination::Peer(peer));
-            server.disconnect_peer(peer);
+            let endpoint = Endpoint::Peer(HostId(peer.0));
+            self.ready_endpoints.retain(|&ready| ready != endpoint);
+            server.disconnect_endpoint(endpoint);
         }
         if peer < host.id {
             let delay =
@@ -159,14 +160,16 @@ impl Connections {
         let Environment { scheduler, network, .. } = environment;
         match packet {
             Packet::Connect => {
-                let connection = server.connect_client();
+                let connection = server.connect_client(false);
                 self.clients.insert(socket, connection);
                 self.client_sockets.insert(connection, socket);
                 network.send_packet(socket, Packet::Accept, scheduler);
             }
             Packet::Accept => unreachable!("a server does not connect to clients"),
             Packet::Frame(frame) => {
-                if let Err(error) = server.handle_client_frame(self.clients[&socket], &frame) {
+                if let Err(error) =
+                    server.handle_frame(Endpoint::Client(self.clients[&socket]), &frame)
+                {
                     panic!("a server rejected a frame of a correct client: {error}");
                 }
             }
@@ -174,7 +177,7 @@ impl Connections {
                 network.close_socket(socket, scheduler);
                 if let Some(connection) = self.clients.remove(&socket) {
                     self.client_sockets.remove(&connection);
-                    server.disconnect_client(connection);
+                    server.disconnect_endpoint(Endpoint::Client(connection));
                 }
             }
         }
@@ -195,26 +198,24 @@ impl Connections {
         }
     }
 
-    /// Returns whether any destination has a frame.
-    pub(super) fn collect_destinations(&mut self, server: &mut Server) -> bool {
-        let mut destinations = Vec::new();
-        server.take_ready_destinations(&mut destinations);
-        self.ready_destinations.append(&mut destinations);
-        !self.ready_destinations.is_empty()
+    /// Returns whether any endpoint has a frame.
+    pub(super) fn collect_endpoints(&mut self, server: &mut Server) -> bool {
+        server.take_ready_endpoints(&mut self.ready_endpoints);
+        !self.ready_endpoints.is_empty()
     }
 
     pub(super) fn send_frames(&mut self, server: &mut Server, environment: &mut Environment) {
-        self.collect_destinations(server);
-        for destination in self.ready_destinations.drain(..) {
-            let socket = match destination {
-                Destination::Peer(peer) => Some(self.peers[peer.to_index()])
+        self.collect_endpoints(server);
+        for endpoint in self.ready_endpoints.drain(..) {
+            let socket = match endpoint {
+                Endpoint::Peer(peer) => Some(self.peers[peer.to_index()])
                     .filter(|peer| peer.is_connected)
                     .and_then(|peer| peer.socket),
-                Destination::Client(connection) => self.client_sockets.get(&connection).copied(),
+                Endpoint::Client(connection) => self.client_sockets.get(&connection).copied(),
             };
             let Some(socket) = socket else { continue };
             let mut frame = Vec::new();
-            while server.take_frame(destination, &mut frame) {
+            while server.take_frame(endpoint, &mut frame) {
                 environment.send_frame(socket, std::mem::take(&mut frame));
             }
         }

@@ -1,17 +1,21 @@
-//! The simulated runtime around the production state machine and log.
+//! The simulated runtime around the production host, shards and log.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_core::{Config, Replay, Server, SnapshotId, StoreReader, StoreRequest, StoreResult};
-use varve_log::{LogError, LogWriter, SimulatedStorage};
-use varve_proto::{LogPosition, ServerId};
+use varve_core::{Server, ServerState};
+use varve_host::{
+    HostConfig, Job, JobResult, Leadership, LogRestorer, Shard, ShardInput, ShardOutput,
+};
+use varve_log::{LogError, LogStart, LogWriter, SimulatedStorage};
+use varve_proto::{HostId, LogPosition, MonotonicTime, ServerId};
 
 use super::connections::Connections;
+use super::jobs::{Completion, JobRunner, PendingJob};
 use super::{ExitCause, Host};
-use crate::disk::{DiskSpace, MemoryStore};
+use crate::disk::{BLOCK_BYTES, DiskSpace};
 use crate::environment::Environment;
 use crate::network::SocketId;
 use crate::random::RandomExt;
@@ -27,70 +31,106 @@ pub(crate) enum ServerEvent {
     SendOutput,
     ConnectPeer(ServerId),
     LogWritten,
-    /// A store request takes effect.
-    ExecuteRead(StoreRequest, MemoryStore),
-    ExecuteRequest(StoreRequest),
-    /// Its result reaches the state machine, with the position if it was a checkpoint.
-    CompleteRequest(StoreResult, Option<LogPosition>),
+    /// A job takes effect.
+    ExecuteJob(Box<PendingJob>),
+    /// Its result reaches the host.
+    CompleteJob(Box<Completion>),
     UpdateDiskSpace,
     RequestCheckpoint,
 }
 
+/// A shard's output may wait for the end of a pacing delay, as if it ran on another thread.
+struct RunningShard {
+    shard: Box<Shard>,
+    output: ShardOutput,
+}
+
 pub(super) struct Process {
-    pub(super) server: Server,
+    server: varve_host::Host,
+    shards: BTreeMap<Leadership, RunningShard>,
+    shard_input: ShardInput,
     connections: Connections,
+    jobs: JobRunner,
     log: LogWriter<SimulatedStorage>,
-    /// The batch that is being written, or an empty buffer.
+    log_start: LogStart<SimulatedStorage>,
     log_batch: Vec<u8>,
-    is_writing_log: bool,
-    snapshots: BTreeMap<SnapshotId, MemoryStore>,
+    /// `Some` while `log_batch` is being written.
+    trim_position: Option<LogPosition>,
     tick_time: SimulatedTime,
     is_output_scheduled: bool,
 }
 
 impl Process {
     pub(super) fn start_process(
-        config: Config,
-        host: &Host,
+        host: &mut Host,
         environment: &mut Environment,
-    ) -> Result<Self, ExitCause> {
-        let (server, log) = Self::replay_log(config, host, environment)
-            .map_err(|error| ExitCause::StartFailed(error.to_string()))?;
+    ) -> Result<Self, Box<dyn Error>> {
+        let config = HostConfig {
+            host: HostId(host.id.0),
+            host_count: environment.config.server_count,
+            settings: environment.config.host_settings.clone(),
+            shard_settings: environment.config.settings.clone(),
+        };
+        let disk = &host.disk;
+        let log_start = LogStart::open(disk.log.clone())?;
+        let start = log_start.get_position();
+        let mut restorer = LogRestorer::new(config.host, start, BLOCK_BYTES as usize);
+        let log = LogWriter::open(disk.log.clone(), start, |batch| {
+            restorer.add_batch(batch).map_err(Box::<dyn Error>::from)
+        })?;
+        let end = log.get_position();
+        trace!(environment.scheduler, "server {} read its log from {start:?} to {end:?}", host.id);
+        let restored = restorer.match_stores(disk.list_stores(), |store| {
+            let store = disk.find_store(store).expect("the store was listed");
+            Ok(ServerState::read_from_store(store)?.position)
+        });
         let mut process = Self {
-            server,
+            server: varve_host::Host::new(
+                config,
+                restored,
+                host.read_clocks(environment).monotonic,
+            )?,
+            shards: BTreeMap::new(),
+            shard_input: ShardInput::default(),
             connections: Connections::start_connections(host, environment),
+            jobs: JobRunner::default(),
             log,
+            log_start,
             log_batch: Vec::new(),
-            is_writing_log: false,
-            snapshots: BTreeMap::new(),
+            trim_position: None,
             tick_time: SimulatedTime::NEVER,
             is_output_scheduled: false,
         };
         process.update_disk_space(host);
+        // As in the real runtime, the start includes the replay of the shards that need no takeover.
+        while let Some(job) = process.server.pop_job() {
+            if let Some(job) = process.jobs.prepare_job(job, host) {
+                process.complete_job(job.execute(host, environment)?);
+            }
+        }
         Ok(process)
     }
 
-    fn replay_log(
-        config: Config,
-        host: &Host,
-        environment: &mut Environment,
-    ) -> Result<(Server, LogWriter<SimulatedStorage>), Box<dyn Error>> {
-        let store = &host.disk.store;
-        let mut replay = Replay::load_checkpoint(config, store)?;
-        let start = replay.get_position();
-        let log = LogWriter::open(host.disk.log.clone(), start, |records| {
-            environment.observe_durable_records(host.id, records);
-            replay.apply_records(records, store).map_err(Box::<dyn Error>::from)
-        })?;
-        trace!(
-            environment.scheduler,
-            "server {} replayed {start:?} to {:?}",
-            host.id,
-            log.get_position()
-        );
-        environment.audit.observe_start(host.id);
-        let incarnation = environment.scheduler.random.u64(..);
-        Ok((replay.start_server(host.read_clocks(environment), incarnation, store)?, log))
+    /// Returns the state machine of `shard`, if this process runs it.
+    pub(super) fn find_server(&self, shard: ServerId) -> Option<&Server> {
+        let running = self.shards.iter().rfind(|(leadership, _)| leadership.shard == shard);
+        running.map(|(_, running)| running.shard.get_server())
+    }
+
+    /// Calls `update` in an iteration of `shard`, if this process runs it.
+    pub(super) fn update_server<T>(
+        &mut self,
+        shard: ServerId,
+        now: varve_core::Now,
+        update: impl FnOnce(&mut Server) -> T,
+    ) -> Option<T> {
+        let (&leadership, running) =
+            self.shards.iter_mut().rfind(|(leadership, _)| leadership.shard == shard)?;
+        let server = running.shard.get_server_mut();
+        server.set_time(now);
+        // Input causes the iteration that takes the output of `update`.
+        self.server.call_server(leadership, Box::new(|_| ()));
+        Some(update(server))
     }
 
     pub(super) fn get_log_bytes(&self) -> u64 {
@@ -99,17 +139,17 @@ impl Process {
 
     /// Performs some of the file operations of the log write in progress.
     pub(super) fn interrupt_log_write(mut self, host: &Host, random: &mut Rng) {
-        if self.is_writing_log {
+        if let Some(trim_position) = self.trim_position {
             let operation_count = random.draw_from(&[0, 1, 1, 1, 2, 3, 4, 5, 7, 1000]);
             host.disk.log.set_operation_budget(Some(operation_count));
-            let _ = self.log.append_batch(&self.log_batch);
+            let _ = self.write_log_batch(trim_position);
             host.disk.log.set_operation_budget(None);
         }
     }
 
     fn update_disk_space(&mut self, host: &Host) {
         let free_bytes = if host.disk_space == DiskSpace::Ample { DISK_BYTES / 2 } else { 0 };
-        self.server.set_disk_space(free_bytes, DISK_BYTES);
+        self.server.update_conditions(|it| it.disk_space = Some((free_bytes, DISK_BYTES)));
     }
 
     pub(super) fn read_socket(
@@ -135,28 +175,44 @@ impl Process {
             ServerEvent::Tick => {}
             ServerEvent::SendOutput => {
                 self.is_output_scheduled = false;
-                self.send_output(host, environment);
+                self.send_output(host, environment)?;
             }
             ServerEvent::ConnectPeer(peer) => {
                 self.connections.connect_peer(peer, host, environment)
             }
             ServerEvent::LogWritten => self.finish_log_write(host, environment)?,
-            ServerEvent::ExecuteRead(request, snapshot) => {
-                execute_request(request, Some(&snapshot), host, environment);
+            ServerEvent::ExecuteJob(job) => {
+                let completion = job.execute(host, environment);
+                let completion =
+                    completion.map_err(|error| ExitCause::StartFailed(error.to_string()))?;
+                host.schedule_store_event(ServerEvent::CompleteJob(completion.into()), environment);
             }
-            ServerEvent::ExecuteRequest(request) => {
-                execute_request(request, None, host, environment)
-            }
-            ServerEvent::CompleteRequest(result, checkpoint_position) => {
-                if let Some(position) = checkpoint_position {
-                    self.log.release_segments(position);
-                }
-                self.server.handle_store_result(result);
-            }
+            ServerEvent::CompleteJob(completion) => self.complete_job(*completion),
             ServerEvent::UpdateDiskSpace => self.update_disk_space(host),
-            ServerEvent::RequestCheckpoint => self.server.request_checkpoint(),
+            ServerEvent::RequestCheckpoint => {
+                for &leadership in self.shards.keys() {
+                    self.server.call_server(leadership, Box::new(Server::request_checkpoint));
+                }
+            }
         }
         Ok(())
+    }
+
+    fn complete_job(&mut self, completion: Completion) {
+        let result = match completion {
+            Completion::Started(leadership, shard) => {
+                self.shards.insert(leadership, RunningShard { shard, output: Default::default() });
+                JobResult::ShardStarted(leadership)
+            }
+            Completion::Other(result) => result,
+        };
+        self.server.handle_job_result(result);
+    }
+
+    fn write_log_batch(&mut self, trim_position: LogPosition) -> Result<LogPosition, LogError> {
+        let position = self.log.append_batch(&self.log_batch)?;
+        self.log_start.trim_prefix(&mut self.log, trim_position)?;
+        Ok(position)
     }
 
     fn finish_log_write(
@@ -168,52 +224,69 @@ impl Process {
         {
             host.disk.log.fail_next_sync();
         }
-        let result = self.log.append_batch(&self.log_batch);
+        let result = self.write_log_batch(self.trim_position.expect("a batch is being written"));
         if let Err(LogError::Full) = result {
             host.schedule_event(FULL_DISK_RETRY_INTERVAL, ServerEvent::LogWritten, environment);
             return Ok(());
         }
-        self.is_writing_log = false;
+        self.trim_position = None;
         let position = result.map_err(|error| ExitCause::LogFailed(error.to_string()))?;
         trace!(environment.scheduler, "server {} log is durable at {}", host.id, position.0);
-        environment.observe_durable_records(host.id, &self.log_batch);
+        environment.observe_durable_batch(&self.log_batch);
         self.server.handle_log_durable(position);
         Ok(())
     }
 
-    /// Runs due timers, and starts the output that the iteration's input caused.
+    /// Runs due timers and shards, and starts the output that the iteration's input caused.
     pub(super) fn finish_iteration(
         &mut self,
         host: &Host,
         environment: &mut Environment,
     ) -> Result<(), ExitCause> {
-        if self.server.get_next_deadline() <= host.read_clocks(environment).monotonic {
-            self.server.handle_tick();
-        }
-        if let Some(error) = self.server.get_fatal_error() {
-            return Err(ExitCause::Refused(error.to_string()));
-        }
-        self.submit_store_requests(host, environment);
         let pacing_delay = environment.config.pacing_delay;
+        self.run_shards(host.read_clocks(environment));
         if pacing_delay.is_zero() {
-            self.send_output(host, environment);
-        } else if !self.is_output_scheduled
-            && (self.is_log_batch_ready() | self.connections.collect_destinations(&mut self.server))
-        {
+            self.send_output(host, environment)?;
+            // One shard's output may be another's input.
+            while self.run_shards(host.read_clocks(environment)) {
+                self.send_output(host, environment)?;
+            }
+        } else if !self.is_output_scheduled && self.has_output() {
             self.is_output_scheduled = true;
             let delay = environment.scheduler.random.add_jitter(pacing_delay);
             host.schedule_event(delay, ServerEvent::SendOutput, environment);
         }
+        self.submit_jobs(host, environment);
         self.connections.resume_clients(&self.server, host, environment);
         self.schedule_tick(host, environment);
         Ok(())
+    }
+
+    /// Runs the shards that have input or a due deadline. Returns whether any had input.
+    fn run_shards(&mut self, now: varve_core::Now) -> bool {
+        let mut has_any_input = false;
+        for (&leadership, RunningShard { shard, output }) in &mut self.shards {
+            let has_input = self.server.take_shard_input(leadership, &mut self.shard_input);
+            if has_input || shard.get_next_deadline() <= now.monotonic {
+                shard.run_iteration(now, &mut self.shard_input, output, |_| Vec::new());
+            }
+            has_any_input |= has_input;
+        }
+        has_any_input
+    }
+
+    fn has_output(&mut self) -> bool {
+        self.connections.collect_endpoints(&mut self.server)
+            || self.is_log_batch_ready()
+            || self.shards.values().any(|running| !running.output.is_empty())
     }
 
     fn schedule_tick(&mut self, host: &Host, environment: &mut Environment) {
         // A real timer is late, so a deadline that is always due cannot stop simulated time.
         const TIMER_SLACK: Duration = Duration::from_micros(20);
         let now = environment.scheduler.get_time();
-        let deadline = host.clock.convert_deadline(self.server.get_next_deadline());
+        let deadlines = self.shards.values().map(|running| running.shard.get_next_deadline());
+        let deadline = host.clock.convert_deadline(deadlines.min().unwrap_or(MonotonicTime::NEVER));
         let tick_time = deadline.max(now) + TIMER_SLACK;
         if tick_time < self.tick_time {
             self.tick_time = tick_time;
@@ -222,78 +295,39 @@ impl Process {
     }
 
     fn is_log_batch_ready(&self) -> bool {
-        !self.is_writing_log && self.server.is_log_flush_due()
+        self.trim_position.is_none() && self.server.has_log_batch()
     }
 
-    fn send_output(&mut self, host: &Host, environment: &mut Environment) {
+    fn send_output(&mut self, host: &Host, environment: &mut Environment) -> Result<(), ExitCause> {
+        for (&leadership, running) in &mut self.shards {
+            self.server.handle_shard_output(leadership, &mut running.output);
+        }
+        if let Some(error) = self.server.get_fatal_error() {
+            return Err(ExitCause::Refused(error.to_string()));
+        }
+        if let Some((sender, error)) = self.server.pop_protocol_error() {
+            panic!("server {} rejected a frame of {sender:?}: {error}", host.id);
+        }
+        while let Some(notice) = self.server.pop_notice() {
+            trace!(environment.scheduler, "server {}: {notice}", host.id);
+        }
         self.connections.send_frames(&mut self.server, environment);
         if self.is_log_batch_ready() {
-            self.is_writing_log = true;
-            self.log_batch.clear();
-            self.server.take_log_batch(&mut self.log_batch);
+            self.trim_position = Some(self.server.take_log_batch(&mut self.log_batch));
             environment.observe_log_write(host.id, &self.log_batch);
             host.schedule_disk_event(ServerEvent::LogWritten, environment);
         }
-        self.submit_store_requests(host, environment);
+        Ok(())
     }
 
-    fn submit_store_requests(&mut self, host: &Host, environment: &mut Environment) {
-        while let Some(request) = self.server.pop_store_request() {
-            let event = match request {
-                StoreRequest::OpenSnapshot(id) => {
-                    self.snapshots.insert(id, host.disk.store.clone());
-                    continue;
-                }
-                StoreRequest::CloseSnapshot(id) => {
-                    self.snapshots.remove(&id).expect("only an open snapshot is closed");
-                    continue;
-                }
-                StoreRequest::Release(_) => continue,
-                StoreRequest::ReadPage(ref page) => {
-                    let snapshot = self.snapshots[&page.get_snapshot()].clone();
-                    ServerEvent::ExecuteRead(request, snapshot)
-                }
-                StoreRequest::Read(_) | StoreRequest::Checkpoint(_) => {
-                    ServerEvent::ExecuteRequest(request)
-                }
-            };
-            host.schedule_event(draw_store_latency(host, environment), event, environment);
+    fn submit_jobs(&mut self, host: &Host, environment: &mut Environment) {
+        while let Some(job) = self.server.pop_job() {
+            if let Job::StopShard(leadership) = job {
+                self.shards.remove(&leadership).expect("only a running shard is stopped");
+            }
+            if let Some(job) = self.jobs.prepare_job(job, host) {
+                host.schedule_store_event(ServerEvent::ExecuteJob(job.into()), environment);
+            }
         }
     }
-}
-
-/// The range is wide, so that reads and checkpoints overtake each other.
-fn draw_store_latency(host: &Host, environment: &mut Environment) -> Duration {
-    let scheduler = &mut environment.scheduler;
-    let latency = scheduler.random.draw_duration(host.disk_latency / 16, host.disk_latency * 2);
-    scheduler.draw_latency(latency)
-}
-
-fn execute_request(
-    request: StoreRequest,
-    snapshot: Option<&MemoryStore>,
-    host: &mut Host,
-    environment: &mut Environment,
-) {
-    let store = snapshot.unwrap_or(&host.disk.store);
-    let (result, checkpoint_position) = match request {
-        StoreRequest::Read(read) => {
-            let value = store.get_value(read.get_key());
-            (value.and_then(|value| read.complete(value.as_deref())), None)
-        }
-        StoreRequest::ReadPage(page) => (page.execute(store), None),
-        StoreRequest::Checkpoint(checkpoint) => {
-            let position = checkpoint.get_position();
-            trace!(
-                environment.scheduler,
-                "server {} writes a checkpoint at {}", host.id, position.0
-            );
-            host.disk.store.apply_writes(&checkpoint.encode_writes());
-            (Ok(checkpoint.complete()), Some(position))
-        }
-        _ => unreachable!("other requests are handled at submission"),
-    };
-    let result = result.expect("the store holds only what checkpoints wrote");
-    let event = ServerEvent::CompleteRequest(result, checkpoint_position);
-    host.schedule_event(draw_store_latency(host, environment), event, environment);
 }

@@ -3,10 +3,6 @@
 
 use std::time::Duration;
 
-use varve_proto::MonotonicTime;
-
-use crate::system::read_monotonic_time;
-
 /// An iteration with this many socket reads and writes, or fewer, is never followed by a pause.
 const UNPACED_SYSTEM_CALL_COUNT: u32 = 8;
 /// Several times the cost of a socket call. Pauses grow until calls are at most this frequent.
@@ -26,41 +22,32 @@ const STRETCH_PER_SYSTEM_CALL: Duration = Duration::from_micros(150);
 /// The count of iterations over which the busy time is averaged.
 const BUSY_TIME_WINDOW: u32 = 8;
 
-const LOG_POLL_INTERVAL: Duration = Duration::from_micros(250);
-
 #[derive(Default)]
-pub(super) struct Pacer {
+pub struct Pacer {
     /// The minimum time from the start of the previous iteration to the start of this one.
     period: Duration,
     mean_busy_time: Duration,
-    /// The time that this iteration has spent in [`Pacer::wait_for_log`].
-    log_wait_time: Duration,
 }
 
 impl Pacer {
-    /// Sleeps briefly and returns true, if the iteration that began at `start_time` should delay
-    /// its packets for the fsync in progress. What waits for that fsync then saves a whole period.
-    pub(super) fn wait_for_log(&mut self, start_time: MonotonicTime) -> bool {
-        if self.period <= MAX_PERIOD {
-            return false;
-        }
-        let now = read_monotonic_time();
-        if now + LOG_POLL_INTERVAL > start_time + self.period {
-            return false;
-        }
-        std::thread::sleep(LOG_POLL_INTERVAL);
-        self.log_wait_time += read_monotonic_time() - now;
-        true
+    /// Returns the period of the previous iteration, which predicts that of the current one.
+    pub fn get_period(&self) -> Duration {
+        self.period
     }
 
-    /// Ends an iteration that took `elapsed_time`. Returns its busy time and the pause after it.
-    pub(super) fn end_iteration(
+    /// Returns how long after its start an iteration should delay its packets for the fsync in
+    /// progress. What waits for that fsync then saves a whole period.
+    pub fn get_log_timeout(&self) -> Duration {
+        if self.period > MAX_PERIOD { self.period } else { Duration::ZERO }
+    }
+
+    /// Ends an iteration, and returns the minimum time from its start to the start of the next.
+    pub fn end_iteration(
         &mut self,
-        elapsed_time: Duration,
+        busy_time: Duration,
         system_call_count: u32,
         peer_count: usize,
-    ) -> (Duration, Duration) {
-        let busy_time = elapsed_time.saturating_sub(std::mem::take(&mut self.log_wait_time));
+    ) -> Duration {
         let paced_count = system_call_count.saturating_sub(UNPACED_SYSTEM_CALL_COUNT);
         let max_period = MAX_PERIOD * (peer_count / PEERS_PER_MAX_PERIOD + 1) as u32;
         let max_stretch =
@@ -73,7 +60,7 @@ impl Pacer {
             .min(max_stretch)
             .min(STRETCH_PER_SYSTEM_CALL * paced_count);
         self.period = max_period.min(PERIOD_PER_SYSTEM_CALL * paced_count).max(stretched_period);
-        (busy_time, self.period.saturating_sub(elapsed_time))
+        self.period
     }
 }
 
@@ -106,12 +93,8 @@ mod tests {
     }
 
     #[test]
-    fn wait_for_the_log_needs_a_long_period_and_is_not_busy_time() {
-        let start_time = read_monotonic_time() + Duration::from_secs(60);
-        assert!(!run_iterations(20, 1000, 15).wait_for_log(start_time));
-        let mut pacer = run_iterations(20, 1000, 63);
-        assert!(!pacer.wait_for_log(MonotonicTime(0)));
-        assert!(pacer.wait_for_log(start_time));
-        assert_eq!(pacer.end_iteration(LOG_POLL_INTERVAL, 1000, 63).0, Duration::ZERO);
+    fn wait_for_the_log_needs_a_long_period() {
+        assert_eq!(run_iterations(20, 1000, 15).get_log_timeout(), Duration::ZERO);
+        assert_eq!(run_iterations(20, 1000, 63).get_log_timeout(), Duration::from_millis(24));
     }
 }

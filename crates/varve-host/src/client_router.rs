@@ -1,0 +1,174 @@
+//! Routes the channels of client connections to the shards that this server leads.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use varve_core::ProtocolError;
+use varve_proto::codec::encode_value;
+use varve_proto::{ChannelHeader, LeaderHint, SectionKind, ServerId, ServerSet};
+
+use crate::frame_queue::FrameQueues;
+use crate::led_shards::LedShards;
+use crate::shard::{ChannelId, ClientEvent, Input};
+use crate::{Endpoint, SocketId};
+
+struct ClientSocket {
+    is_administrator: bool,
+    /// The shard and the number of each open channel.
+    channels: SmallVec<[(ServerId, u32); 4]>,
+    /// The shards that wait for the socket to take their frames.
+    blocked_shards: ServerSet,
+}
+
+impl ClientSocket {
+    fn remove_channel(&mut self, shard: ServerId) -> Option<u32> {
+        self.blocked_shards.remove(shard);
+        let index = self.channels.iter().position(|&(open, _)| open == shard)?;
+        Some(self.channels.swap_remove(index).1)
+    }
+}
+
+pub(crate) struct ClientRouter {
+    sockets: FxHashMap<SocketId, ClientSocket>,
+    last_socket: u64,
+    /// Bound on each shard's queue of client events.
+    queue_bytes: usize,
+}
+
+impl ClientRouter {
+    pub(crate) fn new(queue_bytes: usize) -> Self {
+        Self { sockets: FxHashMap::default(), last_socket: 0, queue_bytes }
+    }
+
+    pub(crate) fn add_socket(&mut self, is_administrator: bool) -> SocketId {
+        self.last_socket += 1;
+        let socket = ClientSocket {
+            is_administrator,
+            channels: SmallVec::new(),
+            blocked_shards: ServerSet::EMPTY,
+        };
+        self.sockets.insert(SocketId(self.last_socket), socket);
+        SocketId(self.last_socket)
+    }
+
+    pub(crate) fn remove_socket(&mut self, socket: SocketId, shards: &mut LedShards) {
+        let Some(client) = self.sockets.remove(&socket) else { return };
+        for (shard, number) in client.channels {
+            let led = shards.get_shard(shard);
+            led.push_client_event(ChannelId { socket, number }, ClientEvent::Close, &[]);
+        }
+    }
+
+    /// Returns false while the queues of all led shards are full.
+    pub(crate) fn is_accepting_frames(&self, shards: &LedShards) -> bool {
+        shards.0.is_empty()
+            || shards.0.values().any(|led| led.queued_client_bytes < self.queue_bytes)
+    }
+
+    #[inline]
+    pub(crate) fn handle_frame(
+        &mut self,
+        socket: SocketId,
+        frame: &[u8],
+        shards: &mut LedShards,
+        queues: &mut FrameQueues,
+        find_leader: impl FnOnce(ServerId) -> Option<LeaderHint>,
+    ) -> Result<(), ProtocolError> {
+        let (ChannelHeader { kind, shard, channel: number }, body) =
+            ChannelHeader::split_frame(frame)?;
+        let channel = ChannelId { socket, number };
+        let client = self.sockets.get_mut(&socket).expect("the client is connected");
+        let is_open = client.channels.contains(&(shard, number));
+        match (kind, shards.find_shard(shard)) {
+            (SectionKind::Opened, _) => {
+                return Err(ProtocolError::Invalid("a client sent a section of kind Opened"));
+            }
+            (SectionKind::Open, None) => send_close(shard, channel, find_leader(shard), queues),
+            (SectionKind::Open, Some(led)) => {
+                if let Some(number) = client.remove_channel(shard) {
+                    led.push_client_event(ChannelId { socket, number }, ClientEvent::Close, &[]);
+                }
+                if led.queued_client_bytes >= self.queue_bytes {
+                    send_close(shard, channel, find_leader(shard), queues);
+                    return Ok(());
+                }
+                client.channels.push((shard, number));
+                let event = ClientEvent::Open { is_administrator: client.is_administrator };
+                led.push_client_event(channel, event, &[]);
+                send_section(SectionKind::Opened, shard, channel, &[], queues);
+            }
+            (SectionKind::Data, Some(led))
+                if is_open && led.queued_client_bytes < self.queue_bytes =>
+            {
+                led.push_client_event(channel, ClientEvent::Frame, body);
+            }
+            (SectionKind::Data | SectionKind::Close, Some(led)) if is_open => {
+                client.remove_channel(shard);
+                led.push_client_event(channel, ClientEvent::Close, &[]);
+                // Leaving the frame in its socket would stall the client's other shards.
+                if kind == SectionKind::Data {
+                    send_close(shard, channel, find_leader(shard), queues);
+                }
+            }
+            // The client has not received the channel's `Close` yet.
+            (SectionKind::Data | SectionKind::Close, _) => {}
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn send_frame(
+        &self,
+        shard: ServerId,
+        channel: ChannelId,
+        body: &[u8],
+        queues: &mut FrameQueues,
+    ) {
+        let client = self.sockets.get(&channel.socket);
+        if client.is_some_and(|client| client.channels.contains(&(shard, channel.number))) {
+            send_section(SectionKind::Data, shard, channel, body, queues);
+        }
+    }
+
+    /// Records that `shard` waits for [`Self::resume_channels`] on `socket`.
+    pub(crate) fn block_channel(&mut self, shard: ServerId, socket: SocketId) {
+        if let Some(client) = self.sockets.get_mut(&socket) {
+            client.blocked_shards.insert(shard);
+        }
+    }
+
+    /// Reports that `socket` has taken all its frames.
+    #[inline]
+    pub(crate) fn resume_channels(&mut self, socket: SocketId, shards: &mut LedShards) {
+        let Some(client) = self.sockets.get_mut(&socket) else { return };
+        let blocked_shards = std::mem::take(&mut client.blocked_shards);
+        for &(shard, number) in &client.channels {
+            if blocked_shards.contains(shard) {
+                let led = shards.get_shard(shard);
+                led.input.push_message(Input::ResumeChannel(ChannelId { socket, number }));
+            }
+        }
+    }
+}
+
+fn send_close(
+    shard: ServerId,
+    channel: ChannelId,
+    leader: Option<LeaderHint>,
+    queues: &mut FrameQueues,
+) {
+    send_section(SectionKind::Close, shard, channel, &encode_value(&leader), queues);
+}
+
+#[inline]
+fn send_section(
+    kind: SectionKind,
+    shard: ServerId,
+    channel: ChannelId,
+    body: &[u8],
+    queues: &mut FrameQueues,
+) {
+    queues.push_frame(Endpoint::Client(channel.socket), |output| {
+        ChannelHeader { kind, shard, channel: channel.number }.append_encoded(output);
+        output.extend_from_slice(body);
+    });
+}

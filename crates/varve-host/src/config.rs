@@ -1,0 +1,54 @@
+//! Configuration of one server.
+
+use varve_core::{Server, Settings};
+use varve_proto::HostId;
+
+#[derive(Debug, Clone)]
+pub struct HostConfig {
+    pub host: HostId,
+    pub host_count: usize,
+    pub settings: HostSettings,
+    pub shard_settings: Settings,
+}
+
+/// Bounds that affect speed and progress, never correctness.
+#[derive(Debug, Clone)]
+pub struct HostSettings {
+    /// Bytes of clients' frames that may wait for one shard.
+    pub client_queue_bytes: usize,
+    /// Segment space of the log that one shard may keep from being reused.
+    pub pinned_log_bytes: u64,
+}
+
+impl Default for HostSettings {
+    fn default() -> Self {
+        Self { client_queue_bytes: 16 << 20, pinned_log_bytes: 64 << 20 }
+    }
+}
+
+/// State of the server that applies to every shard that it leads.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Conditions {
+    /// Free and total bytes of the fuller volume.
+    pub disk_space: Option<(u64, u64)>,
+    /// The server takes no new directory. The driver stores the setting.
+    pub is_closed: bool,
+    /// For fault injection: see [`Server::set_withholding_outcomes`].
+    pub is_withholding_outcomes: bool,
+    pub(crate) shard_count: usize,
+}
+
+impl Conditions {
+    /// Brings `server` from the `previous` conditions to these.
+    pub(crate) fn apply_changes(self, previous: Self, server: &mut Server) {
+        // This sends heartbeats.
+        if self.is_closed != previous.is_closed {
+            server.set_closed(self.is_closed);
+        }
+        if let Some((free_bytes, total_bytes)) = self.disk_space {
+            server.set_disk_space(free_bytes, total_bytes);
+        }
+        server.set_withholding_outcomes(self.is_withholding_outcomes);
+        server.raise_server_count(self.shard_count);
+    }
+}

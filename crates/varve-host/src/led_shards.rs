@@ -1,0 +1,85 @@
+//! The host's end of each shard that it leads: the queue of its input.
+
+use std::collections::BTreeMap;
+
+use varve_proto::{LogPosition, MonotonicTime, ServerId};
+
+use crate::Leadership;
+use crate::shard::{ChannelId, ClientEvent, Input, MessageBatch};
+
+pub(crate) struct LedShard {
+    pub(crate) epoch: u64,
+    /// The replay has ended, so the shard takes its input.
+    pub(crate) is_running: bool,
+    pub(crate) is_serving: bool,
+    pub(crate) input: MessageBatch<Input>,
+    /// Bytes of client events that the shard has not handled yet.
+    pub(crate) queued_client_bytes: usize,
+    /// The values last sent to the shard.
+    durable_position: LogPosition,
+    lease_end: MonotonicTime,
+}
+
+impl LedShard {
+    /// `log_end` is the position after the records that the shard replays.
+    pub(crate) fn new(epoch: u64, log_end: LogPosition) -> Self {
+        Self {
+            epoch,
+            is_running: false,
+            is_serving: false,
+            input: MessageBatch::default(),
+            queued_client_bytes: 0,
+            durable_position: log_end,
+            lease_end: MonotonicTime::default(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn push_client_event(
+        &mut self,
+        channel: ChannelId,
+        event: ClientEvent,
+        frame: &[u8],
+    ) {
+        self.queued_client_bytes += event.get_queue_bytes(frame);
+        self.input.push_payload(Input::Client(channel, event), frame);
+    }
+
+    /// Tells the shard of the values that have changed.
+    pub(crate) fn update_progress(&mut self, durable: LogPosition, lease_end: MonotonicTime) {
+        if lease_end != self.lease_end {
+            self.lease_end = lease_end;
+            self.input.push_message(Input::SetLease(lease_end));
+        }
+        if durable > self.durable_position {
+            self.durable_position = durable;
+            self.input.push_message(Input::LogDurable(durable));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LedShards(pub(crate) BTreeMap<ServerId, LedShard>);
+
+impl LedShards {
+    #[inline]
+    pub(crate) fn find_shard(&mut self, shard: ServerId) -> Option<&mut LedShard> {
+        self.0.get_mut(&shard)
+    }
+
+    /// This server must lead `shard`.
+    #[inline]
+    pub(crate) fn get_shard(&mut self, shard: ServerId) -> &mut LedShard {
+        self.find_shard(shard).unwrap_or_else(|| panic!("this server does not lead shard {shard}"))
+    }
+
+    /// Returns `None` if `leadership` has ended.
+    #[inline]
+    pub(crate) fn find_leadership(&mut self, leadership: Leadership) -> Option<&mut LedShard> {
+        self.find_shard(leadership.shard).filter(|led| led.epoch == leadership.epoch)
+    }
+
+    pub(crate) fn iterate_running(&mut self) -> impl Iterator<Item = (ServerId, &mut LedShard)> {
+        self.0.iter_mut().filter(|(_, led)| led.is_running).map(|(&shard, led)| (shard, led))
+    }
+}

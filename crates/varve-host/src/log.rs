@@ -1,0 +1,128 @@
+//! The physical log that all shards of a server share, with one group commit.
+//!
+//! Each shard has its own logical positions. The physical log is trimmed below the oldest entry
+//! that any shard still needs; `Base` and `State` entries below that point are written again first.
+
+mod entry;
+mod restore;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use varve_proto::{LogPosition, ServerId};
+
+pub use self::entry::{LogEntry, ReplicaBase};
+pub use self::restore::{LogRestorer, RestoreError, RestoredLog};
+
+/// The start of a physical batch.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BatchLocation {
+    position: LogPosition,
+    /// Segment space before it, counted from the start of the last replay. A small batch occupies a
+    /// whole block, and a restart reads all of it.
+    padded_bytes: u64,
+}
+
+impl BatchLocation {
+    fn skip_batch(&mut self, byte_count: usize, block_bytes: usize) {
+        self.position.0 += byte_count as u64;
+        self.padded_bytes += byte_count.next_multiple_of(block_bytes) as u64;
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RetainedKey {
+    Base(ServerId),
+    State(u32),
+}
+
+/// Which entries a replay needs, and where they are.
+#[derive(Default)]
+pub(crate) struct LogIndex {
+    /// For each shard, the logical end position and the location of its `Records` entries.
+    records: BTreeMap<ServerId, VecDeque<(LogPosition, BatchLocation)>>,
+    /// The latest `Base` and `State` entries, encoded.
+    retained: BTreeMap<RetainedKey, (BatchLocation, Vec<u8>)>,
+}
+
+impl LogIndex {
+    fn add_entry(&mut self, entry: &LogEntry<'_>, location: BatchLocation) {
+        let key = match *entry {
+            LogEntry::Records { shard, position, records, .. } => {
+                let entries = self.records.entry(shard).or_default();
+                let mut truncated = None;
+                while let Some((_, location)) = entries.pop_back_if(|(end, _)| *end > position) {
+                    truncated = Some((position, location));
+                }
+                // The oldest truncated entry may begin before `position`.
+                entries.extend(truncated);
+                entries.pop_back_if(|(_, previous)| *previous == location);
+                entries.push_back((LogPosition(position.0 + records.len() as u64), location));
+                return;
+            }
+            LogEntry::Base { shard, base } => {
+                let entries = self.records.entry(shard).or_default();
+                let position = base.map_or(LogPosition(u64::MAX), |base| base.position);
+                while entries.pop_front_if(|(end, _)| *end <= position).is_some() {}
+                RetainedKey::Base(shard)
+            }
+            LogEntry::State { key, .. } => RetainedKey::State(key),
+        };
+        let mut bytes = Vec::new();
+        entry.append_encoded(&mut bytes);
+        self.retained.insert(key, (location, bytes));
+    }
+}
+
+pub(crate) struct SharedLog {
+    index: LogIndex,
+    block_bytes: usize,
+    /// The entries that the driver has not taken, which form the batch at `next_location`.
+    batch: Vec<u8>,
+    next_location: BatchLocation,
+    /// No replay needs the log below this position once `batch` is durable.
+    trim_position: LogPosition,
+}
+
+impl SharedLog {
+    pub(crate) fn append_entry(&mut self, entry: LogEntry<'_>) {
+        entry.append_encoded(&mut self.batch);
+        self.index.add_entry(&entry, self.next_location);
+    }
+
+    /// Returns the physical position after all appended entries.
+    pub(crate) fn get_end_position(&self) -> LogPosition {
+        LogPosition(self.next_location.position.0 + self.batch.len() as u64)
+    }
+
+    pub(crate) fn has_batch(&self) -> bool {
+        !self.batch.is_empty()
+    }
+
+    /// Replaces the contents of `batch` with the pending entries, and returns the trim position.
+    pub(crate) fn take_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
+        batch.clear();
+        std::mem::swap(&mut self.batch, batch);
+        self.next_location.skip_batch(batch.len(), self.block_bytes);
+        self.trim_position
+    }
+
+    /// Returns the segment space that the oldest needed entry of `shard` keeps from being reused.
+    pub(crate) fn get_pinned_bytes(&self, shard: ServerId) -> u64 {
+        let oldest = self.index.records.get(&shard).and_then(VecDeque::front);
+        oldest.map_or(0, |(_, location)| self.next_location.padded_bytes - location.padded_bytes)
+    }
+
+    /// Advances the trim position to the oldest records that a shard needs.
+    pub(crate) fn advance_trim_position(&mut self) {
+        let oldest_entries = self.index.records.values().filter_map(VecDeque::front);
+        let limit = oldest_entries.map(|&(_, location)| location).min();
+        let limit = limit.unwrap_or(self.next_location);
+        for (location, bytes) in self.index.retained.values_mut() {
+            if *location < limit {
+                *location = self.next_location;
+                self.batch.extend_from_slice(bytes);
+            }
+        }
+        self.trim_position = limit.position;
+    }
+}

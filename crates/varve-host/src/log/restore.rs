@@ -1,0 +1,199 @@
+//! Splits the physical log into the logs of its shards when a server starts.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use varve_core::StartError;
+use varve_proto::codec::DecodeError;
+use varve_proto::{HostId, LogPosition, ServerId};
+
+use super::{BatchLocation, LogEntry, LogIndex, ReplicaBase, SharedLog};
+use crate::StoreId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the update log is damaged: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("the update log names {0}, which does not exist")]
+    MissingStore(StoreId),
+    #[error("cannot load the checkpoint of {store}: {cause}")]
+    Checkpoint { store: StoreId, cause: StartError },
+    #[error(
+        "the log does not contain position {}, where replay of {store} must start: it holds \
+         positions {} to {}", .checkpoint.0, .start.0, .end.0
+    )]
+    MissingPosition {
+        store: StoreId,
+        checkpoint: LogPosition,
+        start: LogPosition,
+        end: LogPosition,
+    },
+}
+
+/// Encoded `LogRecord`s of one shard and one epoch.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct RecordBatch {
+    pub(crate) epoch: u64,
+    pub(crate) position: LogPosition,
+    pub(crate) records: Bytes,
+}
+
+impl RecordBatch {
+    pub(crate) fn get_end(&self) -> LogPosition {
+        LogPosition(self.position.0 + self.records.len() as u64)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct RestoredReplica {
+    /// Its position is that of the store's checkpoint.
+    pub(crate) base: ReplicaBase,
+    /// Contiguous from `base.position`.
+    pub(crate) batches: Vec<RecordBatch>,
+}
+
+/// Everything that a server's disk holds besides the contents of its stores.
+pub struct RestoredLog {
+    pub(crate) log: SharedLog,
+    pub(crate) replicas: BTreeMap<ServerId, RestoredReplica>,
+    pub states: BTreeMap<u32, Vec<u8>>,
+    /// Stores of replicas that were removed or replaced, and of incomplete copies.
+    pub(crate) obsolete_stores: Vec<StoreId>,
+    /// The replicas whose store cannot be used, which `replicas` lacks.
+    pub(crate) failures: Vec<(ServerId, RestoreError)>,
+}
+
+/// Reads the batches of the physical log in order.
+pub struct LogRestorer {
+    home: ServerId,
+    start: LogPosition,
+    log: SharedLog,
+    bases: BTreeMap<ServerId, Option<ReplicaBase>>,
+    batches: BTreeMap<ServerId, Vec<RecordBatch>>,
+    states: BTreeMap<u32, Vec<u8>>,
+}
+
+impl LogRestorer {
+    /// `start` is the physical position of the first batch, and `block_bytes` the log's block size.
+    pub fn new(host: HostId, start: LogPosition, block_bytes: usize) -> Self {
+        let log = SharedLog {
+            index: LogIndex::default(),
+            block_bytes,
+            batch: Vec::new(),
+            next_location: BatchLocation { position: start, padded_bytes: 0 },
+            trim_position: start,
+        };
+        Self {
+            home: ServerId(host.0),
+            start,
+            log,
+            bases: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            states: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_batch(&mut self, batch: &[u8]) -> Result<(), RestoreError> {
+        let location = self.log.next_location;
+        for entry in LogEntry::decode_batch(self.home, location.position, batch)? {
+            self.log.index.add_entry(&entry, location);
+            match entry {
+                LogEntry::Records { shard, epoch, position, records } => {
+                    let records = Bytes::copy_from_slice(records);
+                    let batch = RecordBatch { epoch, position, records };
+                    replace_suffix(self.batches.entry(shard).or_default(), batch);
+                }
+                LogEntry::Base { shard, base } => {
+                    self.bases.insert(shard, base);
+                    if base.is_none() {
+                        self.batches.remove(&shard);
+                    }
+                }
+                LogEntry::State { key, value } => {
+                    self.states.insert(key, value.to_vec());
+                }
+            }
+        }
+        self.log.next_location.skip_batch(batch.len(), self.log.block_bytes);
+        Ok(())
+    }
+
+    /// Matches the logs with `stores`, all that exist. `read_position` returns the position of a
+    /// store's checkpoint.
+    pub fn match_stores(
+        mut self,
+        stores: Vec<StoreId>,
+        mut read_position: impl FnMut(StoreId) -> Result<LogPosition, StartError>,
+    ) -> RestoredLog {
+        // A new or migrated disk has no `Base` entry yet. Its logs begin where the physical one does.
+        for store in stores.iter().filter(|store| store.generation == 0) {
+            self.bases.entry(store.shard).or_insert_with(|| {
+                let base = Some(ReplicaBase { position: self.start, ..ReplicaBase::default() });
+                self.log.append_entry(LogEntry::Base { shard: store.shard, base });
+                base
+            });
+        }
+        let mut restored = RestoredLog {
+            log: self.log,
+            replicas: BTreeMap::new(),
+            states: self.states,
+            obsolete_stores: stores,
+            failures: Vec::new(),
+        };
+        for (shard, base) in self.bases {
+            let Some(base) = base else { continue };
+            let store = StoreId { shard, generation: base.generation };
+            let checkpoint = if restored.obsolete_stores.contains(&store) {
+                read_position(store).map_err(|cause| RestoreError::Checkpoint { store, cause })
+            } else {
+                Err(RestoreError::MissingStore(store))
+            };
+            restored.obsolete_stores.retain(|&other| other != store);
+            let batches = self.batches.remove(&shard).unwrap_or_default();
+            match checkpoint.and_then(|checkpoint| skip_prefix(store, base, batches, checkpoint)) {
+                Ok(replica) => {
+                    restored.replicas.insert(shard, replica);
+                }
+                Err(error) => restored.failures.push((shard, error)),
+            }
+        }
+        restored
+    }
+}
+
+fn replace_suffix(batches: &mut Vec<RecordBatch>, batch: RecordBatch) {
+    while batches.pop_if(|last| last.position >= batch.position).is_some() {}
+    match batches.last_mut() {
+        Some(last) if last.get_end() < batch.position => batches.clear(),
+        Some(last) => last.records.truncate((batch.position.0 - last.position.0) as usize),
+        None => {}
+    }
+    if !batch.records.is_empty() {
+        batches.push(batch);
+    }
+}
+
+/// Removes the records below `checkpoint`, which may be later than the logged `base`.
+fn skip_prefix(
+    store: StoreId,
+    mut base: ReplicaBase,
+    mut batches: Vec<RecordBatch>,
+    checkpoint: LogPosition,
+) -> Result<RestoredReplica, RestoreError> {
+    batches.retain(|batch| batch.get_end() > base.position);
+    let start = batches.first().map_or(base.position, |first| first.position.max(base.position));
+    let end = batches.last().map_or(base.position, RecordBatch::get_end);
+    if !(start..=end).contains(&checkpoint) {
+        return Err(RestoreError::MissingPosition { store, checkpoint, start, end });
+    }
+    if let Some(last) = batches.iter().rfind(|batch| batch.position < checkpoint) {
+        base.epoch = last.epoch;
+    }
+    base.position = checkpoint;
+    batches.retain(|batch| batch.get_end() > checkpoint);
+    if let Some(first) = batches.first_mut() {
+        first.records = first.records.slice((checkpoint.0 - first.position.0) as usize..);
+        first.position = checkpoint;
+    }
+    Ok(RestoredReplica { base, batches })
+}

@@ -1,0 +1,263 @@
+//! A shard that this server leads: its state machine, behind batches of messages, so that a driver
+//! may run it on any thread.
+
+mod message;
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use varve_core::{ConnectionId, Destination, KeyRead, Now, Server, StoreRequest, StoreResult};
+use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{MonotonicTime, ServerId};
+
+pub(crate) use self::message::{ChannelId, ClientEvent, Input, LinkId, MessageBatch, Output};
+pub use self::message::{ServerCall, ShardInput, ShardOutput};
+
+/// Bytes that a shard sends on a channel before it waits for the socket to take them. Further
+/// replies stay in the state machine, which bounds them.
+const CHANNEL_WINDOW_BYTES: usize = 1 << 20;
+
+/// One period in which this server leads a shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Leadership {
+    pub shard: ServerId,
+    pub epoch: u64,
+}
+
+struct Channel {
+    id: ChannelId,
+    window_bytes: usize,
+}
+
+pub struct Shard {
+    server: Server,
+    /// The state machine sends nothing from this time on.
+    lease_end: MonotonicTime,
+    connections: FxHashMap<ChannelId, ConnectionId>,
+    channels: FxHashMap<ConnectionId, Channel>,
+    /// By shard index: the number of the open link.
+    links: Vec<Option<u64>>,
+    waiting_events: VecDeque<(ChannelId, ClientEvent, Vec<u8>)>,
+    handled_client_bytes: usize,
+    is_serving: bool,
+    destinations: Vec<Destination>,
+    reads: Vec<KeyRead>,
+    log_batch: Vec<u8>,
+}
+
+impl Shard {
+    pub(crate) fn new(server: Server) -> Self {
+        Self {
+            server,
+            lease_end: MonotonicTime::default(),
+            connections: FxHashMap::default(),
+            channels: FxHashMap::default(),
+            links: vec![None; MAX_SERVER_COUNT],
+            waiting_events: VecDeque::new(),
+            handled_client_bytes: 0,
+            is_serving: false,
+            destinations: Vec::new(),
+            reads: Vec::new(),
+            log_batch: Vec::new(),
+        }
+    }
+
+    pub fn get_server(&self) -> &Server {
+        &self.server
+    }
+
+    /// The effects of a change appear in the next iteration.
+    pub fn get_server_mut(&mut self) -> &mut Server {
+        &mut self.server
+    }
+
+    /// Returns when an iteration is due without input.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        self.server.get_next_deadline()
+    }
+
+    /// Handles and empties `input`, and appends to `output`. `now` must have been read after the
+    /// input arrived, because leases are checked against it. `complete_cached_reads` may remove the
+    /// reads that it can answer without I/O, and returns their results.
+    pub fn run_iteration(
+        &mut self,
+        now: Now,
+        input: &mut ShardInput,
+        output: &mut ShardOutput,
+        complete_cached_reads: impl FnOnce(&mut Vec<KeyRead>) -> Vec<StoreResult>,
+    ) {
+        let output = &mut output.0;
+        self.server.set_time(now);
+        let now = now.monotonic;
+        input.0.drain_messages(|input, payload| self.handle_input(input, payload, now, output));
+        if self.server.get_next_deadline() <= now {
+            self.server.handle_tick();
+        }
+        while self.is_accepting_requests(now)
+            && let Some((channel, event, frame)) = self.waiting_events.pop_front()
+        {
+            self.handle_client_event(channel, event, &frame, output);
+        }
+        self.take_store_requests(output);
+        for result in complete_cached_reads(&mut self.reads) {
+            self.server.handle_store_result(result);
+        }
+        self.take_output(now, output);
+    }
+
+    fn is_accepting_requests(&self, now: MonotonicTime) -> bool {
+        now < self.lease_end && self.server.is_accepting_client_frames()
+    }
+
+    #[inline]
+    fn handle_input(
+        &mut self,
+        input: Input,
+        payload: &[u8],
+        now: MonotonicTime,
+        output: &mut MessageBatch<Output>,
+    ) {
+        match input {
+            Input::Client(channel, event) => {
+                if self.waiting_events.is_empty() && self.is_accepting_requests(now) {
+                    self.handle_client_event(channel, event, payload, output);
+                } else {
+                    self.waiting_events.push_back((channel, event, payload.to_vec()));
+                }
+            }
+            Input::ResumeChannel(channel) => {
+                if let Some(connection) = self.connections.get(&channel) {
+                    let channel = self.channels.get_mut(connection).expect("the maps agree");
+                    channel.window_bytes = CHANNEL_WINDOW_BYTES;
+                    self.destinations.push(Destination::Client(*connection));
+                }
+            }
+            Input::ConnectPeer(link) => {
+                self.links[link.peer.to_index()] = Some(link.number);
+                self.server.connect_peer(link.peer);
+            }
+            Input::PeerFrame(peer) => {
+                if let Some(number) = self.links[peer.to_index()]
+                    && let Err(error) = self.server.handle_peer_frame(peer, payload)
+                {
+                    self.disconnect_peer(peer);
+                    output.push_message(Output::PeerError(LinkId { peer, number }, error));
+                }
+            }
+            Input::DisconnectPeer(peer) => self.disconnect_peer(peer),
+            Input::LogDurable(position) => self.server.handle_log_durable(position),
+            Input::SetLease(end) => self.lease_end = end,
+            Input::StoreResult(result) => self.server.handle_store_result(result),
+            Input::Call(call) => call(&mut self.server),
+        }
+    }
+
+    fn disconnect_peer(&mut self, peer: ServerId) {
+        self.links[peer.to_index()] = None;
+        self.server.disconnect_peer(peer);
+    }
+
+    #[inline]
+    fn handle_client_event(
+        &mut self,
+        id: ChannelId,
+        event: ClientEvent,
+        frame: &[u8],
+        output: &mut MessageBatch<Output>,
+    ) {
+        self.handled_client_bytes += event.get_queue_bytes(frame);
+        match event {
+            ClientEvent::Open { is_administrator } => {
+                let connection = self.server.connect_client();
+                if is_administrator {
+                    self.server.mark_administrator(connection);
+                }
+                self.connections.insert(id, connection);
+                self.channels
+                    .insert(connection, Channel { id, window_bytes: CHANNEL_WINDOW_BYTES });
+            }
+            ClientEvent::Frame => {
+                if let Some(&connection) = self.connections.get(&id)
+                    && let Err(error) = self.server.handle_client_frame(connection, frame)
+                {
+                    self.close_channel(id);
+                    output.push_message(Output::ClientError(id, error));
+                }
+            }
+            ClientEvent::Close => self.close_channel(id),
+        }
+    }
+
+    fn close_channel(&mut self, id: ChannelId) {
+        if let Some(connection) = self.connections.remove(&id) {
+            self.channels.remove(&connection);
+            self.server.disconnect_client(connection);
+        }
+    }
+
+    fn take_store_requests(&mut self, output: &mut MessageBatch<Output>) {
+        while let Some(request) = self.server.pop_store_request() {
+            match request {
+                StoreRequest::Read(read) => self.reads.push(read),
+                request => output.push_message(Output::StoreRequest(request)),
+            }
+        }
+    }
+
+    fn take_output(&mut self, now: MonotonicTime, output: &mut MessageBatch<Output>) {
+        if let Some(error) = self.server.get_fatal_error() {
+            return output.push_message(Output::Failed(error.clone()));
+        }
+        if !self.is_serving && self.server.is_serving() && now < self.lease_end {
+            self.is_serving = true;
+            output.push_message(Output::Serving);
+        }
+        if self.server.is_log_flush_due() {
+            self.server.take_log_batch(&mut self.log_batch);
+            output.push_payload(Output::LogBatch, &self.log_batch);
+        }
+        self.take_store_requests(output);
+        for read in self.reads.drain(..) {
+            output.push_message(Output::StoreRequest(StoreRequest::Read(read)));
+        }
+        if self.handled_client_bytes > 0 {
+            let byte_count = std::mem::take(&mut self.handled_client_bytes);
+            output.push_message(Output::ClientBytesHandled(byte_count));
+        }
+        // The only check of the leader lease. Without it, another server may already lead the shard.
+        if now < self.lease_end {
+            self.take_frames(output);
+        }
+    }
+
+    fn take_frames(&mut self, output: &mut MessageBatch<Output>) {
+        self.server.take_ready_destinations(&mut self.destinations);
+        for destination in self.destinations.drain(..) {
+            let mut take_frame = |message| {
+                output.push_with(message, |payload| {
+                    self.server.take_frame(destination, payload);
+                })
+            };
+            match destination {
+                Destination::Peer(peer) => {
+                    let Some(number) = self.links[peer.to_index()] else { continue };
+                    while take_frame(Output::PeerFrame(LinkId { peer, number })) > 0 {}
+                }
+                Destination::Client(connection) => {
+                    let channel = self.channels.get_mut(&connection);
+                    let Some(channel) = channel.filter(|channel| channel.window_bytes > 0) else {
+                        continue;
+                    };
+                    while channel.window_bytes > 0
+                        && let byte_count @ 1.. = take_frame(Output::ClientFrame(channel.id))
+                    {
+                        channel.window_bytes = channel.window_bytes.saturating_sub(byte_count);
+                    }
+                    if channel.window_bytes == 0 {
+                        output.push_message(Output::WindowFull(channel.id));
+                    }
+                }
+            }
+        }
+    }
+}

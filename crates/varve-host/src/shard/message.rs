@@ -1,0 +1,145 @@
+//! What a [`Host`](crate::Host) and a [`Shard`](crate::Shard) send each other, in order.
+
+use varve_core::{FatalError, ProtocolError, Server, StoreRequest, StoreResult};
+use varve_proto::{LogPosition, MonotonicTime, ServerId};
+
+use crate::SocketId;
+
+/// A client's channel to one shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct ChannelId {
+    pub(crate) socket: SocketId,
+    pub(crate) number: u32,
+}
+
+/// A connection between two shards. `number` differs for each connection of a pair, so that output
+/// for a closed one is never sent on its successor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct LinkId {
+    pub(crate) peer: ServerId,
+    pub(crate) number: u64,
+}
+
+/// Runs on a shard's thread, so it must be short.
+pub type ServerCall = Box<dyn FnOnce(&mut Server) + Send>;
+
+/// These keep their order among themselves, and wait while the shard accepts no requests.
+#[derive(Clone, Copy)]
+pub(crate) enum ClientEvent {
+    Open { is_administrator: bool },
+    Frame,
+    Close,
+}
+
+impl ClientEvent {
+    /// Returns the memory that the event, with its `frame`, takes in a queue.
+    #[inline]
+    pub(crate) fn get_queue_bytes(self, frame: &[u8]) -> usize {
+        size_of::<(ChannelId, Self, Vec<u8>)>() + frame.len()
+    }
+}
+
+pub(crate) enum Input {
+    Client(ChannelId, ClientEvent),
+    /// Answers [`Output::WindowFull`] once the socket has taken the channel's frames.
+    ResumeChannel(ChannelId),
+    ConnectPeer(LinkId),
+    PeerFrame(ServerId),
+    DisconnectPeer(ServerId),
+    /// The log is on every in-sync replica up to this position.
+    LogDurable(LogPosition),
+    /// The end of the leader lease.
+    SetLease(MonotonicTime),
+    StoreResult(StoreResult),
+    Call(ServerCall),
+}
+
+pub(crate) enum Output {
+    ClientFrame(ChannelId),
+    /// The shard sends nothing more on the channel until [`Input::ResumeChannel`].
+    WindowFull(ChannelId),
+    ClientError(ChannelId, ProtocolError),
+    /// This many bytes of clients' frames have left the shard's queue.
+    ClientBytesHandled(usize),
+    PeerFrame(LinkId),
+    PeerError(LinkId, ProtocolError),
+    LogBatch,
+    StoreRequest(StoreRequest),
+    Serving,
+    Failed(FatalError),
+}
+
+/// Messages, each with a payload that may be empty.
+pub(crate) struct MessageBatch<M> {
+    messages: Vec<(M, usize)>,
+    payloads: Vec<u8>,
+}
+
+impl<M> Default for MessageBatch<M> {
+    fn default() -> Self {
+        Self { messages: Vec::new(), payloads: Vec::new() }
+    }
+}
+
+impl<M> MessageBatch<M> {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    /// Counts the payloads, and one byte for each message.
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.messages.len() + self.payloads.len()
+    }
+
+    #[inline]
+    pub(crate) fn push_message(&mut self, message: M) {
+        self.messages.push((message, 0));
+    }
+
+    #[inline]
+    pub(crate) fn push_payload(&mut self, message: M, payload: &[u8]) {
+        self.payloads.extend_from_slice(payload);
+        self.messages.push((message, payload.len()));
+    }
+
+    /// Adds `message` if `append_payload` appends anything. Returns the count of those bytes.
+    #[inline]
+    pub(crate) fn push_with(
+        &mut self,
+        message: M,
+        append_payload: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let start = self.payloads.len();
+        append_payload(&mut self.payloads);
+        let byte_count = self.payloads.len() - start;
+        if byte_count > 0 {
+            self.messages.push((message, byte_count));
+        }
+        byte_count
+    }
+
+    /// Empties the batch, and keeps its memory.
+    #[inline]
+    pub(crate) fn drain_messages(&mut self, mut handle_message: impl FnMut(M, &[u8])) {
+        let mut payloads = self.payloads.as_slice();
+        for (message, byte_count) in self.messages.drain(..) {
+            let payload = payloads.split_off(..byte_count).expect("each payload was appended");
+            handle_message(message, payload);
+        }
+        self.payloads.clear();
+    }
+}
+
+/// The input of one iteration of a shard. A driver reuses it.
+#[derive(Default)]
+pub struct ShardInput(pub(crate) MessageBatch<Input>);
+
+/// The output of one iteration of a shard. A driver reuses it.
+#[derive(Default)]
+pub struct ShardOutput(pub(crate) MessageBatch<Output>);
+
+impl ShardOutput {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

@@ -1,0 +1,68 @@
+//! Calls from the control tasks to one shard. They are rare, so they poll its state machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::sync::oneshot;
+use varve_core::Server;
+
+use crate::inbox::{Event, Inbox, LedShard};
+
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Its calls fail once this server has stopped leading the shard, even if it leads it again.
+#[derive(Clone)]
+pub(super) struct ShardHandle {
+    pub(super) inbox: Arc<Inbox>,
+    pub(super) led: LedShard,
+}
+
+impl ShardHandle {
+    /// Does not wait for `call`.
+    pub(super) fn submit_call(&self, call: impl FnOnce(&mut Server) + Send + 'static) {
+        self.inbox.push_event(Event::Call(self.led.leadership, Box::new(call)));
+    }
+
+    pub(super) async fn call_server<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Server) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_call(move |server| {
+            let _ = sender.send(call(server));
+        });
+        let shard = self.led.leadership.shard;
+        receiver.await.with_context(|| format!("the server has stopped leading shard {shard}"))
+    }
+
+    pub(super) async fn wait_until(
+        &self,
+        condition: impl Fn(&mut Server) -> bool + Copy + Send + 'static,
+    ) -> Result<()> {
+        while !self.call_server(condition).await? {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn flush_log(&self) -> Result<()> {
+        let position = self.call_server(Server::request_log_flush).await?;
+        self.wait_until(move |server| server.is_log_durable(position)).await
+    }
+
+    /// Returns once the store holds every change that preceded the call.
+    pub(super) async fn write_checkpoint(&self) -> Result<()> {
+        let count_checkpoints = |server: &Server| server.get_status().counters.checkpoint_count;
+        // The first checkpoint that completes may have begun before the call.
+        for _ in 0..2 {
+            let request_checkpoint = move |server: &mut Server| {
+                server.request_checkpoint();
+                count_checkpoints(server)
+            };
+            let count = self.call_server(request_checkpoint).await?;
+            self.wait_until(move |server| count_checkpoints(server) > count).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! The RocksDB database of a server, with one column family for each store.
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rocksdb::{
+    DBWithThreadMode, DEFAULT_COLUMN_FAMILY_NAME, MultiThreaded, Options, ReadOptions, ReadTier,
+};
+use rustix::fs::{FallocateFlags, fallocate};
+use varve_host::StoreId;
+use varve_proto::{HostId, ServerId};
+
+use super::{Store, convert_error, options, remove_file_if_present};
+
+/// Ends the name of the file that a checkpoint is written to. RocksDB ignores such files.
+const STAGING_EXTENSION: &str = "staging";
+/// Exists once the store in the default column family, which cannot be dropped, is deleted.
+const DELETED_DEFAULT_FILE_NAME: &str = "default.deleted";
+/// Holds the space that RocksDB needs to open, so that a server can restart on a full disk.
+const RESERVE_FILE_NAME: &str = "reserved-space";
+const RESERVE_STEP_BYTES: u64 = 256 << 10;
+const RESERVE_STEP_COUNT: u64 = 16;
+
+pub(super) type RocksDb = DBWithThreadMode<MultiThreaded>;
+
+pub(crate) struct Database {
+    pub(super) rocksdb: RocksDb,
+    pub(super) options: Options,
+    pub(super) cache_only_options: ReadOptions,
+    /// The store in the default column family, which is the only one in disk version 1.
+    default_store: StoreId,
+    stores: Mutex<Vec<StoreId>>,
+}
+
+impl Database {
+    /// The new database has the empty store of the shard whose index is that of `host`.
+    pub(crate) fn create(directory: &Path, host: HostId) -> Result<Arc<Self>> {
+        let mut options = options::create_options(1 << 20)?;
+        options.create_if_missing(true);
+        options.set_error_if_exists(true);
+        Self::open_families(directory, host, &options, &[DEFAULT_COLUMN_FAMILY_NAME.into()])
+    }
+
+    pub(crate) fn open(directory: &Path, host: HostId, cache_bytes: usize) -> Result<Arc<Self>> {
+        let options = options::create_options(cache_bytes)?;
+        let names = RocksDb::list_cf(&options, directory)
+            .with_context(|| format!("cannot open the store {directory:?}"))?;
+        let reserve_path = directory.join(RESERVE_FILE_NAME);
+        remove_file_if_present(&reserve_path)?;
+        let open_database = || Self::open_families(directory, host, &options, &names);
+        let database = open_database()
+            .or_else(|error| open_with_staged_table(directory, error, open_database))?;
+        // On a full disk, a smaller reserve or none is no reason to stay down.
+        let _ = allocate_reserve(&reserve_path);
+        Ok(database)
+    }
+
+    fn open_families(
+        directory: &Path,
+        host: HostId,
+        options: &Options,
+        names: &[String],
+    ) -> Result<Arc<Self>> {
+        let is_default_deleted = directory.join(DELETED_DEFAULT_FILE_NAME).try_exists()?;
+        let families = names.iter().map(|name| {
+            let mut options = options.clone();
+            options.set_disable_auto_compactions(
+                is_default_deleted && name == DEFAULT_COLUMN_FAMILY_NAME,
+            );
+            (name, options)
+        });
+        let rocksdb = RocksDb::open_cf_with_opts(options, directory, families)
+            .with_context(|| format!("cannot open the store {directory:?}"))?;
+        let default_store = StoreId { shard: ServerId(host.0), generation: 0 };
+        let mut stores: Vec<_> = names.iter().filter_map(|name| parse_family_name(name)).collect();
+        stores.extend((!is_default_deleted).then_some(default_store));
+        let mut cache_only_options = ReadOptions::default();
+        cache_only_options.set_read_tier(ReadTier::BlockCache);
+        Ok(Arc::new(Self {
+            rocksdb,
+            options: options.clone(),
+            cache_only_options,
+            default_store,
+            stores: Mutex::new(stores),
+        }))
+    }
+
+    pub(crate) fn list_stores(&self) -> Vec<StoreId> {
+        self.stores.lock().clone()
+    }
+
+    /// Returns a handle whose operations fail unless the store `id` exists.
+    pub(crate) fn get_store(self: &Arc<Self>, id: StoreId) -> Store {
+        let family_name = if id == self.default_store {
+            DEFAULT_COLUMN_FAMILY_NAME.into()
+        } else {
+            format!("shard-{}-{}", id.shard, id.generation)
+        };
+        Store { database: self.clone(), id, family_name }
+    }
+
+    /// Returns the store `id`, which is created empty unless it exists.
+    pub(crate) fn create_store(self: &Arc<Self>, id: StoreId) -> io::Result<Store> {
+        let store = self.get_store(id);
+        if self.rocksdb.cf_handle(&store.family_name).is_none() {
+            self.rocksdb.create_cf(&store.family_name, &self.options).map_err(convert_error)?;
+            self.stores.lock().push(id);
+        }
+        Ok(store)
+    }
+
+    /// Returns the sum of `measure_store` over all stores.
+    pub(crate) fn sum_stores(self: &Arc<Self>, measure_store: fn(&Store) -> u64) -> u64 {
+        self.list_stores().into_iter().map(|id| measure_store(&self.get_store(id))).sum()
+    }
+
+    pub(super) fn get_staging_path(&self, family_name: &str) -> PathBuf {
+        let stem =
+            if family_name == DEFAULT_COLUMN_FAMILY_NAME { "checkpoint" } else { family_name };
+        self.rocksdb.path().join(stem).with_extension(STAGING_EXTENSION)
+    }
+}
+
+fn parse_family_name(name: &str) -> Option<StoreId> {
+    let (shard, generation) = name.strip_prefix("shard-")?.split_once('-')?;
+    Some(StoreId { shard: ServerId(shard.parse().ok()?), generation: generation.parse().ok()? })
+}
+
+/// If the manifest's `fsync` fails, RocksDB deletes the table file that it was ingesting, although
+/// the manifest may name it. A staging file is then that file's last link. RocksDB compares each
+/// table's unique ID with the manifest, so it refuses any other file.
+fn open_with_staged_table(
+    directory: &Path,
+    error: anyhow::Error,
+    open_database: impl Fn() -> Result<Arc<Database>>,
+) -> Result<Arc<Database>> {
+    let message = format!("{error:#}");
+    let missing_table =
+        message.split_once(".sst: No such file").and_then(|(text, _)| text.rsplit_once('/'));
+    let Some((_, table_number)) = missing_table else { return Err(error) };
+    let table_path = directory.join(format!("{table_number}.sst"));
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == STAGING_EXTENSION)
+            && std::fs::hard_link(path, &table_path).is_ok()
+        {
+            File::open(directory)?.sync_all()?;
+            if let Ok(database) = open_database() {
+                return Ok(database);
+            }
+            std::fs::remove_file(&table_path)?;
+        }
+    }
+    Err(error)
+}
+
+/// Allocates in steps, so that a nearly full disk yields as much as it has.
+fn allocate_reserve(path: &Path) -> io::Result<()> {
+    let file = File::create(path)?;
+    for step in 0..RESERVE_STEP_COUNT {
+        fallocate(&file, FallocateFlags::empty(), step * RESERVE_STEP_BYTES, RESERVE_STEP_BYTES)?;
+    }
+    Ok(())
+}
