@@ -1,0 +1,105 @@
+//! Operators' requests, and what a replicator reports about itself.
+
+use serde::{Deserialize, Serialize};
+use varve_proto::HostId;
+
+use crate::map::MapChange;
+use crate::{
+    ClusterMap, GroupId, HostState, LogPoint, MAX_REPLICA_COUNT, MIN_REPLICATED_HOST_COUNT,
+};
+
+/// Each request is answered by a [`ReplicationStatus`] at once. A change has succeeded when a later
+/// status shows it in the map.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicationRequest {
+    GetStatus,
+    SetReplicaCount(usize),
+    SetHostState(HostId, HostState),
+    /// Makes the receiving server the group's sole member, if the entry still has `version`.
+    /// Durable records that its replica lacks are lost.
+    ForceRecovery {
+        group: GroupId,
+        version: u64,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaRole {
+    Leader,
+    /// It leads, but has no lease.
+    WaitingLeader,
+    /// It is in the in-sync set.
+    Follower,
+    OutOfSync,
+    Copying,
+    Damaged,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub role: ReplicaRole,
+    pub incarnation: u64,
+    /// `None` without a store.
+    pub log_end: Option<LogPoint>,
+    /// On a leader, the log bytes that its slowest follower lacks.
+    pub lag_bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicationStatus {
+    pub host: HostId,
+    pub map: ClusterMap,
+    pub replicas: Vec<ReplicaStatus>,
+    /// The server hears a quorum of the voters, so the map can change.
+    pub has_quorum: bool,
+    /// Its disk is much slower than the others, or hangs.
+    pub is_disk_slow: bool,
+    /// Any votes that its disk lost before this start have been replaced.
+    pub is_voter_repaired: bool,
+}
+
+impl ClusterMap {
+    pub(crate) fn plan_replica_count(&self, replica_count: usize) -> Result<MapChange, String> {
+        if !(1..=MAX_REPLICA_COUNT).contains(&replica_count) {
+            return Err(format!(
+                "the replica count is {replica_count}; expected 1 to {MAX_REPLICA_COUNT}"
+            ));
+        }
+        self.check_capacity(replica_count, self.iterate_active_hosts().count())?;
+        Ok(MapChange::ReplicaCount { version: self.policy_version + 1, replica_count })
+    }
+
+    pub(crate) fn plan_host_state(
+        &self,
+        host: HostId,
+        state: HostState,
+    ) -> Result<MapChange, String> {
+        if host.to_index() >= self.hosts.len() {
+            return Err(format!("the cluster has no metadata server {host}"));
+        }
+        if state != HostState::Active {
+            let remaining_hosts = self.iterate_active_hosts().filter(|other| *other != host);
+            self.check_capacity(self.replica_count, remaining_hosts.count())?;
+        }
+        if state == HostState::Removed && self.involves_host(host) {
+            return Err(format!("metadata server {host} has not been drained"));
+        }
+        Ok(MapChange::HostState { version: self.policy_version + 1, host, state })
+    }
+
+    fn check_capacity(&self, replica_count: usize, host_count: usize) -> Result<(), String> {
+        // Without failover, groups that share a server would not fail independently.
+        let required_count = match replica_count {
+            1 => self.groups.len(),
+            _ => replica_count.max(MIN_REPLICATED_HOST_COUNT),
+        };
+        if host_count < required_count {
+            return Err(format!(
+                "a replica count of {replica_count} needs {required_count} active metadata \
+                 servers, but the cluster would have {host_count}"
+            ));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! What a replicator asks of its driver.
+
+use bytes::Bytes;
+use varve_proto::HostId;
+
+use crate::{Batch, Epoch, GroupId, LogPoint, Message};
+
+/// The driver carries out effects in order, and pops all of them after each call.
+#[derive(Debug, Clone)]
+pub enum Effect {
+    /// A connection delivers messages in order, and loses some only when it ends.
+    Send { peer: HostId, message: Message },
+    /// Writes become durable in order, and are reported with `handle_writes_durable`.
+    Write(Write),
+    /// The driver replays the group's store and log, and then appends a start record.
+    StartLeading { group: GroupId, epoch: Epoch },
+    /// The driver discards the group's state machine.
+    StopLeading { group: GroupId },
+    /// `StopLeading` will probably follow in about 1 s. A checkpoint shortens the next replay.
+    PrepareHandover { group: GroupId },
+    /// The driver fetches the store of `source` at a checkpoint. It then either replaces the
+    /// group's store and log atomically and calls `install_copy`, or calls `abort_copy`.
+    FetchCopy { group: GroupId, source: HostId },
+    /// The copy is no longer needed. The driver still ends it with one of those two calls.
+    CancelCopy { group: GroupId },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Write {
+    /// Replaces the group's log from `batch.position` on.
+    Append { group: GroupId, batch: Batch },
+    /// Empties the group's log, which continues at `base`.
+    Reset { group: GroupId, base: LogPoint },
+    /// Deletes the group's log and store.
+    Drop { group: GroupId },
+    /// The latest `bytes` of each `key` are passed to `Replicator::new` at the next start.
+    State { key: u32, bytes: Bytes },
+}
+
+/// The keys of [`Write::State`].
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum StateKey {
+    Acceptor,
+    Map,
+    /// Written only to measure the disk's latency.
+    Probe,
+    Replica(GroupId),
+}
+
+impl StateKey {
+    const FIRST_REPLICA_KEY: u32 = 1 << 16;
+
+    pub(crate) fn to_number(self) -> u32 {
+        match self {
+            Self::Acceptor => 0,
+            Self::Map => 1,
+            Self::Probe => 2,
+            Self::Replica(group) => Self::FIRST_REPLICA_KEY + u32::from(group.0),
+        }
+    }
+
+    pub(crate) fn parse_group(number: u32) -> Option<GroupId> {
+        number.checked_sub(Self::FIRST_REPLICA_KEY)?.try_into().ok().map(GroupId)
+    }
+}

@@ -1,0 +1,57 @@
+//! What all parts of a replicator share: the clock, the health of servers and the effect queue.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::Serialize;
+use varve_proto::codec::encode_value;
+use varve_proto::{HostId, MonotonicTime};
+
+use crate::disk_monitor::{DiskMonitor, WriteNumber};
+use crate::effect::StateKey;
+use crate::health::Health;
+use crate::message::Body;
+use crate::{Effect, Message, Settings, Write};
+
+pub(crate) struct Environment {
+    pub(crate) host: HostId,
+    pub(crate) settings: Settings,
+    pub(crate) now: MonotonicTime,
+    pub(crate) random: fastrand::Rng,
+    pub(crate) health: Health,
+    pub(crate) disk: DiskMonitor,
+    pub(crate) effects: VecDeque<Effect>,
+    /// Messages from this server to itself.
+    pub(crate) loopback: VecDeque<Body>,
+}
+
+impl Environment {
+    /// Drops the message if `peer` is not connected.
+    pub(crate) fn send_message(&mut self, peer: HostId, body: Body) {
+        if peer == self.host {
+            self.loopback.push_back(body);
+        } else if self.health.is_connected(peer) {
+            self.effects.push_back(Effect::Send { peer, message: Message(body) });
+        }
+    }
+
+    pub(crate) fn broadcast_message(&mut self, body: &Body) {
+        for peer in self.health.iterate_connected_peers() {
+            self.effects.push_back(Effect::Send { peer, message: Message(body.clone()) });
+        }
+    }
+
+    pub(crate) fn start_write(&mut self, write: Write) -> WriteNumber {
+        self.effects.push_back(Effect::Write(write));
+        self.disk.start_write(self.now)
+    }
+
+    pub(crate) fn write_state(&mut self, key: StateKey, value: &impl Serialize) -> WriteNumber {
+        self.start_write(Write::State { key: key.to_number(), bytes: encode_value(value).into() })
+    }
+
+    /// Returns the time since `start` during which this server could have noticed progress.
+    pub(crate) fn measure_wait(&self, start: MonotonicTime) -> Duration {
+        self.now - start.max(self.health.get_observation_start())
+    }
+}

@@ -1,0 +1,190 @@
+//! Failure detection: which servers are reachable, slow or stopping.
+//!
+//! Any server may be suspected at any time, so nothing here affects correctness.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use varve_proto::{HostId, MonotonicTime};
+
+use crate::disk_monitor::DiskMonitor;
+use crate::{ClusterMap, Settings};
+
+/// A disk counts as slow or hung only at this multiple of the other servers' median latency.
+/// Moving work does not help when all disks are slow.
+const OUTLIER_FACTOR: u32 = 4;
+
+/// What a server reports about itself in each heartbeat.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct HealthReport {
+    peak_disk_latency: Duration,
+    is_slow: bool,
+    is_stopping: bool,
+    /// The server hears a quorum of voters.
+    has_quorum: bool,
+}
+
+#[derive(Default)]
+struct HostHealth {
+    is_connected: bool,
+    is_reachable: bool,
+    receive_time: MonotonicTime,
+    /// When the server was last reachable and not slow.
+    healthy_time: MonotonicTime,
+    report: HealthReport,
+}
+
+pub(crate) struct Health {
+    host: HostId,
+    /// Includes this server.
+    hosts: BTreeMap<HostId, HostHealth>,
+    /// When this server was last paused or without a quorum. Earlier silence proves nothing.
+    observation_start: MonotonicTime,
+    slow_deadline: MonotonicTime,
+    is_disk_hung: bool,
+}
+
+impl Health {
+    pub(crate) fn new(host: HostId, now: MonotonicTime) -> Self {
+        Self {
+            host,
+            hosts: [(host, HostHealth { is_reachable: true, ..HostHealth::default() })].into(),
+            observation_start: now,
+            slow_deadline: now,
+            is_disk_hung: false,
+        }
+    }
+
+    pub(crate) fn set_connected(&mut self, peer: HostId, is_connected: bool) {
+        self.hosts.entry(peer).or_default().is_connected = is_connected;
+    }
+
+    pub(crate) fn record_message(&mut self, peer: HostId, now: MonotonicTime) {
+        let health = self.hosts.entry(peer).or_default();
+        health.receive_time = now;
+        health.is_reachable = true;
+    }
+
+    pub(crate) fn record_report(&mut self, peer: HostId, report: HealthReport) {
+        self.hosts.entry(peer).or_default().report = report;
+    }
+
+    pub(crate) fn restart_observation(&mut self, now: MonotonicTime) {
+        self.observation_start = now;
+    }
+
+    pub(crate) fn begin_shutdown(&mut self) {
+        self.record_report(self.host, HealthReport { is_stopping: true, ..self.get_own_report() });
+    }
+
+    pub(crate) fn update_state(
+        &mut self,
+        now: MonotonicTime,
+        disk: &DiskMonitor,
+        map: &ClusterMap,
+        settings: &Settings,
+    ) {
+        self.record_message(self.host, now);
+        for health in self.hosts.values_mut() {
+            health.is_reachable &= now - health.receive_time < settings.failure_timeout;
+            if health.is_reachable && !health.report.is_slow {
+                health.healthy_time = now;
+            }
+        }
+        let has_quorum = map.has_quorum(|voter| self.is_reachable(voter));
+        if !has_quorum {
+            self.restart_observation(now);
+        }
+        let outlier_latency = self.get_median_peer_latency().saturating_mul(OUTLIER_FACTOR);
+        self.is_disk_hung =
+            disk.get_stall_time(now) >= settings.hung_disk_latency.max(outlier_latency);
+        if self.is_disk_hung
+            || disk.get_sustained_latency() >= settings.slow_disk_latency.max(outlier_latency)
+        {
+            self.slow_deadline = now + settings.stabilization_delay;
+        }
+        let report = HealthReport {
+            peak_disk_latency: disk.get_peak_latency(now),
+            is_slow: now < self.slow_deadline,
+            is_stopping: self.is_stopping(),
+            has_quorum,
+        };
+        self.record_report(self.host, report);
+    }
+
+    fn get_median_peer_latency(&self) -> Duration {
+        let peers = self.iterate_reachable().filter(|(host, _)| *host != self.host);
+        let mut latencies: Vec<_> = peers.map(|(_, report)| report.peak_disk_latency).collect();
+        latencies.sort_unstable();
+        latencies.get(latencies.len() / 2).copied().unwrap_or(Duration::MAX)
+    }
+
+    fn iterate_reachable(&self) -> impl Iterator<Item = (HostId, HealthReport)> {
+        let reachable = self.hosts.iter().filter(|(_, health)| health.is_reachable);
+        reachable.map(|(host, health)| (*host, health.report))
+    }
+
+    /// Returns whether some disk is suspect. Idle servers then write too, to provide a comparison.
+    pub(crate) fn needs_disk_probe(&self, settings: &Settings) -> bool {
+        self.iterate_reachable().any(|(_, report)| {
+            report.is_slow || report.peak_disk_latency >= settings.slow_disk_latency
+        })
+    }
+
+    pub(crate) fn get_own_report(&self) -> HealthReport {
+        self.hosts[&self.host].report
+    }
+
+    pub(crate) fn get_observation_start(&self) -> MonotonicTime {
+        self.observation_start
+    }
+
+    /// Returns the server that batches proposals and plans placement. Servers may disagree on it.
+    pub(crate) fn get_coordinator(&self) -> Option<HostId> {
+        self.iterate_reachable().find(|(_, report)| report.has_quorum).map(|(host, _)| host)
+    }
+
+    pub(crate) fn iterate_connected_peers(&self) -> impl Iterator<Item = HostId> {
+        self.hosts.iter().filter(|(_, health)| health.is_connected).map(|(host, _)| *host)
+    }
+
+    pub(crate) fn is_connected(&self, peer: HostId) -> bool {
+        self.hosts.get(&peer).is_some_and(|health| health.is_connected)
+    }
+
+    pub(crate) fn is_reachable(&self, host: HostId) -> bool {
+        self.hosts.get(&host).is_some_and(|health| health.is_reachable)
+    }
+
+    /// Returns whether `host` has reported that it is slow or stopping.
+    pub(crate) fn is_impaired(&self, host: HostId) -> bool {
+        let report = self.hosts.get(&host).map(|health| health.report);
+        report.is_some_and(|report| report.is_slow || report.is_stopping)
+    }
+
+    /// Returns whether `host` should be given replicas and leaderships.
+    pub(crate) fn is_usable(&self, host: HostId) -> bool {
+        self.is_reachable(host) && !self.is_impaired(host)
+    }
+
+    pub(crate) fn get_receive_time(&self, host: HostId) -> MonotonicTime {
+        self.hosts.get(&host).map(|health| health.receive_time).unwrap_or_default()
+    }
+
+    pub(crate) fn get_healthy_time(&self, host: HostId) -> MonotonicTime {
+        self.hosts.get(&host).map(|health| health.healthy_time).unwrap_or_default()
+    }
+
+    pub(crate) fn is_disk_hung(&self) -> bool {
+        self.is_disk_hung
+    }
+
+    pub(crate) fn is_disk_slow(&self) -> bool {
+        self.get_own_report().is_slow
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.get_own_report().is_stopping
+    }
+}

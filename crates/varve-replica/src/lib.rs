@@ -1,0 +1,33 @@
+//! Log replication and failover, without I/O. The crate does not interpret the bytes in a log.
+//!
+//! A *group* is one replicated log. Its entry in the [`ClusterMap`] names a leader and an in-sync
+//! set, and a position is *durable* once every member of that set has synced it. The map is a Paxos
+//! register, and its entries change only by compare-and-set. `docs/replication.md` has the rules.
+//!
+//! Each server process runs one [`Replicator`]. Its driver passes in the time, messages and disk
+//! completions, and carries out the [`Effect`]s.
+
+mod admin;
+mod disk_monitor;
+mod effect;
+mod environment;
+mod follower;
+mod health;
+mod leader;
+mod log;
+mod map;
+mod message;
+mod placement;
+mod register;
+mod replica;
+mod replicator;
+mod settings;
+mod takeover;
+
+pub use admin::*;
+pub use effect::{Effect, Write};
+pub use log::{Batch, LogPoint};
+pub use map::{ClusterMap, Epoch, GroupEntry, GroupId, HostState, Member};
+pub use message::Message;
+pub use replicator::Replicator;
+pub use settings::*;

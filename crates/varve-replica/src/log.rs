@@ -1,0 +1,208 @@
+//! The part of a replica's log that is in memory: at least everything after its checkpoint.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use varve_proto::LogPosition;
+
+use crate::Epoch;
+use crate::disk_monitor::{DiskMonitor, WriteNumber};
+
+/// A position, and the epoch that wrote the byte before it. Each epoch has one writer, so two logs
+/// that contain the same point are equal up to it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPoint {
+    pub epoch: Epoch,
+    pub position: LogPosition,
+}
+
+/// Bytes that the leader of `epoch` appended at `position`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Batch {
+    pub epoch: Epoch,
+    pub position: LogPosition,
+    pub bytes: Bytes,
+}
+
+impl Batch {
+    pub fn get_end(&self) -> LogPoint {
+        let position = LogPosition(self.position.0 + self.bytes.len() as u64);
+        LogPoint { epoch: self.epoch, position }
+    }
+
+    /// Returns the part at and after `start`, which may be empty.
+    pub(crate) fn slice_from(&self, start: LogPosition) -> Self {
+        let position = start.clamp(self.position, self.get_end().position);
+        let bytes = self.bytes.slice((position.0 - self.position.0) as usize..);
+        Self { epoch: self.epoch, position, bytes }
+    }
+}
+
+/// What a leader needs to find the last point that a follower's log shares with its own.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogSummary {
+    /// The follower's store may contain the log up to here, so it cannot truncate below.
+    pub(crate) durable: LogPoint,
+    /// The last point of each epoch from `durable` on, newest first.
+    epoch_ends: Vec<LogPoint>,
+}
+
+pub(crate) struct ReplicaLog {
+    base: LogPoint,
+    /// Contiguous from `base`, none empty, with epochs that never decrease.
+    batches: VecDeque<Batch>,
+    /// End of this replica's latest checkpoint.
+    checkpoint_position: LogPosition,
+    /// The log is known to be on all members up to here.
+    durable_position: LogPosition,
+    /// The log is on this server's disk up to here.
+    synced_position: LogPosition,
+    /// The value of `synced_position` after each pending write.
+    pending_writes: VecDeque<(WriteNumber, LogPosition)>,
+}
+
+impl ReplicaLog {
+    /// `batches` are on the disk. Their bytes below `base` are ignored.
+    pub(crate) fn new(base: LogPoint, batches: Vec<Batch>) -> Self {
+        let mut log = Self {
+            base,
+            batches: VecDeque::new(),
+            checkpoint_position: base.position,
+            durable_position: base.position,
+            synced_position: base.position,
+            pending_writes: VecDeque::new(),
+        };
+        for batch in batches.iter().map(|batch| batch.slice_from(base.position)) {
+            if !batch.bytes.is_empty() {
+                log.push_batch(batch);
+            }
+        }
+        log.synced_position = log.get_end().position;
+        log
+    }
+
+    pub(crate) fn get_end(&self) -> LogPoint {
+        self.batches.back().map_or(self.base, Batch::get_end)
+    }
+
+    pub(crate) fn get_durable_position(&self) -> LogPosition {
+        self.durable_position
+    }
+
+    pub(crate) fn get_synced_position(&self) -> LogPosition {
+        self.synced_position
+    }
+
+    pub(crate) fn get_point(&self, position: LogPosition) -> Option<LogPoint> {
+        if position <= self.base.position {
+            return (position == self.base.position).then_some(self.base);
+        }
+        let index = self.batches.partition_point(|batch| batch.get_end().position < position);
+        self.batches.get(index).map(|batch| LogPoint { epoch: batch.epoch, position })
+    }
+
+    pub(crate) fn contains_point(&self, point: LogPoint) -> bool {
+        self.get_point(point.position) == Some(point)
+    }
+
+    /// Returns true only if `point` is certainly not in this log or the checkpoint below it.
+    pub(crate) fn lacks_point(&self, point: LogPoint) -> bool {
+        point.position >= self.base.position && !self.contains_point(point)
+    }
+
+    pub(crate) fn iterate_batches(&self, start: LogPosition) -> impl Iterator<Item = Batch> {
+        assert!(start >= self.base.position, "start {start:?} is below the base {:?}", self.base);
+        let index = self.batches.partition_point(|batch| batch.get_end().position <= start);
+        self.batches.range(index..).map(move |batch| batch.slice_from(start))
+    }
+
+    /// Returns the last point that `epoch` or an earlier one wrote, or else the base.
+    fn find_last_point(&self, epoch: Epoch) -> LogPoint {
+        let batch_count = self.batches.partition_point(|batch| batch.epoch <= epoch);
+        batch_count.checked_sub(1).map_or(self.base, |index| self.batches[index].get_end())
+    }
+
+    pub(crate) fn create_summary(&self) -> LogSummary {
+        let durable = self.get_point(self.durable_position).expect("durable bytes stay in the log");
+        let epoch_ends = std::iter::successors(Some(self.get_end()), |end| {
+            (end.epoch > durable.epoch).then(|| self.find_last_point(end.epoch - 1))
+        });
+        LogSummary { durable, epoch_ends: epoch_ends.collect() }
+    }
+
+    /// Returns the position from which this log can continue the one that `summary` describes.
+    pub(crate) fn find_common_position(&self, summary: &LogSummary) -> Option<LogPosition> {
+        summary.epoch_ends.iter().find_map(|&LogPoint { epoch, position }| {
+            let position = position.min(self.find_last_point(epoch).position);
+            let is_common = self.contains_point(LogPoint { epoch, position });
+            (is_common && position >= summary.durable.position).then_some(position)
+        })
+    }
+
+    /// Returns the part of `batch` that the log lacks. The log must contain the point before it.
+    pub(crate) fn find_missing_part(&self, batch: Batch) -> Option<Batch> {
+        let last = self.find_last_point(batch.epoch);
+        let part = if last.epoch == batch.epoch { batch.slice_from(last.position) } else { batch };
+        (!part.bytes.is_empty()).then_some(part)
+    }
+
+    /// Replaces the log from `batch.position` on. `write` is the write that stores the batch.
+    pub(crate) fn append_batch(&mut self, batch: Batch, write: WriteNumber) {
+        if batch.position < self.get_end().position {
+            self.truncate_log(batch.position);
+        }
+        self.pending_writes.push_back((write, batch.get_end().position));
+        self.push_batch(batch);
+    }
+
+    fn push_batch(&mut self, batch: Batch) {
+        let end = self.get_end();
+        assert!(
+            batch.position == end.position && batch.epoch >= end.epoch,
+            "a batch of epoch {} at {:?} does not continue the log at {end:?}",
+            batch.epoch,
+            batch.position
+        );
+        self.batches.push_back(batch);
+    }
+
+    fn truncate_log(&mut self, end: LogPosition) {
+        assert!(end >= self.durable_position, "truncation at {end:?} would remove durable bytes");
+        self.batches.truncate(self.batches.partition_point(|batch| batch.position < end));
+        if let Some(last) = self.batches.back_mut() {
+            last.bytes.truncate((end.0 - last.position.0) as usize);
+        }
+        self.synced_position = self.synced_position.min(end);
+        for (_, position) in &mut self.pending_writes {
+            *position = end.min(*position);
+        }
+    }
+
+    /// Returns whether any pending write has become durable.
+    pub(crate) fn update_synced_position(&mut self, disk: &DiskMonitor) -> bool {
+        let write_count = self.pending_writes.partition_point(|(write, _)| disk.is_durable(*write));
+        if let Some((_, position)) = self.pending_writes.drain(..write_count).next_back() {
+            self.synced_position = position;
+        }
+        write_count > 0
+    }
+
+    pub(crate) fn raise_durable_position(&mut self, position: LogPosition) {
+        self.durable_position = self.durable_position.max(position);
+    }
+
+    pub(crate) fn set_checkpoint_position(&mut self, position: LogPosition) {
+        assert!(position <= self.durable_position, "checkpoint at {position:?} is not durable");
+        self.checkpoint_position = position;
+    }
+
+    /// Frees the batches that end more than `retained_bytes` below the checkpoint.
+    pub(crate) fn free_batches(&mut self, retained_bytes: u64) {
+        let limit = LogPosition(self.checkpoint_position.0.saturating_sub(retained_bytes));
+        while let Some(batch) = self.batches.pop_front_if(|batch| batch.get_end().position <= limit)
+        {
+            self.base = batch.get_end();
+        }
+    }
+}

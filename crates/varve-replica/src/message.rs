@@ -1,0 +1,92 @@
+//! Messages between replicators.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use varve_proto::LogPosition;
+
+use crate::health::HealthReport;
+use crate::log::LogSummary;
+use crate::map::MapChange;
+use crate::register::RegisterMessage;
+use crate::{ClusterMap, Epoch, GroupId, LogPoint};
+
+/// A message between two servers. The driver only encodes and delivers it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Heartbeat {
+        map_sequence: u64,
+        report: HealthReport,
+    },
+    /// A chosen value of the register.
+    Map(Arc<ClusterMap>),
+    /// All changes that the sender currently proposes, for the coordinator's next ballot.
+    Propose(Vec<MapChange>),
+    Register(RegisterMessage),
+    FromLeader {
+        group: GroupId,
+        epoch: Epoch,
+        message: LeaderMessage,
+    },
+    FromFollower {
+        group: GroupId,
+        epoch: Epoch,
+        incarnation: u64,
+        message: FollowerMessage,
+    },
+    /// From a restarted member that has read `version` of the group's entry.
+    CompareRequest {
+        group: GroupId,
+        version: u64,
+    },
+    /// `end` is `None` if the sender's disk counts as empty.
+    CompareResponse {
+        group: GroupId,
+        version: u64,
+        incarnation: u64,
+        end: Option<LogPoint>,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum LeaderMessage {
+    /// Answered by `Summary`, unless the follower is fetching a copy.
+    Probe,
+    Append(Append),
+    /// The log that `incarnation` reported in `summary` cannot be continued from the leader's.
+    FetchCopy {
+        incarnation: u64,
+        summary: Option<LogSummary>,
+    },
+    /// The leader has stopped for good. All leases up to its epoch end within `remaining_time`.
+    Handover {
+        remaining_time: Duration,
+    },
+}
+
+/// Answered by `Acknowledge` or `Reject`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub(crate) previous: LogPoint,
+    /// The bytes after `previous`, with the epoch that wrote them. A heartbeat has none.
+    pub(crate) batch: Option<(Epoch, Bytes)>,
+    pub(crate) durable_position: LogPosition,
+    /// Nanoseconds on the leader's clock.
+    pub(crate) send_time: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum FollowerMessage {
+    /// `None` if the follower has no usable store.
+    Summary(Option<LogSummary>),
+    /// The follower has synced the leader's log through `position`, and has received the `Append`
+    /// with `send_time`.
+    Acknowledge { position: LogPosition, send_time: u64 },
+    /// The follower's log lacks the `previous` point of an `Append`.
+    Reject,
+}

@@ -1,0 +1,52 @@
+//! The Paxos register that holds the cluster map.
+//!
+//! Each ballot reads a quorum, applies changes to the value with the highest ballot, and writes the
+//! result to a quorum. A ballot without changes is a read, which writes back too.
+
+mod acceptor;
+mod proposals;
+mod proposer;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use varve_proto::HostId;
+
+pub(crate) use self::acceptor::Acceptor;
+pub(crate) use self::proposals::Proposals;
+pub(crate) use self::proposer::Proposer;
+use crate::ClusterMap;
+
+/// With the incarnation, ballots are unique although a proposer stores nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    round: u64,
+    host: HostId,
+    incarnation: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    ballot: Ballot,
+    map: Arc<ClusterMap>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum RegisterMessage {
+    /// Asks for a promise, and with `map` also for a vote.
+    Request {
+        ballot: Ballot,
+        map: Option<Arc<ClusterMap>>,
+    },
+    Response {
+        ballot: Ballot,
+        response: Response,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Promised { last_vote: Option<Vote> },
+    Accepted,
+    Rejected { promised: Ballot },
+}

@@ -1,0 +1,84 @@
+//! The changes that await a ballot.
+//!
+//! After a failure, many servers propose at once, and their ballots would reject each other. So
+//! they forward their changes to one coordinator, and run a ballot only if it makes no progress.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use varve_proto::{HostId, MonotonicTime};
+
+use crate::ClusterMap;
+use crate::environment::Environment;
+use crate::map::MapChange;
+use crate::message::Body;
+
+const FORWARDING_INTERVAL: Duration = Duration::from_millis(100);
+/// Age at which the coordinator drops forwarded changes that were not repeated.
+const FORWARDED_LIFETIME: Duration = Duration::from_millis(300);
+/// How long the map may stay unchanged before a server stops relying on the coordinator.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(800);
+
+#[derive(Default)]
+pub(crate) struct Proposals {
+    own_changes: Vec<MapChange>,
+    /// When `own_changes` was last empty, or the map last changed.
+    progress_time: MonotonicTime,
+    next_forwarding_time: MonotonicTime,
+    /// With the time of their arrival.
+    forwarded_changes: BTreeMap<HostId, (MonotonicTime, Vec<MapChange>)>,
+}
+
+impl Proposals {
+    /// Replaces this server's changes. One that is withdrawn may still succeed.
+    pub(crate) fn set_own_changes(
+        &mut self,
+        changes: Vec<MapChange>,
+        environment: &mut Environment,
+    ) {
+        let now = environment.now;
+        if self.own_changes.is_empty() {
+            self.progress_time = now;
+        }
+        let is_repetition_due = !changes.is_empty() && now >= self.next_forwarding_time;
+        if (is_repetition_due || changes != self.own_changes)
+            && let Some(coordinator) = environment.health.get_coordinator()
+            && coordinator != environment.host
+        {
+            environment.send_message(coordinator, Body::Propose(changes.clone()));
+            self.next_forwarding_time = now + FORWARDING_INTERVAL;
+        }
+        self.own_changes = changes;
+        self.forwarded_changes.retain(|_, (time, _)| now - *time < FORWARDED_LIFETIME);
+    }
+
+    pub(crate) fn set_forwarded_changes(
+        &mut self,
+        peer: HostId,
+        changes: Vec<MapChange>,
+        now: MonotonicTime,
+    ) {
+        self.forwarded_changes.insert(peer, (now, changes));
+    }
+
+    pub(crate) fn record_progress(&mut self, now: MonotonicTime) {
+        self.progress_time = now;
+    }
+
+    /// The coordinator's own changes come last, so that placement never delays a takeover.
+    pub(crate) fn iterate_changes(&self) -> impl Iterator<Item = &MapChange> {
+        self.iterate_forwarded_changes().chain(&self.own_changes)
+    }
+
+    fn iterate_forwarded_changes(&self) -> impl Iterator<Item = &MapChange> {
+        self.forwarded_changes.values().flat_map(|(_, changes)| changes)
+    }
+
+    pub(crate) fn needs_ballot(&self, map: &ClusterMap, environment: &Environment) -> bool {
+        let coordinator = environment.health.get_coordinator();
+        let is_forwarding = coordinator.is_some_and(|host| host != environment.host)
+            && environment.now - self.progress_time < COORDINATOR_TIMEOUT;
+        let own_changes = self.own_changes.iter().filter(|_| !is_forwarding);
+        self.iterate_forwarded_changes().chain(own_changes).any(|change| map.accepts_change(change))
+    }
+}

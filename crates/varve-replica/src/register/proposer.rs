@@ -1,0 +1,184 @@
+//! Runs one ballot at a time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use varve_proto::{HostId, MonotonicTime};
+
+use super::{Ballot, Proposals, RegisterMessage, Response, Vote};
+use crate::environment::Environment;
+use crate::message::Body;
+use crate::{BALLOT_TIMEOUT, ClusterMap, REWRITE_DELAY};
+
+/// Bounds of the random delay after a rejection, which doubles with each consecutive one.
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+
+struct Attempt {
+    ballot: Ballot,
+    start_time: MonotonicTime,
+    /// The quorums of both maps must respond. In the read phase, they are the chosen map that was
+    /// known at the start and the highest vote. In the write phase, the maps read and written.
+    previous_map: Arc<ClusterMap>,
+    vote: Vote,
+    is_writing: bool,
+    asked_voters: BTreeSet<HostId>,
+    responded_voters: BTreeSet<HostId>,
+}
+
+impl Attempt {
+    fn send_requests(&mut self, environment: &mut Environment) {
+        for voter in self.previous_map.iterate_voters().chain(self.vote.map.iterate_voters()) {
+            if self.asked_voters.insert(voter) {
+                let map = self.is_writing.then(|| self.vote.map.clone());
+                let request = RegisterMessage::Request { ballot: self.ballot, map };
+                environment.send_message(voter, Body::Register(request));
+            }
+        }
+    }
+
+    fn has_quorum(&self) -> bool {
+        let has_responded = |voter| self.responded_voters.contains(&voter);
+        self.previous_map.has_quorum(has_responded) && self.vote.map.has_quorum(has_responded)
+    }
+
+    fn start_write_phase(&mut self, proposals: &Proposals) {
+        // The vote is older than a chosen map only if several voters have lost their disks.
+        if self.vote.map.sequence >= self.previous_map.sequence {
+            self.previous_map = self.vote.map.clone();
+        }
+        let mut map = ClusterMap::clone(&self.previous_map);
+        proposals.iterate_changes().for_each(|change| map.apply_change(change));
+        self.vote = Vote { ballot: self.ballot, map: Arc::new(map) };
+        self.is_writing = true;
+        self.asked_voters.clear();
+        self.responded_voters.clear();
+    }
+}
+
+pub(crate) struct Proposer {
+    incarnation: u64,
+    highest_round: u64,
+    attempt: Option<Attempt>,
+    backoff: Duration,
+    retry_time: MonotonicTime,
+    /// A ballot that starts after this time replaces any votes that this server's disk has lost.
+    rewrite_time: MonotonicTime,
+    /// When all ballots that overlapped that one have ended.
+    repair_time: MonotonicTime,
+}
+
+impl Proposer {
+    pub(crate) fn new(incarnation: u64, now: MonotonicTime) -> Self {
+        Self {
+            incarnation,
+            highest_round: 0,
+            attempt: None,
+            backoff: MIN_BACKOFF,
+            retry_time: now,
+            rewrite_time: now + REWRITE_DELAY,
+            repair_time: MonotonicTime::NEVER,
+        }
+    }
+
+    pub(crate) fn is_rewrite_due(&self, now: MonotonicTime) -> bool {
+        now >= self.rewrite_time && self.repair_time == MonotonicTime::NEVER
+    }
+
+    pub(crate) fn is_repaired(&self, now: MonotonicTime) -> bool {
+        now >= self.repair_time
+    }
+
+    /// Starts a ballot above `promised`, unless one is active or was just rejected.
+    pub(crate) fn start_ballot(
+        &mut self,
+        chosen_map: &Arc<ClusterMap>,
+        promised: Ballot,
+        environment: &mut Environment,
+    ) {
+        self.abandon_expired_ballot(environment.now);
+        if self.attempt.is_some() || environment.now < self.retry_time {
+            return;
+        }
+        let round = self.highest_round.max(promised.round) + 1;
+        self.highest_round = round;
+        let attempt = self.attempt.insert(Attempt {
+            ballot: Ballot { round, host: environment.host, incarnation: self.incarnation },
+            start_time: environment.now,
+            previous_map: chosen_map.clone(),
+            vote: Vote { ballot: Ballot::default(), map: chosen_map.clone() },
+            is_writing: false,
+            asked_voters: BTreeSet::new(),
+            responded_voters: BTreeSet::new(),
+        });
+        attempt.send_requests(environment);
+    }
+
+    fn abandon_expired_ballot(&mut self, now: MonotonicTime) {
+        self.attempt.take_if(|attempt| now - attempt.start_time >= BALLOT_TIMEOUT);
+    }
+
+    /// Abandons a ballot that may wait for voters that `chosen_map` has replaced.
+    pub(crate) fn handle_chosen_map(&mut self, chosen_map: &ClusterMap) {
+        self.attempt
+            .take_if(|attempt| attempt.previous_map.voter_version < chosen_map.voter_version);
+    }
+
+    /// Repeats the request that the previous connection to `peer` may have lost.
+    pub(crate) fn handle_connection(&mut self, peer: HostId, environment: &mut Environment) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.asked_voters.remove(&peer);
+            attempt.send_requests(environment);
+        }
+    }
+
+    /// Returns the map if this response completes its choice.
+    pub(crate) fn handle_response(
+        &mut self,
+        voter: HostId,
+        ballot: Ballot,
+        response: Response,
+        proposals: &Proposals,
+        environment: &mut Environment,
+    ) -> Option<Arc<ClusterMap>> {
+        self.abandon_expired_ballot(environment.now);
+        let attempt = self.attempt.as_mut().filter(|attempt| attempt.ballot == ballot)?;
+        match response {
+            Response::Rejected { promised } => {
+                self.handle_rejection(promised, environment);
+                return None;
+            }
+            Response::Promised { .. } if attempt.is_writing => return None,
+            Response::Promised { last_vote: Some(vote) } if vote.ballot > attempt.vote.ballot => {
+                attempt.vote = vote;
+            }
+            Response::Promised { .. } | Response::Accepted => {}
+        }
+        attempt.responded_voters.insert(voter);
+        if attempt.has_quorum() {
+            if attempt.is_writing {
+                return self.complete_ballot(environment.now);
+            }
+            attempt.start_write_phase(proposals);
+        }
+        attempt.send_requests(environment);
+        None
+    }
+
+    fn handle_rejection(&mut self, promised: Ballot, environment: &mut Environment) {
+        self.attempt = None;
+        self.highest_round = self.highest_round.max(promised.round);
+        self.retry_time = environment.now + self.backoff.mul_f64(environment.random.f64());
+        self.backoff = (2 * self.backoff).min(MAX_BACKOFF);
+    }
+
+    fn complete_ballot(&mut self, now: MonotonicTime) -> Option<Arc<ClusterMap>> {
+        let attempt = self.attempt.take()?;
+        self.backoff = MIN_BACKOFF;
+        if self.is_rewrite_due(attempt.start_time) {
+            self.repair_time = now + BALLOT_TIMEOUT;
+        }
+        Some(attempt.vote.map)
+    }
+}

@@ -1,0 +1,485 @@
+//! One server's replica of one group: its log, its incarnation, and its changes of role.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use varve_proto::{HostId, LogPosition, MonotonicTime};
+
+use crate::disk_monitor::WriteNumber;
+use crate::effect::StateKey;
+use crate::environment::Environment;
+use crate::follower::Follower;
+use crate::leader::Leader;
+use crate::log::{LogSummary, ReplicaLog};
+use crate::message::{FollowerMessage, LeaderMessage};
+use crate::takeover::{Candidate, Takeover};
+use crate::{
+    Batch, Effect, Epoch, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
+};
+
+/// What a disk records about one of its replicas.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DiskState {
+    /// No in-sync set is known to have listed it, so it counts as empty whatever it holds.
+    #[default]
+    Unlisted,
+    Listed,
+    /// It counts as empty, and only a full copy repairs it.
+    Damaged,
+}
+
+/// A full copy that the driver is fetching. The replica changes nothing until it ends.
+struct Copy {
+    source: HostId,
+    is_cancelled: bool,
+}
+
+pub(crate) struct Replica {
+    group: GroupId,
+    /// The incarnation also changes when the store is replaced, deleted or found damaged.
+    member: Member,
+    /// The latest version that this server knows.
+    entry: GroupEntry,
+    entry_time: MonotonicTime,
+    /// `None` without a store.
+    log: Option<ReplicaLog>,
+    disk_state: DiskState,
+    disk_state_write: WriteNumber,
+    is_damaged: bool,
+    /// The log ends in epoch 0, which has no unique writer, so it cannot be matched with another.
+    is_unreplicated: bool,
+    copy: Option<Copy>,
+    follower: Follower,
+    takeover: Takeover,
+    leader: Option<Leader>,
+}
+
+impl Replica {
+    pub(crate) fn new(
+        group: GroupId,
+        entry: GroupEntry,
+        disk_state: DiskState,
+        environment: &mut Environment,
+    ) -> Self {
+        let mut takeover = Takeover::default();
+        takeover.set_version(entry.version);
+        takeover.record_leader_contact(environment.now);
+        Self {
+            group,
+            member: Member { host: environment.host, incarnation: environment.random.u64(1..) },
+            follower: Follower::new(group, entry.epoch, environment.now),
+            entry,
+            entry_time: environment.now,
+            log: None,
+            disk_state,
+            disk_state_write: WriteNumber::default(),
+            is_damaged: disk_state == DiskState::Damaged,
+            is_unreplicated: false,
+            copy: None,
+            takeover,
+            leader: None,
+        }
+    }
+
+    pub(crate) fn restore_log(&mut self, log: ReplicaLog, now: MonotonicTime) {
+        assert!(self.log.is_none(), "group {} already has a log", self.group);
+        self.is_unreplicated = log.get_end().epoch == 0;
+        self.follower.raise_epoch(log.get_end().epoch);
+        self.follower.extend_lease_wait(now);
+        self.log = Some(log);
+    }
+
+    pub(crate) fn get_log(&self) -> Option<&ReplicaLog> {
+        self.log.as_ref()
+    }
+
+    pub(crate) fn is_copying(&self) -> bool {
+        self.copy.is_some()
+    }
+
+    fn is_member(&self) -> bool {
+        self.entry.members.contains(&self.member)
+    }
+
+    fn set_disk_state(&mut self, state: DiskState, environment: &mut Environment) {
+        if self.disk_state != state {
+            self.disk_state = state;
+            self.disk_state_write = environment.write_state(StateKey::Replica(self.group), &state);
+        }
+    }
+
+    /// Has the effect of a restart on the protocol: no earlier acknowledgement counts as its own.
+    fn renew_incarnation(&mut self, environment: &mut Environment) {
+        self.stop_leading(environment);
+        self.member.incarnation = environment.random.u64(1..);
+        self.follower.reset_progress();
+    }
+
+    pub(crate) fn apply_entry(&mut self, entry: &GroupEntry, environment: &mut Environment) {
+        if entry.version <= self.entry.version {
+            return;
+        }
+        let is_new_epoch = entry.epoch > self.entry.epoch;
+        self.entry = entry.clone();
+        self.entry_time = environment.now;
+        self.takeover.set_version(entry.version);
+        if self.is_member() {
+            self.set_disk_state(DiskState::Listed, environment);
+        }
+        if is_new_epoch {
+            self.stop_leading(environment);
+            self.follower.raise_epoch(entry.epoch);
+            self.takeover.record_leader_contact(environment.now);
+            // A later leader may already have changed the log.
+            let is_latest_epoch = self.follower.get_epoch() == entry.epoch;
+            if entry.leader == self.member.host && self.is_member() && is_latest_epoch {
+                self.start_leading(environment);
+            }
+        }
+        if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) {
+            leader.apply_entry(entry, log, environment);
+        }
+    }
+
+    fn start_leading(&mut self, environment: &mut Environment) {
+        let log = self.log.as_ref().expect("a member has a log");
+        let epoch = self.entry.epoch;
+        if self.entry.recovery_epoch == epoch {
+            // The previous leader's lease did not depend on this replica.
+            self.follower.extend_lease_wait(environment.now);
+        }
+        let has_never_served = epoch == 1 && log.get_end() == LogPoint::default();
+        let serve_time =
+            if has_never_served { environment.now } else { self.follower.get_lease_wait_end() };
+        self.leader = Some(Leader::new(self.group, &self.entry, serve_time, log));
+        self.is_unreplicated = false;
+        environment.effects.push_back(Effect::StartLeading { group: self.group, epoch });
+    }
+
+    fn stop_leading(&mut self, environment: &mut Environment) {
+        if let Some(leader) = self.leader.take() {
+            self.follower.set_lease_wait_end(leader.get_successor_serve_time(environment.now));
+            self.takeover.record_leader_contact(environment.now);
+            environment.effects.push_back(Effect::StopLeading { group: self.group });
+        }
+    }
+
+    pub(crate) fn confirm_disk(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.confirm_disk();
+        }
+    }
+
+    /// Hands over at once, if a member can take over.
+    pub(crate) fn resign_leadership(&mut self, environment: &mut Environment) {
+        if let Some(leader) = &self.leader
+            && let Some(successor) = leader.find_successor(&self.entry, environment)
+        {
+            leader.send_handover(successor, environment);
+            self.stop_leading(environment);
+        }
+    }
+
+    pub(crate) fn invalidate_store(&mut self, environment: &mut Environment) {
+        self.resign_leadership(environment);
+        self.renew_incarnation(environment);
+        self.is_damaged = true;
+        // A sole member is tried again after a restart, because its disk may have been put back.
+        if self.entry.members.iter().any(|member| member.host != self.member.host) {
+            self.set_disk_state(DiskState::Damaged, environment);
+        }
+    }
+
+    pub(crate) fn append_batch(
+        &mut self,
+        epoch: Epoch,
+        bytes: Bytes,
+        environment: &mut Environment,
+    ) {
+        if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log)
+            && leader.get_epoch() == epoch
+            && !bytes.is_empty()
+        {
+            let batch = Batch { epoch, position: log.get_end().position, bytes };
+            let write = Write::Append { group: self.group, batch: batch.clone() };
+            log.append_batch(batch, environment.start_write(write));
+            leader.handle_append(log, environment);
+        }
+    }
+
+    pub(crate) fn handle_writes_durable(&mut self, environment: &mut Environment) {
+        if let Some(log) = &mut self.log
+            && log.update_synced_position(&environment.disk)
+        {
+            match &self.leader {
+                Some(leader) => leader.update_durable_position(log),
+                None => self.follower.send_acknowledgement(self.member, log, environment),
+            }
+        }
+    }
+
+    pub(crate) fn handle_connection(&mut self, peer: HostId, environment: &mut Environment) {
+        if let (Some(leader), Some(log)) = (&mut self.leader, &self.log) {
+            leader.handle_connection(peer, log, environment);
+        }
+    }
+
+    /// `may_copy` states that the server can fetch a further full copy.
+    pub(crate) fn handle_leader_message(
+        &mut self,
+        leader: HostId,
+        epoch: Epoch,
+        message: LeaderMessage,
+        may_copy: bool,
+        environment: &mut Environment,
+    ) {
+        if !self.entry.involves_host(self.member.host)
+            || !self.follower.accept_leader(leader, epoch)
+        {
+            return;
+        }
+        self.stop_leading(environment);
+        self.takeover.record_leader_contact(environment.now);
+        if self.copy.is_some() {
+            return;
+        }
+        match message {
+            LeaderMessage::Probe => self.send_summary(environment),
+            LeaderMessage::Append(append) => {
+                let log = self.log.as_mut().filter(|_| !self.is_damaged && !self.is_unreplicated);
+                self.follower.handle_append(append, self.member, log, environment);
+            }
+            LeaderMessage::FetchCopy { incarnation, summary } => {
+                let is_current =
+                    incarnation == self.member.incarnation && summary == self.create_summary();
+                if is_current && may_copy {
+                    self.start_copy(leader, environment);
+                }
+            }
+            LeaderMessage::Handover { remaining_time } if self.is_member() => {
+                self.follower.set_lease_wait_end(environment.now + remaining_time);
+                self.takeover.accept_handover();
+            }
+            LeaderMessage::Handover { .. } => {}
+        }
+    }
+
+    fn create_summary(&self) -> Option<LogSummary> {
+        let log = self.log.as_ref().filter(|_| !self.is_damaged && !self.is_unreplicated);
+        log.map(ReplicaLog::create_summary)
+    }
+
+    fn send_summary(&self, environment: &mut Environment) {
+        let message = FollowerMessage::Summary(self.create_summary());
+        self.follower.send_message(self.member, message, environment);
+    }
+
+    /// Returns whether the replica has a new proposal.
+    pub(crate) fn handle_follower_message(
+        &mut self,
+        sender: Member,
+        epoch: Epoch,
+        message: FollowerMessage,
+        environment: &mut Environment,
+    ) -> bool {
+        let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) else { return false };
+        if leader.get_epoch() != epoch {
+            return false;
+        }
+        if let FollowerMessage::Summary(Some(LogSummary { durable, .. })) = message
+            && self.entry.members.len() == 1
+            && durable.epoch >= self.entry.recovery_epoch
+            && log.lacks_point(durable)
+        {
+            // A former member proves that this sole member is on an old disk.
+            self.invalidate_store(environment);
+            return false;
+        }
+        leader.handle_message(sender, message, log, environment)
+    }
+
+    /// Returns the incarnation, and the log's end unless the disk counts as empty.
+    pub(crate) fn describe_for_comparison(&self) -> (u64, Option<LogPoint>) {
+        let candidate = self.create_candidate().filter(|candidate| candidate.is_listed);
+        (self.member.incarnation, candidate.map(|candidate| candidate.log_end))
+    }
+
+    pub(crate) fn record_comparison(
+        &mut self,
+        version: u64,
+        sender: Member,
+        end: Option<LogPoint>,
+    ) {
+        self.takeover.record_comparison(&self.entry, version, sender, end);
+    }
+
+    fn create_candidate(&self) -> Option<Candidate> {
+        let log_end = self.log.as_ref().filter(|_| !self.is_damaged)?.get_end();
+        let is_listed = self.disk_state == DiskState::Listed;
+        Some(Candidate { group: self.group, member: self.member, log_end, is_listed })
+    }
+
+    fn start_copy(&mut self, source: HostId, environment: &mut Environment) {
+        if self.is_damaged || (self.log.is_none() && self.disk_state == DiskState::Listed) {
+            // The copy may lack batches that the lost store had, so it must not count as listed.
+            self.set_disk_state(DiskState::Damaged, environment);
+        }
+        if environment.disk.is_durable(self.disk_state_write) {
+            self.renew_incarnation(environment);
+            self.copy = Some(Copy { source, is_cancelled: false });
+            environment.effects.push_back(Effect::FetchCopy { group: self.group, source });
+        }
+    }
+
+    /// Ends the copy. `base` is the checkpoint that was installed, if any.
+    pub(crate) fn finish_copy(&mut self, base: Option<LogPoint>, environment: &mut Environment) {
+        assert!(self.copy.take().is_some(), "group {} is not fetching a copy", self.group);
+        let Some(base) = base else { return };
+        environment.start_write(Write::Reset { group: self.group, base });
+        if self.disk_state == DiskState::Damaged {
+            self.set_disk_state(DiskState::Unlisted, environment);
+        }
+        self.log = Some(ReplicaLog::new(base, Vec::new()));
+        self.is_damaged = false;
+        self.is_unreplicated = false;
+        self.follower.raise_epoch(base.epoch);
+        self.send_summary(environment);
+    }
+
+    pub(crate) fn set_checkpoint_position(&mut self, position: LogPosition) {
+        if let Some(log) = &mut self.log {
+            log.set_checkpoint_position(position);
+        }
+    }
+
+    /// `retained_bytes` is this replica's share of the memory for absent replicas' logs.
+    pub(crate) fn handle_tick(&mut self, retained_bytes: u64, environment: &mut Environment) {
+        if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) {
+            leader.check_followers(log, environment);
+            if let Some(successor) = leader.advance_handover(&self.entry, environment) {
+                leader.send_handover(successor, environment);
+                self.stop_leading(environment);
+            }
+        }
+        if let Some(log) = &mut self.log {
+            let is_complete = self.entry.targets.iter().all(|host| self.entry.has_member(*host));
+            log.free_batches(if is_complete { 0 } else { retained_bytes });
+        }
+        let is_needed = self.entry.involves_host(self.member.host);
+        match &mut self.copy {
+            Some(copy) if copy.is_cancelled => {}
+            Some(copy) => {
+                let receive_time = environment.health.get_receive_time(copy.source);
+                let is_source_silent =
+                    environment.measure_wait(receive_time) >= environment.settings.failure_timeout;
+                if !is_needed || (is_source_silent && self.entry.leader != copy.source) {
+                    copy.is_cancelled = true;
+                    environment.effects.push_back(Effect::CancelCopy { group: self.group });
+                }
+            }
+            None if !is_needed => self.drop_surplus_store(environment),
+            None => {}
+        }
+    }
+
+    /// Deletes the store once all targets have been members for some time.
+    fn drop_surplus_store(&mut self, environment: &mut Environment) {
+        let is_replaced =
+            self.entry.epoch > 0
+                && self.entry.targets.iter().all(|&host| {
+                    self.entry.has_member(host) && environment.health.is_reachable(host)
+                });
+        if self.log.is_some()
+            && is_replaced
+            && environment.measure_wait(self.entry_time) >= environment.settings.stabilization_delay
+        {
+            self.renew_incarnation(environment);
+            self.log = None;
+            self.is_damaged = false;
+            environment.start_write(Write::Drop { group: self.group });
+            // Written in any case, so that the next copy starts only after the deletion.
+            self.disk_state = DiskState::Unlisted;
+            self.disk_state_write =
+                environment.write_state(StateKey::Replica(self.group), &self.disk_state);
+        }
+    }
+
+    pub(crate) fn send_heartbeats(&self, environment: &mut Environment) {
+        if let (Some(leader), Some(log)) = (&self.leader, &self.log) {
+            leader.send_heartbeats(log, environment);
+        } else if let Some(candidate) = self.create_candidate() {
+            self.takeover.request_comparisons(&self.entry, &candidate, environment);
+        }
+    }
+
+    pub(crate) fn create_proposal(&mut self, environment: &Environment) -> Option<GroupEntry> {
+        if let Some(leader) = &mut self.leader {
+            let is_listed = environment.disk.is_durable(self.disk_state_write);
+            return leader.create_proposal(&self.entry, is_listed, environment);
+        }
+        let candidate = self.create_candidate().filter(|_| self.copy.is_none())?;
+        self.takeover.create_proposal(&self.entry, &candidate, environment)
+    }
+
+    /// Proposes this replica as the sole member of the entry with `version`, whatever it lacks.
+    pub(crate) fn force_recovery(
+        &mut self,
+        version: u64,
+        environment: &Environment,
+    ) -> Result<(), &'static str> {
+        if self.log.is_none() || self.copy.is_some() {
+            return Err("this server has no copy of it");
+        }
+        if self.leader.is_some() || !self.takeover.is_leader_silent(environment) {
+            return Err("it has a leader");
+        }
+        if version != self.entry.version {
+            return Err("its entry in the cluster map has changed");
+        }
+        self.is_damaged = false;
+        self.takeover.force_takeover();
+        Ok(())
+    }
+
+    pub(crate) fn get_lease_deadline(&self, now: MonotonicTime) -> MonotonicTime {
+        match (&self.leader, &self.log) {
+            (Some(leader), Some(log)) => leader.get_lease_deadline(log, now),
+            _ => MonotonicTime::default(),
+        }
+    }
+
+    pub(crate) fn get_grant_deadline(&self, now: MonotonicTime) -> MonotonicTime {
+        let limit = self.leader.as_ref().map(Leader::get_grant_limit).unwrap_or_default();
+        limit.min(self.get_lease_deadline(now))
+    }
+
+    /// Returns whether waiting longer would not make this server's exit any less disruptive.
+    pub(crate) fn is_ready_to_stop(&self, environment: &Environment) -> bool {
+        if let Some(leader) = &self.leader {
+            return leader.find_successor(&self.entry, environment).is_none();
+        }
+        let members = self.entry.members.iter();
+        let usable_count = members.filter(|other| environment.health.is_usable(other.host)).count();
+        let required_count = if self.entry.leader == self.member.host { 1 } else { 2 };
+        !self.is_member() || usable_count < required_count
+    }
+
+    pub(crate) fn get_status(&self, now: MonotonicTime) -> Option<ReplicaStatus> {
+        let role = match &self.leader {
+            Some(_) if self.get_lease_deadline(now) > now => ReplicaRole::Leader,
+            Some(_) => ReplicaRole::WaitingLeader,
+            None if self.copy.is_some() => ReplicaRole::Copying,
+            None if self.log.is_none() => return None,
+            None if self.is_damaged => ReplicaRole::Damaged,
+            None if self.is_member() => ReplicaRole::Follower,
+            None => ReplicaRole::OutOfSync,
+        };
+        let leader_and_log = self.leader.as_ref().zip(self.log.as_ref());
+        Some(ReplicaStatus {
+            group: self.group,
+            role,
+            incarnation: self.member.incarnation,
+            log_end: self.log.as_ref().map(ReplicaLog::get_end),
+            lag_bytes: leader_and_log.map_or(0, |(leader, log)| leader.get_lag_bytes(log)),
+        })
+    }
+}

@@ -1,0 +1,493 @@
+//! One server's replication state, and the calls of its driver.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use varve_proto::codec::{DecodeError, decode_value, encode_value};
+use varve_proto::{HostId, LogPosition, MonotonicTime};
+
+use crate::disk_monitor::DiskMonitor;
+use crate::effect::StateKey;
+use crate::environment::Environment;
+use crate::health::Health;
+use crate::log::ReplicaLog;
+use crate::map::MapChange;
+use crate::message::{Body, LeaderMessage};
+use crate::register::{Acceptor, Proposals, Proposer, RegisterMessage};
+use crate::replica::{DiskState, Replica};
+use crate::{
+    BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, Epoch, GroupId, LogPoint, Member, Message,
+    ReplicationRequest, ReplicationStatus, placement,
+};
+
+/// Replicates all groups of one server. It has no I/O, clock or thread.
+pub struct Replicator {
+    environment: Environment,
+    map: Arc<ClusterMap>,
+    /// One for each group of the map, whether or not this server holds a copy.
+    replicas: Vec<Replica>,
+    /// The stored states of groups that the map does not list yet.
+    disk_states: BTreeMap<GroupId, DiskState>,
+    /// The restored logs of such groups.
+    unlisted_logs: BTreeMap<GroupId, ReplicaLog>,
+    acceptor: Acceptor,
+    proposer: Proposer,
+    proposals: Proposals,
+    /// The servers and groups that the driver knows of.
+    extension: MapChange,
+    /// With the time at which it is withdrawn.
+    operator_change: Option<(MapChange, MonotonicTime)>,
+    /// The coordinator's plan, as of the latest heartbeat.
+    placement_changes: Vec<MapChange>,
+    next_tick_time: MonotonicTime,
+    is_heartbeat_due: bool,
+}
+
+impl Replicator {
+    /// `states` holds the latest durable bytes for each key of [`crate::Write::State`].
+    pub fn new(
+        config: Config,
+        states: BTreeMap<u32, Bytes>,
+        now: MonotonicTime,
+    ) -> Result<Self, DecodeError> {
+        let map = decode_state(&states, StateKey::Map)?;
+        let map = map.unwrap_or_else(|| ClusterMap::create_initial(&config));
+        let mut disk_states = BTreeMap::new();
+        for (key, bytes) in &states {
+            if let Some(group) = StateKey::parse_group(*key) {
+                disk_states.insert(group, decode_value(bytes)?);
+            }
+        }
+        let Config { host, incarnation, host_count, first_leaders, settings, .. } = config;
+        let mut replicator = Self {
+            environment: Environment {
+                host,
+                settings,
+                now,
+                random: fastrand::Rng::with_seed(incarnation),
+                health: Health::new(host, now),
+                disk: DiskMonitor::default(),
+                effects: VecDeque::new(),
+                loopback: VecDeque::new(),
+            },
+            map: Arc::new(map),
+            replicas: Vec::new(),
+            disk_states,
+            unlisted_logs: BTreeMap::new(),
+            acceptor: decode_state(&states, StateKey::Acceptor)?.unwrap_or_default(),
+            proposer: Proposer::new(incarnation, now),
+            proposals: Proposals::default(),
+            extension: MapChange::Extension { host_count, first_leaders },
+            operator_change: None,
+            placement_changes: Vec::new(),
+            next_tick_time: now,
+            is_heartbeat_due: true,
+        };
+        replicator.add_replicas();
+        Ok(replicator)
+    }
+
+    /// Registers a local store whose checkpoint is at `base`, with the durable log after it.
+    pub fn restore_replica(&mut self, group: GroupId, base: LogPoint, batches: Vec<Batch>) {
+        let log = ReplicaLog::new(base, batches);
+        match self.replicas.get_mut(usize::from(group.0)) {
+            Some(replica) => replica.restore_log(log, self.environment.now),
+            None => {
+                self.unlisted_logs.insert(group, log);
+            }
+        }
+    }
+
+    /// Reports servers and groups that were added. See [`Config`] for the parameters.
+    pub fn extend_cluster(&mut self, host_count: usize, first_leaders: Vec<HostId>) {
+        self.extension = MapChange::Extension { host_count, first_leaders };
+    }
+
+    /// Returns false while the cluster has never had more than one replica. Nothing leads then.
+    pub fn is_active(&self) -> bool {
+        self.map.is_active()
+    }
+
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// Sets the clock. Call it after receiving messages and before passing them in.
+    pub fn set_time(&mut self, now: MonotonicTime) {
+        let environment = &mut self.environment;
+        if now - environment.now >= environment.settings.failure_timeout / 2 {
+            environment.health.restart_observation(now);
+        }
+        environment.now = environment.now.max(now);
+    }
+
+    /// Returns when `handle_tick` is due.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        let has_work = self.is_active() || self.operator_change.is_some();
+        if has_work { self.next_tick_time } else { MonotonicTime::NEVER }
+    }
+
+    /// Does nothing before `get_next_deadline`.
+    pub fn handle_tick(&mut self) {
+        if self.environment.now < self.get_next_deadline() {
+            return;
+        }
+        let Environment { now, settings, health, disk, .. } = &mut self.environment;
+        self.next_tick_time = *now + settings.tick_interval;
+        health.update_state(*now, disk, &self.map, settings);
+        let log_count = self.replicas.iter().filter_map(Replica::get_log).count();
+        let retained_bytes = settings.retained_bytes / log_count.max(1) as u64;
+        for replica in &mut self.replicas {
+            replica.handle_tick(retained_bytes, &mut self.environment);
+        }
+        if self.is_heartbeat_due && self.is_active() {
+            self.send_heartbeats();
+            self.plan_placement();
+        }
+        self.is_heartbeat_due = !self.is_heartbeat_due;
+        self.update_proposals();
+        self.handle_loopback();
+    }
+
+    fn send_heartbeats(&mut self) {
+        let heartbeat = self.create_heartbeat();
+        let environment = &mut self.environment;
+        environment.broadcast_message(&heartbeat);
+        for replica in &self.replicas {
+            replica.send_heartbeats(environment);
+        }
+        if environment.disk.is_idle() && environment.health.needs_disk_probe(&environment.settings)
+        {
+            environment.write_state(StateKey::Probe, &0u8);
+        }
+    }
+
+    fn create_heartbeat(&self) -> Body {
+        let report = self.environment.health.get_own_report();
+        Body::Heartbeat { map_sequence: self.map.sequence, report }
+    }
+
+    fn plan_placement(&mut self) {
+        self.placement_changes.clear();
+        if self.environment.health.get_coordinator() == Some(self.environment.host) {
+            self.placement_changes = placement::plan_changes(&self.map, &self.environment);
+        }
+    }
+
+    /// Collects the changes that this server needs now, and forwards them or starts a ballot.
+    fn update_proposals(&mut self) {
+        let Self { environment, map, .. } = self;
+        self.operator_change.take_if(|(change, deadline)| {
+            environment.now >= *deadline || !map.accepts_change(change)
+        });
+        let mut changes = Vec::from_iter(self.operator_change.clone().map(|(change, _)| change));
+        if map.is_active() {
+            for ((group, _), replica) in map.iterate_groups().zip(&mut self.replicas) {
+                let proposal = replica.create_proposal(environment);
+                changes.extend(proposal.map(|entry| MapChange::Entry { group, entry }));
+            }
+            let planned_changes = self.placement_changes.iter().chain([&self.extension]);
+            changes.extend(planned_changes.filter(|change| map.accepts_change(change)).cloned());
+        }
+        self.proposals.set_own_changes(changes, environment);
+        if self.proposals.needs_ballot(map, environment)
+            || (map.is_active() && self.proposer.is_rewrite_due(environment.now))
+        {
+            self.proposer.start_ballot(map, self.acceptor.get_promised_ballot(), environment);
+        }
+    }
+
+    /// Reports a new connection to `peer`, which replaces any earlier one.
+    pub fn connect_peer(&mut self, peer: HostId) {
+        self.environment.health.set_connected(peer, true);
+        self.environment.send_message(peer, self.create_heartbeat());
+        self.proposer.handle_connection(peer, &mut self.environment);
+        for replica in &mut self.replicas {
+            replica.handle_connection(peer, &mut self.environment);
+        }
+    }
+
+    pub fn disconnect_peer(&mut self, peer: HostId) {
+        self.environment.health.set_connected(peer, false);
+    }
+
+    pub fn handle_message(&mut self, peer: HostId, message: Message) {
+        self.environment.health.record_message(peer, self.environment.now);
+        self.handle_body(peer, message.0);
+        self.handle_loopback();
+    }
+
+    fn handle_loopback(&mut self) {
+        while let Some(body) = self.environment.loopback.pop_front() {
+            self.handle_body(self.environment.host, body);
+        }
+    }
+
+    fn handle_body(&mut self, peer: HostId, body: Body) {
+        let mut affects_proposals = false;
+        match body {
+            Body::Heartbeat { map_sequence, report } => {
+                self.environment.health.record_report(peer, report);
+                if map_sequence < self.map.sequence {
+                    self.environment.send_message(peer, Body::Map(self.map.clone()));
+                }
+            }
+            Body::Map(map) => self.adopt_map(map),
+            Body::Propose(changes) => {
+                self.proposals.set_forwarded_changes(peer, changes, self.environment.now);
+                affects_proposals = true;
+            }
+            Body::Register(message) => self.handle_register_message(peer, message),
+            Body::FromLeader { group, epoch, message } => {
+                affects_proposals = matches!(message, LeaderMessage::Handover { .. });
+                let may_copy = matches!(message, LeaderMessage::FetchCopy { .. })
+                    && self.replicas.iter().filter(|replica| replica.is_copying()).count()
+                        < self.environment.settings.copy_count;
+                self.update_replica(group, |replica, environment| {
+                    replica.handle_leader_message(peer, epoch, message, may_copy, environment);
+                });
+            }
+            Body::FromFollower { group, epoch, incarnation, message } => {
+                let sender = Member { host: peer, incarnation };
+                self.update_replica(group, |replica, environment| {
+                    affects_proposals =
+                        replica.handle_follower_message(sender, epoch, message, environment);
+                });
+            }
+            Body::CompareRequest { group, version } => {
+                self.update_replica(group, |replica, environment| {
+                    let (incarnation, end) = replica.describe_for_comparison();
+                    let response = Body::CompareResponse { group, version, incarnation, end };
+                    environment.send_message(peer, response);
+                });
+            }
+            Body::CompareResponse { group, version, incarnation, end } => {
+                let sender = Member { host: peer, incarnation };
+                self.update_replica(group, |replica, _| {
+                    replica.record_comparison(version, sender, end);
+                });
+                affects_proposals = true;
+            }
+        }
+        if affects_proposals {
+            self.update_proposals();
+        }
+    }
+
+    fn handle_register_message(&mut self, peer: HostId, message: RegisterMessage) {
+        let Self { environment, proposer, proposals, .. } = self;
+        match message {
+            RegisterMessage::Request { ballot, map } => {
+                self.acceptor.handle_request(peer, ballot, map, environment);
+            }
+            RegisterMessage::Response { ballot, response } => {
+                let chosen =
+                    proposer.handle_response(peer, ballot, response, proposals, environment);
+                if let Some(map) = chosen.filter(|map| map.sequence > self.map.sequence) {
+                    environment.broadcast_message(&Body::Map(map.clone()));
+                    self.adopt_map(map);
+                }
+            }
+        }
+    }
+
+    fn adopt_map(&mut self, map: Arc<ClusterMap>) {
+        if map.sequence <= self.map.sequence {
+            return;
+        }
+        self.map = map;
+        self.environment.write_state(StateKey::Map, &self.map);
+        self.proposer.handle_chosen_map(&self.map);
+        self.proposals.record_progress(self.environment.now);
+        for (replica, entry) in self.replicas.iter_mut().zip(&self.map.groups) {
+            replica.apply_entry(entry, &mut self.environment);
+        }
+        self.add_replicas();
+        self.update_proposals();
+    }
+
+    fn add_replicas(&mut self) {
+        for (group, entry) in self.map.iterate_groups().skip(self.replicas.len()) {
+            let disk_state = self.disk_states.remove(&group).unwrap_or_default();
+            let mut replica = Replica::new(group, entry.clone(), disk_state, &mut self.environment);
+            if let Some(log) = self.unlisted_logs.remove(&group) {
+                replica.restore_log(log, self.environment.now);
+            }
+            self.replicas.push(replica);
+        }
+    }
+
+    fn get_replica(&self, group: GroupId) -> Option<&Replica> {
+        self.replicas.get(usize::from(group.0))
+    }
+
+    fn get_log(&self, group: GroupId) -> Option<&ReplicaLog> {
+        self.get_replica(group).map_or_else(|| self.unlisted_logs.get(&group), Replica::get_log)
+    }
+
+    /// Ignores a group that this server's map does not list yet.
+    fn update_replica(
+        &mut self,
+        group: GroupId,
+        update: impl FnOnce(&mut Replica, &mut Environment),
+    ) {
+        if let Some(replica) = self.replicas.get_mut(usize::from(group.0)) {
+            update(replica, &mut self.environment);
+        }
+    }
+
+    pub fn pop_effect(&mut self) -> Option<Effect> {
+        self.environment.effects.pop_front()
+    }
+
+    /// Reports that the next `write_count` writes have become durable.
+    pub fn handle_writes_durable(&mut self, write_count: usize) {
+        let environment = &mut self.environment;
+        environment.disk.complete_writes(write_count, environment.now);
+        self.acceptor.send_durable_responses(environment);
+        for replica in &mut self.replicas {
+            replica.handle_writes_durable(environment);
+        }
+        self.handle_loopback();
+    }
+
+    /// Appends `bytes` to the group's log. Does nothing unless this server leads it in `epoch`.
+    pub fn append_batch(&mut self, group: GroupId, epoch: Epoch, bytes: Bytes) {
+        self.update_replica(group, |replica, environment| {
+            replica.append_batch(epoch, bytes, environment);
+        });
+    }
+
+    /// Returns the position through which the log is on this server's disk, and known to be on all
+    /// members. A checkpoint must not go beyond it.
+    pub fn get_durable_position(&self, group: GroupId) -> LogPosition {
+        self.get_log(group).map(ReplicaLog::get_durable_position).unwrap_or_default()
+    }
+
+    /// Returns the time before which the group's state machine may send output.
+    pub fn get_lease_deadline(&self, group: GroupId) -> MonotonicTime {
+        let replica = self.get_replica(group);
+        replica.map(|replica| replica.get_lease_deadline(self.environment.now)).unwrap_or_default()
+    }
+
+    /// Returns the latest end of a lease that the state machine may grant to a client now.
+    pub fn get_grant_deadline(&self, group: GroupId) -> MonotonicTime {
+        let replica = self.get_replica(group);
+        replica.map(|replica| replica.get_grant_deadline(self.environment.now)).unwrap_or_default()
+    }
+
+    /// Returns the log from `start` on, which must not be below the latest checkpoint.
+    pub fn get_batches(&self, group: GroupId, start: LogPosition) -> Vec<Batch> {
+        self.get_log(group).into_iter().flat_map(|log| log.iterate_batches(start)).collect()
+    }
+
+    /// Returns `position` with its epoch, if the log in memory contains it.
+    pub fn get_log_point(&self, group: GroupId, position: LogPosition) -> Option<LogPoint> {
+        self.get_log(group)?.get_point(position)
+    }
+
+    /// Returns the end of the group's log, if this server has one.
+    pub fn get_log_end(&self, group: GroupId) -> Option<LogPoint> {
+        self.get_log(group).map(ReplicaLog::get_end)
+    }
+
+    /// Reports that the group's store durably contains the log below `position`.
+    pub fn trim_log(&mut self, group: GroupId, position: LogPosition) {
+        self.update_replica(group, |replica, _| replica.set_checkpoint_position(position));
+    }
+
+    /// Ends an [`Effect::FetchCopy`]: the store is now the source's checkpoint at `base`.
+    pub fn install_copy(&mut self, group: GroupId, base: LogPoint) {
+        self.update_replica(group, |replica, environment| {
+            replica.finish_copy(Some(base), environment);
+        });
+    }
+
+    /// Ends an [`Effect::FetchCopy`] that has changed nothing.
+    pub fn abort_copy(&mut self, group: GroupId) {
+        self.update_replica(group, |replica, environment| replica.finish_copy(None, environment));
+    }
+
+    /// Reports that the leader's state machine has passed its own check for an old disk.
+    pub fn confirm_serving(&mut self, group: GroupId) {
+        self.update_replica(group, |replica, _| replica.confirm_disk());
+    }
+
+    /// Reports that the group's store is damaged or old. It counts as empty until it is replaced.
+    pub fn invalidate_replica(&mut self, group: GroupId) {
+        self.update_replica(group, Replica::invalidate_store);
+    }
+
+    /// Hands the group over at once if a member can take it, because its state machine is stalled.
+    pub fn resign_leadership(&mut self, group: GroupId) {
+        self.update_replica(group, Replica::resign_leadership);
+    }
+
+    /// Starts to hand over all groups and to leave all in-sync sets.
+    pub fn begin_shutdown(&mut self) {
+        self.environment.health.begin_shutdown();
+        self.environment.broadcast_message(&self.create_heartbeat());
+    }
+
+    /// Returns whether the shutdown has moved everything that the other servers can take.
+    pub fn is_ready_to_stop(&self) -> bool {
+        let environment = &self.environment;
+        let can_vote = |voter| voter == environment.host || environment.health.is_usable(voter);
+        !self.map.has_quorum(can_vote)
+            || self.replicas.iter().all(|replica| replica.is_ready_to_stop(environment))
+    }
+
+    pub fn get_status(&self) -> ReplicationStatus {
+        let Environment { host, now, health, .. } = &self.environment;
+        ReplicationStatus {
+            host: *host,
+            map: ClusterMap::clone(&self.map),
+            replicas: self.replicas.iter().filter_map(|replica| replica.get_status(*now)).collect(),
+            has_quorum: self.map.has_quorum(|voter| health.is_reachable(voter)),
+            is_disk_slow: health.is_disk_slow(),
+            is_voter_repaired: self.proposer.is_repaired(*now),
+        }
+    }
+
+    /// Starts what `request` asks for, or returns why it is refused.
+    pub fn submit_request(&mut self, request: ReplicationRequest) -> Result<(), String> {
+        let map = &self.map;
+        let change = match request {
+            ReplicationRequest::GetStatus => return Ok(()),
+            ReplicationRequest::SetReplicaCount(count) if count == map.replica_count => {
+                return Ok(());
+            }
+            ReplicationRequest::SetReplicaCount(count) => map.plan_replica_count(count)?,
+            ReplicationRequest::SetHostState(host, state) => {
+                if map.hosts.get(host.to_index()) == Some(&state) {
+                    return Ok(());
+                }
+                map.plan_host_state(host, state)?
+            }
+            ReplicationRequest::ForceRecovery { group, version } => {
+                let replica = self.replicas.get_mut(usize::from(group.0));
+                return replica
+                    .ok_or("it does not exist")
+                    .and_then(|replica| replica.force_recovery(version, &self.environment))
+                    .map_err(|cause| format!("cannot recover shard {group}: {cause}"));
+            }
+        };
+        self.operator_change = Some((change, self.environment.now + BALLOT_TIMEOUT));
+        Ok(())
+    }
+
+    /// Answers an encoded [`ReplicationRequest`] with an encoded [`ReplicationStatus`].
+    pub fn handle_admin_request(&mut self, request: &[u8]) -> Result<Vec<u8>, String> {
+        self.submit_request(decode_value(request).map_err(|error| error.to_string())?)?;
+        Ok(encode_value(&self.get_status()))
+    }
+}
+
+fn decode_state<T: DeserializeOwned>(
+    states: &BTreeMap<u32, Bytes>,
+    key: StateKey,
+) -> Result<Option<T>, DecodeError> {
+    states.get(&key.to_number()).map(|bytes| decode_value(bytes)).transpose()
+}

@@ -1,0 +1,79 @@
+//! Configuration, and the durations that safety depends on.
+
+use std::time::Duration;
+
+use varve_proto::HostId;
+
+/// A leader lease ends this long after the send time of the message that was acknowledged.
+pub const LEADER_LEASE_TERM: Duration = Duration::from_secs(1);
+/// Added to every wait for a lease's end. It allows clock rates to differ by 10%.
+pub const LEASE_MARGIN: Duration = Duration::from_millis(100);
+/// A proposer abandons a ballot of this age, so that the replies of a lost disk stop counting.
+pub(crate) const BALLOT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Uptime at which a server rewrites the register. No ballot from before its start is active then.
+pub(crate) const REWRITE_DELAY: Duration = Duration::from_secs(11);
+
+/// The least count of servers whose majorities share two voters.
+pub const MIN_REPLICATED_HOST_COUNT: usize = 4;
+pub const MAX_REPLICA_COUNT: usize = 5;
+pub(crate) const MAX_VOTER_COUNT: usize = 8;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    pub host: HostId,
+    /// A random number, new at each start.
+    pub incarnation: u64,
+    /// The count of servers at the cluster's creation. It determines the first voters.
+    pub initial_host_count: usize,
+    pub host_count: usize,
+    /// For each group, the server on which it is formatted.
+    pub first_leaders: Vec<HostId>,
+    /// Applies until the map is first written. From then on the map's value does.
+    pub replica_count: usize,
+    pub settings: Settings,
+}
+
+/// Policy. These values affect speed and progress, never correctness.
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// Period of the checks for timeouts. Heartbeats are sent at every second check.
+    pub tick_interval: Duration,
+    /// Silence after which a server or a leader counts as failed.
+    pub failure_timeout: Duration,
+    /// Lag behind the leader's own fsync after which a follower counts as dead, not just slow.
+    pub hung_follower_timeout: Duration,
+    /// A disk is slow if its writes take this long, and much longer than those of other servers.
+    pub slow_disk_latency: Duration,
+    /// A disk is hung if one write takes this long, and much longer than those of other servers.
+    pub hung_disk_latency: Duration,
+    /// How long a server must stay healthy before it rejoins after slowness, or leads again.
+    pub stabilization_delay: Duration,
+    /// How long a failed server keeps the replicas of groups that have two other copies.
+    pub rebuild_delay: Duration,
+    /// How long a failed server remains a voter.
+    pub voter_replacement_delay: Duration,
+    /// Unacknowledged log bytes per group and follower.
+    pub window_bytes: u64,
+    /// Log bytes below checkpoints that a server keeps in memory for absent replicas, in total.
+    pub retained_bytes: u64,
+    /// Full copies that a server fetches at once.
+    pub copy_count: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            tick_interval: Duration::from_millis(50),
+            failure_timeout: Duration::from_millis(500),
+            hung_follower_timeout: Duration::from_millis(1200),
+            slow_disk_latency: Duration::from_millis(100),
+            hung_disk_latency: Duration::from_millis(500),
+            stabilization_delay: Duration::from_secs(3),
+            rebuild_delay: Duration::from_secs(600),
+            voter_replacement_delay: Duration::from_secs(5),
+            window_bytes: 8 << 20,
+            retained_bytes: 1 << 30,
+            copy_count: 4,
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Decides when a follower proposes itself as leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use varve_proto::{HostId, MonotonicTime};
+
+use crate::environment::Environment;
+use crate::message::Body;
+use crate::{GroupEntry, GroupId, LogPoint, Member};
+
+/// Candidates wait this much longer for each member that is preferred to them.
+const CANDIDATE_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) struct Takeover {
+    /// When the leader was last heard from, or changed.
+    contact_time: MonotonicTime,
+    /// The leader has named this replica as its successor.
+    is_successor: bool,
+    /// The version of the entry that `log_ends` and `is_forced` apply to.
+    version: u64,
+    /// The responses of restarted members. `None` stands for an empty disk.
+    log_ends: BTreeMap<HostId, Option<LogPoint>>,
+    /// An operator has accepted the loss of what this replica lacks.
+    is_forced: bool,
+}
+
+/// The replica that considers a takeover.
+pub(crate) struct Candidate {
+    pub(crate) group: GroupId,
+    pub(crate) member: Member,
+    pub(crate) log_end: LogPoint,
+    /// The disk has recorded that an in-sync set listed it.
+    pub(crate) is_listed: bool,
+}
+
+impl Takeover {
+    pub(crate) fn record_leader_contact(&mut self, now: MonotonicTime) {
+        self.contact_time = now;
+        self.is_successor = false;
+    }
+
+    pub(crate) fn accept_handover(&mut self) {
+        self.is_successor = true;
+    }
+
+    pub(crate) fn force_takeover(&mut self) {
+        self.is_forced = true;
+    }
+
+    pub(crate) fn is_leader_silent(&self, environment: &Environment) -> bool {
+        environment.now - self.contact_time >= environment.settings.failure_timeout
+    }
+
+    pub(crate) fn set_version(&mut self, version: u64) {
+        if version != self.version {
+            self.version = version;
+            self.log_ends.clear();
+            self.is_forced = false;
+        }
+    }
+
+    pub(crate) fn record_comparison(
+        &mut self,
+        entry: &GroupEntry,
+        version: u64,
+        responder: Member,
+        log_end: Option<LogPoint>,
+    ) {
+        // A member that has not restarted can acknowledge further batches after it has responded.
+        let is_restarted = !entry.members.contains(&responder);
+        if version == self.version && entry.has_member(responder.host) && is_restarted {
+            self.log_ends.insert(responder.host, log_end);
+        }
+    }
+
+    pub(crate) fn request_comparisons(
+        &self,
+        entry: &GroupEntry,
+        candidate: &Candidate,
+        environment: &mut Environment,
+    ) {
+        if entry.members.contains(&candidate.member) || !self.is_due(entry, candidate, environment)
+        {
+            return;
+        }
+        for member in entry.members.iter().filter(|member| member.host != candidate.member.host) {
+            let request = Body::CompareRequest { group: candidate.group, version: entry.version };
+            environment.send_message(member.host, request);
+        }
+    }
+
+    pub(crate) fn create_proposal(
+        &self,
+        entry: &GroupEntry,
+        candidate: &Candidate,
+        environment: &Environment,
+    ) -> Option<GroupEntry> {
+        let is_permitted = self.is_forced
+            || (self.is_due(entry, candidate, environment)
+                && self.holds_durable_log(entry, candidate));
+        if !is_permitted {
+            return None;
+        }
+        let mut proposal = entry.create_successor();
+        proposal.epoch += 1;
+        proposal.leader = candidate.member.host;
+        if self.is_forced {
+            proposal.members.clear();
+            proposal.recovery_epoch = proposal.epoch;
+        }
+        proposal.insert_member(candidate.member);
+        Some(proposal)
+    }
+
+    fn is_due(&self, entry: &GroupEntry, candidate: &Candidate, environment: &Environment) -> bool {
+        let host = candidate.member.host;
+        if !entry.has_member(host) || environment.health.is_stopping() {
+            return false;
+        }
+        let is_restarted_leader =
+            entry.leader == host && !entry.members.contains(&candidate.member);
+        if self.is_successor || is_restarted_leader {
+            return true;
+        }
+        let mut preferred_hosts = entry.iterate_hosts().filter(|&other| {
+            other != entry.leader && entry.has_member(other) && environment.health.is_usable(other)
+        });
+        let rank = preferred_hosts.position(|other| other == host).unwrap_or(entry.members.len());
+        environment.measure_wait(self.contact_time)
+            >= environment.settings.failure_timeout + CANDIDATE_INTERVAL * rank as u32
+    }
+
+    /// Returns whether the candidate has every durable batch, given at most one old disk.
+    fn holds_durable_log(&self, entry: &GroupEntry, candidate: &Candidate) -> bool {
+        if entry.members.contains(&candidate.member) {
+            return true;
+        }
+        if !candidate.is_listed && entry.was_replicated {
+            return false;
+        }
+        let empty_count = self.log_ends.values().filter(|end| end.is_none()).count();
+        self.log_ends.values().flatten().any(|end| candidate.log_end >= *end)
+            || empty_count == entry.members.len() - 1
+    }
+}
