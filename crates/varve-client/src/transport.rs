@@ -90,7 +90,7 @@ impl Connector {
         let config = EngineConfig {
             cluster_id: cluster.cluster_id.0,
             initial_server_count: cluster.initial_server_count,
-            server_count: cluster.metadata_servers.len(),
+            server_count: cluster.get_shard_count(),
             root_squash: cluster.root_squash,
             seed: ClusterId::generate_random().0,
             options,
@@ -230,7 +230,7 @@ impl Pump<'_> {
                         self.engine.handle_frame(self.id, body).map_err(io::Error::other)?
                     }
                     SectionKind::Close => Err(io::Error::other("the server closed the channel"))?,
-                    SectionKind::Open | SectionKind::Opened => {}
+                    _ => {}
                 }
             }
             let mut buffer = ReadBuf::new(decoder.get_read_buffer());

@@ -71,7 +71,7 @@ impl ClientRouter {
         frame: &[u8],
         shards: &mut LedShards,
         queues: &mut FrameQueues,
-        find_leader: impl FnOnce(ServerId) -> Option<LeaderHint>,
+        find_leader: impl Fn(ServerId) -> Option<LeaderHint>,
     ) -> Result<(), ProtocolError> {
         let (ChannelHeader { kind, shard, channel: number }, body) =
             ChannelHeader::split_frame(frame)?;
@@ -82,6 +82,11 @@ impl ClientRouter {
             (SectionKind::Opened, _) => {
                 return Err(ProtocolError::Invalid("a client sent a section of kind Opened"));
             }
+            (SectionKind::Leaders, _) => {
+                let hints: Vec<_> = (0..=u8::MAX).map(ServerId).map_while(find_leader).collect();
+                send_section(kind, shard, channel, &encode_value(&hints), queues);
+            }
+            (SectionKind::ReplicationStatus, _) => send_section(kind, shard, channel, &[], queues),
             (SectionKind::Open, None) => send_close(shard, channel, find_leader(shard), queues),
             (SectionKind::Open, Some(led)) => {
                 if let Some(number) = client.remove_channel(shard) {

@@ -3,16 +3,26 @@
 //! The server's runtime answers these requests, not its state machine. Add variants at the end.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tokio::time::{Instant, sleep, timeout};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{ServerId, ServerSet, ServerStatus};
+use varve_proto::{
+    ChannelHeader, HostId, LeaderHint, SectionKind, ServerId, ServerSet, ServerStatus,
+};
 
 use crate::{
-    ClusterConfig, ConnectError, Connection, Hello, Purpose, ServerIdentity, TlsCredentials,
+    ClusterConfig, ClusterId, ConnectError, Connection, Hello, Purpose, ServerAddress,
+    ServerIdentity, TlsCredentials,
 };
+
+/// How long a connection to a replicated shard waits for the shard to get a leader.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const LEADER_QUERY_INTERVAL: Duration = Duration::from_millis(50);
+const LEADER_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Delays the frames between the faulty server and some of its peers. Connections stay open and
 /// lose nothing: a changed delay also applies to the frames that are waiting.
@@ -52,6 +62,10 @@ pub enum AdminRequest {
     SetClosed(bool),
     /// An encoded `varve_check::fsck::MaintenanceRequest`. Answered by `Maintenance`.
     Maintenance(ByteBuf),
+    /// Directs the connection's `Maintenance` requests to a shard that this server leads.
+    SelectShard(ServerId),
+    /// An encoded `varve_replica::ReplicationRequest`. Answered by `Replication`.
+    Replication(ByteBuf),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +78,7 @@ pub enum AdminResponse {
         is_serving: bool,
     },
     Maintenance(ByteBuf),
+    Replication(ByteBuf),
 }
 
 /// An administration connection to one metadata server.
@@ -75,14 +90,45 @@ impl AdminConnection {
     pub async fn connect_server(
         config: &ClusterConfig,
         credentials: &TlsCredentials,
-        server: ServerId,
+        server: impl Into<ServerAddress>,
     ) -> Result<Self, ConnectError> {
-        let entry = config.get_server(server.into()).ok_or_else(|| {
-            io::Error::other(format!("the cluster file has no metadata server {server}"))
-        })?;
-        let expected = ServerIdentity::new(config, server);
-        let hello = Hello { expected, purpose: Purpose::Admin };
-        Connection::connect_server(&entry.address, credentials, hello).await.map(Self)
+        connect_listed_server(config, credentials, server.into(), Purpose::Admin).await.map(Self)
+    }
+
+    /// Connects to the leader of `shard` and selects the shard. Waits for a failover in progress.
+    pub async fn connect_shard(
+        config: &ClusterConfig,
+        credentials: &TlsCredentials,
+        shard: ServerId,
+    ) -> Result<Self, ConnectError> {
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
+        let mut leader = LeaderHint { host: config.get_first_leader(shard), epoch: 0 };
+        loop {
+            let attempt = async {
+                let mut connection = Self::connect_server(config, credentials, leader.host).await?;
+                connection.send_request(&AdminRequest::SelectShard(shard)).await?;
+                Ok::<_, ConnectError>(connection)
+            };
+            let mut search = pin!(wait_for_new_leader(config, credentials, shard, leader));
+            let error = tokio::select! {
+                result = attempt => match result {
+                    Err(error) if !error.is_misconfiguration() => error,
+                    result => return result,
+                },
+                new_leader = &mut search => {
+                    leader = new_leader;
+                    continue;
+                }
+            };
+            if config.replica_count == 1 && leader.epoch == 0 {
+                // The cluster file may be older than a change of the replica count.
+                leader = timeout(4 * LEADER_QUERY_INTERVAL, search).await.map_err(|_| error)?;
+            } else if Instant::now() >= deadline {
+                return Err(error);
+            } else {
+                leader = timeout(LEADER_QUERY_TIMEOUT, search).await.unwrap_or(leader);
+            }
+        }
     }
 
     /// Sends `request` and waits, without a timeout, for its response. `Failed` becomes an error.
@@ -93,4 +139,57 @@ impl AdminConnection {
             response => Ok(response),
         }
     }
+}
+
+async fn connect_listed_server(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    server: ServerAddress,
+    purpose: Purpose,
+) -> Result<Connection, ConnectError> {
+    let entry = config.get_server(server);
+    let entry =
+        entry.ok_or_else(|| io::Error::other(format!("the cluster file has no {server}")))?;
+    let hello = Hello { expected: ServerIdentity::new(config, server), purpose };
+    Connection::connect_server(&entry.address, credentials, hello).await
+}
+
+/// Sends `host` a section of `kind` that needs no channel, and returns the body of the reply.
+/// Client credentials suffice. Only the handshake has a timeout.
+pub async fn query_host(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    host: HostId,
+    kind: SectionKind,
+) -> Result<Vec<u8>, ConnectError> {
+    let mut connection =
+        connect_listed_server(config, credentials, host.into(), Purpose::Client).await?;
+    let header = ChannelHeader { kind, shard: ServerId(0), channel: 0 };
+    connection.write_frame(&header.encode_section(&[])).await?;
+    let frame = connection.read_required_frame().await?;
+    Ok(ChannelHeader::split_frame(frame).map_err(io::Error::other)?.1.to_vec())
+}
+
+/// Asks random servers until one names a later leader than `known`, on another server.
+async fn wait_for_new_leader(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    shard: ServerId,
+    known: LeaderHint,
+) -> LeaderHint {
+    let first_index = ClusterId::generate_random().0 as usize % config.metadata_servers.len();
+    let hosts = (0..).map(HostId).take(config.metadata_servers.len());
+    for host in hosts.cycle().skip(first_index) {
+        sleep(LEADER_QUERY_INTERVAL).await;
+        let query = query_host(config, credentials, host, SectionKind::Leaders);
+        if let Ok(Ok(body)) = timeout(LEADER_QUERY_TIMEOUT, query).await
+            && let Ok(hints) = decode_value::<Vec<LeaderHint>>(&body)
+            && let Some(hint) = hints.get(shard.to_index())
+            && hint.epoch > known.epoch
+            && hint.host != known.host
+        {
+            return *hint;
+        }
+    }
+    unreachable!("a cluster has at least one metadata server")
 }

@@ -8,8 +8,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use varve_proto::DirectoryHandle;
 use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{
+    DirectoryHandle, HostId, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, ServerId,
+};
 
 use crate::{CredentialError, Role, ServerAddress, ServerKind, TlsCredentials};
 
@@ -81,6 +83,12 @@ pub struct ClusterConfig {
     pub cluster_id: ClusterId,
     /// The count of metadata servers at creation. It fixes the root's handle, so it never changes.
     pub initial_server_count: usize,
+    /// The count of shards at creation, which never changes. The default is one per server.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_shard_count: Option<usize>,
+    /// Copies of each shard. Once the servers have replicated, they keep the count themselves.
+    #[serde(default = "get_single_replica_count", skip_serializing_if = "is_single_replica")]
+    pub replica_count: usize,
     /// Whether servers treat a client's root user as `nobody`.
     #[serde(default)]
     pub root_squash: bool,
@@ -100,6 +108,14 @@ pub struct ClusterConfig {
     pub base_directory: PathBuf,
 }
 
+fn get_single_replica_count() -> usize {
+    1
+}
+
+fn is_single_replica(replica_count: &usize) -> bool {
+    *replica_count == 1
+}
+
 /// A cluster file that cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterFileError {
@@ -117,6 +133,8 @@ impl ClusterConfig {
         Self {
             cluster_id: ClusterId::generate_random(),
             initial_server_count: metadata_servers.len(),
+            initial_shard_count: None,
+            replica_count: 1,
             root_squash: false,
             hold_term_seconds: None,
             server_credentials: "server.pem".into(),
@@ -189,6 +207,31 @@ impl ClusterConfig {
         DirectoryHandle::create_root(self.initial_server_count)
     }
 
+    fn get_initial_shard_count(&self) -> usize {
+        self.initial_shard_count.unwrap_or(self.initial_server_count)
+    }
+
+    /// Each added metadata server brings one shard, while there are free IDs.
+    pub fn get_shard_count(&self) -> usize {
+        let added_count = self.metadata_servers.len() - self.initial_server_count;
+        (self.get_initial_shard_count() + added_count).min(MAX_SERVER_COUNT)
+    }
+
+    /// Returns the server on which `shard` is formatted, also for one that is added later.
+    pub fn get_first_leader(&self, shard: ServerId) -> HostId {
+        let index = match shard.to_index().checked_sub(self.get_initial_shard_count()) {
+            Some(added_index) => self.initial_server_count + added_index,
+            None => shard.to_index() % self.initial_server_count,
+        };
+        HostId(index as u8)
+    }
+
+    /// Returns [`Self::get_first_leader`] for each shard.
+    pub fn list_first_leaders(&self) -> Vec<HostId> {
+        let shards = (0..).map(ServerId).take(self.get_shard_count());
+        shards.map(|shard| self.get_first_leader(shard)).collect()
+    }
+
     pub fn get_servers(&self, kind: ServerKind) -> &[ServerEntry] {
         match kind {
             ServerKind::Metadata => &self.metadata_servers,
@@ -212,6 +255,33 @@ impl ClusterConfig {
         TlsCredentials::load_file(&self.get_credentials_path(role), role)
     }
 
+    fn validate_replication(&self) -> Result<(), String> {
+        let Self { replica_count, initial_server_count, .. } = *self;
+        let server_count = self.metadata_servers.len();
+        if !(1..=MAX_REPLICA_COUNT).contains(&replica_count) {
+            return Err(format!(
+                "replica_count is {replica_count}; expected 1 to {MAX_REPLICA_COUNT}"
+            ));
+        }
+        let required_count = replica_count.max(MIN_REPLICATED_SERVER_COUNT);
+        if replica_count > 1 && server_count < required_count {
+            return Err(format!(
+                "replica_count {replica_count} needs {required_count} metadata servers, but \
+                 metadata_servers has {server_count} entries"
+            ));
+        }
+        // Recovery assumes that shards fail separately, unless failover ends the failure.
+        let shard_count = self.get_initial_shard_count();
+        let limit = if replica_count > 1 { MAX_SERVER_COUNT } else { initial_server_count };
+        if !(initial_server_count..=limit).contains(&shard_count) {
+            return Err(format!(
+                "initial_shard_count is {shard_count}; expected {initial_server_count} to {limit} \
+                 with replica_count {replica_count}"
+            ));
+        }
+        Ok(())
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
         let server_count = self.metadata_servers.len();
         if !(1..=MAX_SERVER_COUNT).contains(&server_count) {
@@ -228,6 +298,7 @@ impl ClusterConfig {
                 self.initial_server_count
             ));
         }
+        self.validate_replication()?;
         if self.server_credentials == self.client_credentials {
             return Err("server_credentials and client_credentials name the same file".into());
         }

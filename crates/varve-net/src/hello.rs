@@ -8,7 +8,7 @@ use std::fmt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::{append_encoded, decode_value};
-use varve_proto::{ServerId, WIRE_VERSION};
+use varve_proto::{HostId, ServerId, WIRE_VERSION};
 
 use crate::{ClusterConfig, ClusterId, Role, append_frame_with};
 
@@ -34,6 +34,12 @@ impl ServerAddress {
 impl From<ServerId> for ServerAddress {
     fn from(server: ServerId) -> Self {
         Self { kind: ServerKind::Metadata, index: server.0.into() }
+    }
+}
+
+impl From<HostId> for ServerAddress {
+    fn from(host: HostId) -> Self {
+        Self { kind: ServerKind::Metadata, index: host.0.into() }
     }
 }
 

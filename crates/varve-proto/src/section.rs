@@ -18,6 +18,11 @@ pub enum SectionKind {
     Data,
     /// From either end. A server's body is an encoded `Option<LeaderHint>`.
     Close,
+    /// A request that needs no channel, and its reply. The reply's body is an encoded
+    /// `Vec<LeaderHint>`, indexed by shard. It is empty if the cluster is not replicated.
+    Leaders,
+    /// Likewise. The body is an encoded `varve_replica::ReplicationStatus`, or empty.
+    ReplicationStatus,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::ServerId;
 use crate::limits::MAX_SERVER_COUNT;
 
+/// Copies of one shard.
+pub const MAX_REPLICA_COUNT: usize = 5;
+/// Metadata servers that replication needs: the least count whose majorities share two voters.
+pub const MIN_REPLICATED_SERVER_COUNT: usize = 4;
+
 /// A bit set of servers. Iteration is in increasing order.
 // Two words, because `u128` would raise the alignment of every message to 16 bytes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

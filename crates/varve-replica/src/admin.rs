@@ -1,12 +1,10 @@
 //! Operators' requests, and what a replicator reports about itself.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::HostId;
+use varve_proto::{HostId, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT};
 
 use crate::map::MapChange;
-use crate::{
-    ClusterMap, GroupId, HostState, LogPoint, MAX_REPLICA_COUNT, MIN_REPLICATED_HOST_COUNT,
-};
+use crate::{ClusterMap, GroupId, HostState, LogPoint};
 
 /// Each request is answered by a [`ReplicationStatus`] at once. A change has succeeded when a later
 /// status shows it in the map.
@@ -92,7 +90,7 @@ impl ClusterMap {
         // Without failover, groups that share a server would not fail independently.
         let required_count = match replica_count {
             1 => self.groups.len(),
-            _ => replica_count.max(MIN_REPLICATED_HOST_COUNT),
+            _ => replica_count.max(MIN_REPLICATED_SERVER_COUNT),
         };
         if host_count < required_count {
             return Err(format!(

@@ -3,9 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::HostId;
+use varve_proto::{HostId, LeaderHint, MIN_REPLICATED_SERVER_COUNT};
 
-use crate::{Config, MAX_VOTER_COUNT, MIN_REPLICATED_HOST_COUNT};
+use crate::{Config, MAX_VOTER_COUNT};
 
 /// Counts a group's leaders. Epoch 0 is the time before the first takeover.
 pub type Epoch = u64;
@@ -140,7 +140,7 @@ pub(crate) enum MapChange {
 
 /// Returns how many of `host_count` servers vote. An even count makes majorities share two voters.
 pub(crate) fn get_voter_count(host_count: usize) -> usize {
-    if host_count < MIN_REPLICATED_HOST_COUNT {
+    if host_count < MIN_REPLICATED_SERVER_COUNT {
         host_count
     } else {
         (host_count - host_count % 2).min(MAX_VOTER_COUNT)
@@ -169,6 +169,12 @@ impl ClusterMap {
 
     pub fn get_entry(&self, group: GroupId) -> Option<&GroupEntry> {
         self.groups.get(usize::from(group.0))
+    }
+
+    /// Returns the leader of each group, or nothing if the map is not active.
+    pub fn list_leader_hints(&self) -> Vec<LeaderHint> {
+        let entries = self.groups.iter().filter(|_| self.is_active());
+        entries.map(|entry| LeaderHint { host: entry.leader, epoch: entry.epoch }).collect()
     }
 
     pub fn iterate_groups(&self) -> impl Iterator<Item = (GroupId, &GroupEntry)> {

@@ -4,11 +4,11 @@
 
 use std::cmp::Reverse;
 
-use varve_proto::HostId;
+use varve_proto::{HostId, MIN_REPLICATED_SERVER_COUNT};
 
 use crate::environment::Environment;
 use crate::map::{MapChange, get_voter_count};
-use crate::{ClusterMap, GroupEntry, HostState, MIN_REPLICATED_HOST_COUNT};
+use crate::{ClusterMap, GroupEntry, HostState};
 
 pub(crate) fn plan_changes(map: &ClusterMap, environment: &Environment) -> Vec<MapChange> {
     let mut plan = Plan::new(map, environment);
@@ -50,7 +50,7 @@ fn plan_voters(map: &ClusterMap, environment: &Environment) -> Option<MapChange>
     voters.truncate(get_voter_count(voters.len()));
     voters.sort_unstable();
     let is_improvement = voters != map.voters
-        && voters.len() >= MIN_REPLICATED_HOST_COUNT
+        && voters.len() >= MIN_REPLICATED_SERVER_COUNT
         && voters.iter().all(|voter| health.is_reachable(*voter));
     is_improvement.then_some(MapChange::Voters { version, next_voters: Some(voters) })
 }

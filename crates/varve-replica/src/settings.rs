@@ -13,9 +13,6 @@ pub(crate) const BALLOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Uptime at which a server rewrites the register. No ballot from before its start is active then.
 pub(crate) const REWRITE_DELAY: Duration = Duration::from_secs(11);
 
-/// The least count of servers whose majorities share two voters.
-pub const MIN_REPLICATED_HOST_COUNT: usize = 4;
-pub const MAX_REPLICA_COUNT: usize = 5;
 pub(crate) const MAX_VOTER_COUNT: usize = 8;
 
 #[derive(Debug, Clone)]

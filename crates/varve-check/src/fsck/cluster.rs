@@ -127,9 +127,9 @@ impl Cluster {
         timeout: Duration,
     ) -> Result<Self> {
         let credentials = config.load_credentials(Role::Server)?;
-        let server_count = config.metadata_servers.len();
+        let server_count = config.get_shard_count();
         let connect_server = async |server| {
-            let attempt = AdminConnection::connect_server(config, &credentials, server);
+            let attempt = AdminConnection::connect_shard(config, &credentials, server);
             let connection = match tokio::time::timeout(timeout, attempt).await {
                 Ok(Ok(connection)) => connection,
                 Ok(Err(error)) if error.is_misconfiguration() => {

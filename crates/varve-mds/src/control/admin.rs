@@ -64,6 +64,11 @@ impl Control {
         }
     }
 
+    async fn start_maintenance(&self, shard: ServerId) -> Result<Maintenance> {
+        let handle = self.find_shard(shard).await?;
+        Ok(Maintenance::new(handle.with_context(|| format!("another server leads shard {shard}"))?))
+    }
+
     async fn answer_request(
         &self,
         request: AdminRequest,
@@ -100,16 +105,16 @@ impl Control {
             AdminRequest::Maintenance(bytes) => {
                 let maintenance = match maintenance {
                     Some(maintenance) => maintenance,
-                    None => {
-                        let shard = self.find_shard(self.server).await?;
-                        let describe_failure =
-                            || format!("another server leads shard {}", self.server);
-                        maintenance.insert(Maintenance::new(shard.with_context(describe_failure)?))
-                    }
+                    None => maintenance.insert(self.start_maintenance(self.server).await?),
                 };
                 let response = maintenance.answer_request(decode_value(&bytes)?).await?;
                 Ok(AdminResponse::Maintenance(encode_value(&response).into()))
             }
+            AdminRequest::SelectShard(shard) => {
+                *maintenance = Some(self.start_maintenance(shard).await?);
+                Ok(AdminResponse::Done)
+            }
+            AdminRequest::Replication(_) => anyhow::bail!("the cluster is not replicated"),
             AdminRequest::WriteCheckpoint => {
                 for shard in self.list_shards().await?.0 {
                     shard.write_checkpoint().await?;
