@@ -37,6 +37,9 @@ tests:
       - {series: 'varve_mds_capacity_bytes{server="0"}', values: 100x20}
       - {series: 'varve_data_free_bytes{server="0"}', values: 9x20}
       - {series: 'varve_data_capacity_bytes{server="0"}', values: 100x20}
+      - {series: 'varve_data_nearly_full{server="0"}', values: 1x20}
+      - {series: 'varve_data_damaged_objects{server="0"}', values: 1x20}
+      - {series: 'varve_data_disk_errors_total{server="0"}', values: 0 1x19}
       - {series: 'varve_mds_store_unmerged_files{server="0"}', values: 21x20}
       - {series: 'varve_mds_refused_connections_total{server="0"}', values: 0+1x20}
       - {series: 'varve_mds_unreachable_peer{server="0",peer="1"}', values: 1x20}
@@ -51,5 +54,8 @@ tests:
           - {labels: '{alertname="VarveSlowOperations"}', value: 1}
           - {labels: '{alertname="VarveLowSpace"}', value: 1}
           - {labels: '{alertname="VarveLowDataSpace"}', value: 1}
+          - {labels: '{alertname="VarveDataServerNearlyFull"}', value: 1}
+          - {labels: '{alertname="VarveDamagedData"}', value: 1}
+          - {labels: '{alertname="VarveDataDiskErrors"}', value: 1}
           - {labels: '{alertname="VarveCompactionBehind"}', value: 1}
           - {labels: '{alertname="VarveRefusedConnections"}', value: 1}

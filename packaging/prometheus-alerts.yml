@@ -44,6 +44,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Data server {{ $labels.server }} has {{ $value | humanizePercentage }} free space"
+      - alert: VarveDataServerNearlyFull
+        expr: varve_data_nearly_full > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Data server {{ $labels.server }} lacks bytes or inodes, so new files avoid it"
+      - alert: VarveDamagedData
+        expr: varve_data_damaged_objects > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Data server {{ $labels.server }} has lost bytes of {{ $value }} or more files; `varve fsck` lists them"
+      - alert: VarveDataDiskErrors
+        expr: increase(varve_data_disk_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Operations on the disk of data server {{ $labels.server }} fail; its log has the cause"
       - alert: VarveCompactionBehind
         expr: varve_mds_store_unmerged_files > 20
         for: 5m

@@ -7,6 +7,7 @@ mod analysis;
 mod ancestry;
 mod cluster;
 mod data;
+mod data_audit;
 mod driver;
 mod fact;
 mod fault;
@@ -25,6 +26,7 @@ use varve_proto::{DirectoryHandle, ServerId};
 
 pub use cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
 pub use data::DataCounts;
+pub use data_audit::audit_data_servers;
 pub use driver::{Finding, FsckReport, Progress};
 pub use fact::{SharedAttributes, StoredEntry};
 pub use fault::Fault;

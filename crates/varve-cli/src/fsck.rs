@@ -3,9 +3,10 @@
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 use varve_check::fsck::{
@@ -18,6 +19,8 @@ use varve_proto::{ServerId, ServerSet};
 use crate::client::ClientArgs;
 use crate::text::{escape_bytes, print_diagnostic, write_json, write_stdout};
 
+const SCRUB_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 #[derive(clap::Args)]
 pub(crate) struct FsckArgs {
     /// Print one JSON object
@@ -29,6 +32,9 @@ pub(crate) struct FsckArgs {
     /// List what --repair would remove and recover, and change nothing
     #[arg(long, requires = "repair")]
     dry_run: bool,
+    /// First read all file contents on the data servers, and check their checksums
+    #[arg(long)]
+    scrub: bool,
     /// Faults to list, and to repair per scan. Each takes about 500 bytes of memory
     #[arg(long, value_name = "COUNT", default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1..))]
     max_faults: u32,
@@ -174,6 +180,28 @@ pub(crate) fn run_fsck(mut args: FsckArgs) -> Result<ExitCode> {
     args.client.run_with_client(async |client| check_and_repair(&args, &config, client).await)
 }
 
+/// Returns once each data server has finished a new pass of its scrub.
+async fn scrub_data_servers(client: &Client) -> Result<()> {
+    let server_count = client.get_data_server_statuses().await.len() as u16;
+    let starts = try_join_all((0..server_count).map(|server| client.start_scrub(server))).await?;
+    loop {
+        tokio::time::sleep(SCRUB_POLL_INTERVAL).await;
+        let mut is_running = false;
+        let statuses = client.get_data_server_statuses().await;
+        for (server, (status, start)) in statuses.into_iter().zip(&starts).enumerate() {
+            let status = status?;
+            anyhow::ensure!(
+                status.incarnation == start.incarnation,
+                "data server {server} restarted during its scrub"
+            );
+            is_running |= status.is_scrub_requested;
+        }
+        if !is_running {
+            return Ok(());
+        }
+    }
+}
+
 async fn check_and_repair(
     args: &FsckArgs,
     config: &ClusterConfig,
@@ -181,6 +209,9 @@ async fn check_and_repair(
 ) -> Result<ExitCode> {
     let (start_time, output, max_fault_count) =
         (Instant::now(), Output::new(args.json), args.max_faults as usize);
+    if args.scrub {
+        scrub_data_servers(client).await?;
+    }
     let mut cluster =
         Cluster::connect_servers(config, ServerSet::EMPTY, args.client.timeout).await?;
     let show_progress = &mut |progress| output.show_progress(progress);

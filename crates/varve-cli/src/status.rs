@@ -48,7 +48,8 @@ struct Row<Status> {
     address: String,
     /// `up` or `down`.
     state: &'static str,
-    /// For a server that is up: any of `slow`, `full`, `in doubt`, `cut off` and `closed`.
+    /// For a server that is up: any of `slow`, `full`, `in doubt`, `cut off`, `closed`,
+    /// `nearly full`, `damaged` and `failing`.
     conditions: Vec<&'static str>,
     #[serde(serialize_with = "serialize_error", skip_serializing_if = "Option::is_none")]
     error: Option<Error>,
@@ -139,9 +140,8 @@ impl Report {
                 .extend(row.status.iter().filter(|status| status.is_closed).map(|_| "closed"));
         }
         for row in &mut self.data_servers {
-            let is_full = row.status.is_some_and(|status| status.free_bytes == 0);
-            let conditions = is_full.then(|| ("full", "it refuses writes".into()));
-            row.record_conditions(ServerKind::Data, Vec::from_iter(conditions), &mut self.problems);
+            let conditions = row.status.iter().flat_map(list_data_conditions).collect();
+            row.record_conditions(ServerKind::Data, conditions, &mut self.problems);
         }
         self.healthy = self.problems.is_empty();
     }
@@ -166,6 +166,31 @@ fn list_conditions(status: &ServerStatus, is_up: &[bool]) -> Vec<(&'static str, 
     peers.retain(|peer| is_up.get(peer.to_index()) == Some(&true));
     if !peers.is_empty() {
         conditions.push(("cut off", format!("it cannot reach servers {}", join_servers(&peers))));
+    }
+    conditions
+}
+
+/// Returns each condition of a data server with its details.
+fn list_data_conditions(status: &DataServerStatus) -> Vec<(&'static str, String)> {
+    let mut conditions = Vec::new();
+    let mut free_space = BinaryBytes(status.free_bytes).to_string();
+    if status.total_inode_count > 0 {
+        free_space += &format!(" and {} inodes", HumanCount(status.free_inode_count));
+    }
+    if status.is_full() {
+        conditions.push(("full", format!("it refuses writes, with {free_space} free")));
+    } else if status.is_nearly_full() {
+        conditions.push(("nearly full", format!("new files avoid it, with {free_space} free")));
+    }
+    if status.damaged_object_count > 0 {
+        let count = HumanCount(status.damaged_object_count);
+        let details =
+            format!("it has lost bytes of {count} or more files; `varve fsck` lists them");
+        conditions.push(("damaged", details));
+    }
+    if status.disk_error_count > 0 {
+        let count = HumanCount(status.disk_error_count);
+        conditions.push(("failing", format!("{count} disk operations failed since its start")));
     }
     conditions
 }

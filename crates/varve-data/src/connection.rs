@@ -1,20 +1,19 @@
 //! Serves one client connection: reads requests, runs them on blocking threads, writes replies.
 
 use std::io;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::io::AsyncRead;
-use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use varve_net::{BulkFrame, TlsStream, read_bulk_frame, write_bulk_frames};
+use varve_objects::Store;
 use varve_proto::{
-    ClientId, DataOutput, DataReply, DataRequest, HEARTBEAT_TAG, MAX_DATA_PAYLOAD_BYTES,
+    DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG, MAX_DATA_PAYLOAD_BYTES,
 };
 
-use crate::store::{Store, UnsyncedFiles};
+use crate::disk::LocalDisk;
 
 /// Bound on the requests and unsent replies of one connection.
 const CONNECTION_BUFFER_BYTES: usize = 16 << 20;
@@ -23,108 +22,112 @@ const CONNECTION_BUFFER_BYTES: usize = 16 << 20;
 const WRITE_BUFFER_BYTES: usize = 512 << 20;
 /// What a request counts as at least, which bounds the threads that one connection occupies.
 const MIN_REQUEST_BYTES: usize = 64 << 10;
+const MAX_UNSENT_STATUS_COUNT: usize = 64;
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 /// Clients send a request at least every 20 s, so a silent one is gone.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// The generation of a client's newest connection. Running requests hold it shared, so a write
-/// from a broken connection cannot overwrite what the client sends on the next one.
-type Fence = RwLock<u64>;
-type ReplySender = mpsc::UnboundedSender<BulkFrame<Option<OwnedSemaphorePermit>>>;
+/// Each reply holds a permit until it is written, which bounds the queue.
+type ReplySender = mpsc::UnboundedSender<BulkFrame<OwnedSemaphorePermit>>;
 
 /// What all connections share.
 pub(crate) struct Service {
-    pub store: Store,
-    fences: Mutex<FxHashMap<ClientId, Weak<Fence>>>,
+    pub store: Store<LocalDisk>,
+    start_time: Instant,
     write_buffers: Arc<Semaphore>,
 }
 
 impl Service {
-    pub(crate) fn new(store: Store) -> Self {
+    pub(crate) fn new(store: Store<LocalDisk>) -> Self {
         let write_buffers = Arc::new(Semaphore::new(WRITE_BUFFER_BYTES));
-        Self { store, fences: Mutex::default(), write_buffers }
+        Self { store, start_time: Instant::now(), write_buffers }
+    }
+
+    pub(crate) fn get_status(&self) -> DataServerStatus {
+        self.store.get_status(self.start_time.elapsed())
     }
 
     pub(crate) async fn serve_connection(self: Arc<Self>, stream: TlsStream) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(stream);
         let (replies, reply_receiver) = mpsc::unbounded_channel();
+        let status_slots = Arc::new(Semaphore::new(MAX_UNSENT_STATUS_COUNT));
         tokio::select! {
-            result = self.clone().read_requests(reader, replies.clone()) => result,
+            result = self.clone().read_requests(reader, &status_slots, &replies) => result,
             result = write_bulk_frames(writer, reply_receiver) => result,
-            never = self.send_heartbeats(&replies) => never,
+            result = self.send_heartbeats(&status_slots, &replies) => result,
         }
-    }
-
-    fn get_fence(&self, holder: ClientId) -> Arc<Fence> {
-        let mut fences = self.fences.lock();
-        fences.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| {
-            fences.retain(|_, fence| fence.strong_count() > 0);
-            let fence = Arc::default();
-            fences.insert(holder, Arc::downgrade(&fence));
-            fence
-        })
     }
 
     /// Lets the client tell a slow disk from a dead server.
-    async fn send_heartbeats(&self, replies: &ReplySender) -> io::Result<()> {
+    async fn send_heartbeats(
+        &self,
+        slots: &Arc<Semaphore>,
+        replies: &ReplySender,
+    ) -> io::Result<()> {
         loop {
             tokio::time::sleep(HEARTBEAT_PERIOD).await;
-            self.send_status(HEARTBEAT_TAG, replies);
+            self.send_status(HEARTBEAT_TAG, slots, replies).await?;
         }
     }
 
-    fn send_status(&self, tag: u64, replies: &ReplySender) {
-        let reply: DataReply = Ok(DataOutput::Status(self.store.get_status()));
-        let _ = replies.send(BulkFrame::new(tag, &reply, Vec::new(), None));
+    async fn send_status(
+        &self,
+        tag: u64,
+        slots: &Arc<Semaphore>,
+        replies: &ReplySender,
+    ) -> io::Result<()> {
+        let slot = tokio::time::timeout(IDLE_TIMEOUT, acquire_permits(slots, 1)).await?;
+        let reply: DataReply = Ok(DataOutput::Status(self.get_status()));
+        let _ = replies.send(BulkFrame::new(tag, &reply, Vec::new(), slot));
+        Ok(())
     }
 
     async fn read_requests(
         self: Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
-        replies: ReplySender,
+        status_slots: &Arc<Semaphore>,
+        replies: &ReplySender,
     ) -> io::Result<()> {
         let (tag, DataRequest::Attach { holder, generation }, _) =
             read_request(&mut reader).await?
         else {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "expected an Attach request"));
         };
-        let fence = self.get_fence(holder);
-        let mut newest_generation = fence.write().await;
-        *newest_generation = generation.max(*newest_generation);
-        drop(newest_generation);
-        self.send_status(tag, &replies);
+        let service = self.clone();
+        let attach_client = move || Arc::new(service.store.attach_client(holder, generation));
+        let session = tokio::task::spawn_blocking(attach_client).await?;
+        self.send_status(tag, status_slots, replies).await?;
 
         let buffers = Arc::new(Semaphore::new(CONNECTION_BUFFER_BYTES));
-        let unsynced_files = Arc::new(UnsyncedFiles::default());
         loop {
             let (tag, request, payload) = read_request(&mut reader).await?;
             let byte_count = match request {
+                // It must not queue behind requests that wait for the disk.
                 DataRequest::GetStatus => {
-                    self.send_status(tag, &replies);
+                    self.send_status(tag, status_slots, replies).await?;
                     continue;
                 }
                 DataRequest::Read { range, .. } => range.length as usize,
-                DataRequest::List { .. } => MAX_DATA_PAYLOAD_BYTES,
+                DataRequest::List { .. } | DataRequest::Inspect { .. } => MAX_DATA_PAYLOAD_BYTES,
                 _ => payload.len(),
             };
-            let buffer = acquire_bytes(&buffers, byte_count.max(MIN_REQUEST_BYTES));
+            let buffer = acquire_permits(&buffers, byte_count.max(MIN_REQUEST_BYTES));
             let buffer = tokio::time::timeout(IDLE_TIMEOUT, buffer).await?;
-            let write_buffer = acquire_bytes(&self.write_buffers, payload.len()).await;
-            let newest_generation = fence.clone().read_owned().await;
-            if *newest_generation != generation {
-                return Ok(());
-            }
-            let (service, files, replies) = (self.clone(), unsynced_files.clone(), replies.clone());
+            let write_buffer = acquire_permits(&self.write_buffers, payload.len()).await;
+            let service = self.clone();
+            let session = session.clone();
+            let replies = replies.clone();
             tokio::task::spawn_blocking(move || {
-                let result = service.store.execute_request(&request, &payload, &files);
-                drop((newest_generation, write_buffer, payload));
-                let Some((reply, payload)) = result else { return };
-                let frame = BulkFrame::new(tag, &reply, vec![payload.into()], Some(buffer));
-                let send_reply = move || drop(replies.send(frame));
-                match Store::is_commit_required(&request) {
-                    true => service.store.call_when_durable(send_reply),
-                    false => send_reply(),
-                }
+                let uptime = service.start_time.elapsed();
+                let response = service.store.execute_request(&session, &request, &payload, uptime);
+                drop(payload);
+                let Some(response) = response else { return };
+                let frame = BulkFrame::new(tag, &response.reply, vec![response.payload], buffer);
+                service.store.call_when_durable(response.position, move || {
+                    // Until now, the journal's batch held a copy of the payload.
+                    drop(write_buffer);
+                    let _ = replies.send(frame);
+                });
             });
         }
     }
@@ -136,7 +139,7 @@ async fn read_request(
     tokio::time::timeout(IDLE_TIMEOUT, read_bulk_frame(reader)).await?
 }
 
-async fn acquire_bytes(semaphore: &Arc<Semaphore>, byte_count: usize) -> OwnedSemaphorePermit {
-    let permit_count = byte_count.min(MAX_DATA_PAYLOAD_BYTES) as u32;
-    semaphore.clone().acquire_many_owned(permit_count).await.expect("the semaphore is never closed")
+async fn acquire_permits(semaphore: &Arc<Semaphore>, count: usize) -> OwnedSemaphorePermit {
+    let count = count.min(MAX_DATA_PAYLOAD_BYTES) as u32;
+    semaphore.clone().acquire_many_owned(count).await.expect("the semaphore is never closed")
 }

@@ -1,171 +1,206 @@
-//! A data server's directory: formatting, identity and the checkpoint position.
+//! The storage operations on a directory of a local file system.
 
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use serde::{Deserialize, Serialize};
-use varve_log::server_directory::{create_empty_directory, create_file, lock_directory};
-use varve_log::{DirectoryStorage, LogHeader, format_log};
-use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{DiskId, DiskVersion, LogPosition};
+use anyhow::Context;
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
+use rustix::io::Errno;
+use varve_log::DirectoryStorage;
+use varve_log::server_directory::lock_directory;
+use varve_net::{ClusterId, PAYLOAD_ALIGNMENT};
+use varve_objects::{Disk, DiskSpace, IndexWrite};
+use varve_proto::{DiskId, DiskVersion, InodeId};
 
-use crate::incarnations::encode_record;
-use crate::objects::Objects;
+use crate::directory::{
+    FORMAT_VERSION, INCARNATIONS_FILE_NAME, INDEX_DIRECTORY_NAME, Identity, JOURNAL_DIRECTORY_NAME,
+    OBJECTS_DIRECTORY_NAME,
+};
+use crate::incarnations::append_incarnation;
+use crate::index_store::IndexStore;
+use crate::migration::migrate_directory;
+use crate::object_files::ObjectFiles;
 
-/// Version of the directory's layout and of the journal's records.
-const FORMAT_VERSION: u32 = 1;
-const IDENTITY_FILE_NAME: &str = "identity.toml";
-const CHECKPOINT_FILE_NAME: &str = "checkpoint";
-const INCARNATIONS_FILE_NAME: &str = "incarnations";
-const JOURNAL_DIRECTORY_NAME: &str = "journal";
-const OBJECTS_DIRECTORY_NAME: &str = "objects";
-const JOURNAL_SEGMENT_BYTES: u32 = 4 << 20;
-pub(crate) const JOURNAL_BLOCK_BYTES: u32 = 4096;
-/// The journal grows on demand, so an idle server stays small.
-const INITIAL_SEGMENT_COUNT: u32 = 2;
-
-#[derive(Serialize, Deserialize)]
-struct Identity {
-    data_format_version: u32,
-    cluster_id: ClusterId,
-    server: u16,
-    disk: u32,
-}
-
-#[derive(Deserialize)]
-struct Version {
-    data_format_version: u32,
-}
-
-/// Formats the empty or absent `directory` for data server `server`, with a new disk identity.
-pub fn format_data_server(
-    config: &ClusterConfig,
-    server: u16,
-    directory: &Path,
-) -> anyhow::Result<()> {
-    let server_count = config.data_servers.len();
-    ensure!(
-        usize::from(server) < server_count,
-        "there is no data server {server}: the cluster file lists {server_count}"
-    );
-    create_files(config.cluster_id, server, directory)
-        .with_context(|| format!("cannot format {directory:?} for data server {server}"))
-}
-
-fn create_files(cluster_id: ClusterId, server: u16, directory: &Path) -> anyhow::Result<()> {
-    create_empty_directory(directory)?;
-    let _lock = lock_directory(directory)?;
-    for name in [OBJECTS_DIRECTORY_NAME, JOURNAL_DIRECTORY_NAME] {
-        create_empty_directory(&directory.join(name))?;
-    }
-    Objects::format_directory(&directory.join(OBJECTS_DIRECTORY_NAME))?;
-    let header = LogHeader {
-        log_id: fastrand::u64(..),
-        segment_bytes: JOURNAL_SEGMENT_BYTES,
-        block_bytes: JOURNAL_BLOCK_BYTES,
-    };
-    let storage = DirectoryStorage::new(directory.join(JOURNAL_DIRECTORY_NAME));
-    format_log(&storage, &header, INITIAL_SEGMENT_COUNT)?;
-    create_file(directory, CHECKPOINT_FILE_NAME, &encode_checkpoint(LogPosition(0)))?;
-    // This record allocates a block, so that the server can start on a full disk.
-    let first_record = encode_record(DiskVersion { position: 0, incarnation: 0 });
-    create_file(directory, INCARNATIONS_FILE_NAME, &first_record)?;
-    // The identity comes last, so an interrupted format leaves no usable disk.
-    let disk = fastrand::u32(1..);
-    let identity = Identity { data_format_version: FORMAT_VERSION, cluster_id, server, disk };
-    Ok(create_file(directory, IDENTITY_FILE_NAME, toml::to_string(&identity)?.as_bytes())?)
-}
-
-/// The position and its complement, which detects damage.
-fn encode_checkpoint(position: LogPosition) -> Vec<u8> {
-    [position.0.to_le_bytes(), (!position.0).to_le_bytes()].concat()
-}
+/// Shorter ranges go through the page cache, so that the `fsync` writes them concurrently.
+const MIN_DIRECT_BYTES: usize = 256 << 10;
+const MAX_RESERVED_BYTES: u64 = 512 << 20;
+const MAX_RESERVED_INODE_COUNT: u64 = 1024;
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A formatted directory, locked against other processes.
-pub(crate) struct Disk {
-    pub id: DiskId,
-    directory: PathBuf,
-    /// Open since the start, so that `syncfs` reports every write-back error since then.
-    checkpoint_file: File,
-    _lock: File,
+pub struct LocalDisk {
+    id: DiskId,
+    path: PathBuf,
+    files: ObjectFiles,
+    index: IndexStore,
+    /// Holds the lock. Open since the start, so `syncfs` reports every write-back error since then.
+    directory: File,
 }
 
-impl Disk {
-    pub(crate) fn open_directory(
-        cluster_id: ClusterId,
-        server: u16,
-        directory: &Path,
-    ) -> anyhow::Result<Self> {
-        let text = match fs::read_to_string(directory.join(IDENTITY_FILE_NAME)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                bail!("it is not formatted as a data server: {IDENTITY_FILE_NAME} is missing")
+impl LocalDisk {
+    /// Converts a directory of an earlier format.
+    pub fn open_directory(cluster_id: ClusterId, server: u16, path: &Path) -> anyhow::Result<Self> {
+        // The first read explains a missing directory. Only the second is stable.
+        Identity::read_file(cluster_id, server, path)?;
+        let directory = lock_directory(path)?;
+        let mut identity = Identity::read_file(cluster_id, server, path)?;
+        let files = ObjectFiles::open_directory(path.join(OBJECTS_DIRECTORY_NAME))?;
+        if identity.data_format_version < FORMAT_VERSION {
+            migrate_directory(path, &mut identity, &files).context("cannot convert format 1")?;
+        }
+        let index =
+            IndexStore::open_directory(path.join(INDEX_DIRECTORY_NAME), is_full(&directory)?)
+                .context("cannot open the index")?;
+        Ok(Self { id: DiskId(identity.disk), path: path.into(), files, index, directory })
+    }
+}
+
+/// The reserve lets the journal and the index grow for truncations and deletions.
+fn measure_space(directory: &File) -> io::Result<DiskSpace> {
+    let status = rustix::fs::fstatvfs(directory)?;
+    let total_bytes = status.f_blocks * status.f_frsize;
+    let reserved_bytes = (total_bytes / 16).min(MAX_RESERVED_BYTES);
+    let reserved_inode_count = (status.f_files / 16).min(MAX_RESERVED_INODE_COUNT);
+    Ok(DiskSpace {
+        free_bytes: (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes),
+        total_bytes,
+        free_inode_count: status.f_favail.saturating_sub(reserved_inode_count),
+        total_inode_count: status.f_files,
+    })
+}
+
+fn is_full(directory: &File) -> io::Result<bool> {
+    measure_space(directory).map(|space| space.free_bytes == 0 || !space.has_free_inode())
+}
+
+impl Disk for LocalDisk {
+    type File = File;
+    type JournalStorage = DirectoryStorage;
+
+    fn get_id(&self) -> DiskId {
+        self.id
+    }
+
+    fn get_space(&self) -> io::Result<DiskSpace> {
+        measure_space(&self.directory)
+    }
+
+    fn wait_for_space(&self) -> io::Result<()> {
+        std::thread::sleep(FULL_DISK_RETRY_DELAY);
+        Ok(())
+    }
+
+    fn get_journal_storage(&self) -> DirectoryStorage {
+        DirectoryStorage::new(self.path.join(JOURNAL_DIRECTORY_NAME))
+    }
+
+    fn append_incarnation(&self, position: u64) -> io::Result<Vec<DiskVersion>> {
+        append_incarnation(&self.path.join(INCARNATIONS_FILE_NAME), position)
+    }
+
+    fn open_object(&self, inode: InodeId) -> io::Result<Option<File>> {
+        self.files.open_object(inode)
+    }
+
+    fn open_or_create_object(&self, inode: InodeId) -> io::Result<File> {
+        self.files.open_or_create_object(inode)
+    }
+
+    fn remove_object(&self, inode: InodeId) -> io::Result<()> {
+        self.files.remove_object(inode)
+    }
+
+    fn list_objects(&self, shard: u16) -> io::Result<Vec<InodeId>> {
+        self.files.list_objects(shard)
+    }
+
+    fn get_length(&self, file: &File) -> io::Result<u64> {
+        Ok(file.metadata()?.len())
+    }
+
+    fn find_data(&self, file: &File, offset: u64) -> io::Result<u64> {
+        match rustix::fs::seek(file, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => self.get_length(file),
+            result => Ok(result?),
+        }
+    }
+
+    /// Reads into memory that is not zeroed first.
+    fn read_range(&self, file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let position = offset + bytes.len() as u64;
+            if rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), position)? == 0 {
+                break;
             }
-            result => result.context(IDENTITY_FILE_NAME)?,
-        };
-        let version =
-            toml::from_str::<Version>(&text).context(IDENTITY_FILE_NAME)?.data_format_version;
-        ensure!(
-            version == FORMAT_VERSION,
-            "it has format version {version}, but this program supports version {FORMAT_VERSION}"
-        );
-        let identity: Identity = toml::from_str(&text).context(IDENTITY_FILE_NAME)?;
-        ensure!(
-            (identity.cluster_id, identity.server) == (cluster_id, server),
-            "it belongs to data server {} of cluster {}, not to data server {server} of cluster \
-             {cluster_id}",
-            identity.server,
-            identity.cluster_id
-        );
-        let checkpoint_file = File::options()
-            .read(true)
-            .write(true)
-            .open(directory.join(CHECKPOINT_FILE_NAME))
-            .context(CHECKPOINT_FILE_NAME)?;
-        let _lock = lock_directory(directory)?;
-        Ok(Self { id: DiskId(identity.disk), directory: directory.into(), checkpoint_file, _lock })
+        }
+        bytes.truncate(length);
+        Ok(bytes)
     }
 
-    pub(crate) fn get_objects_directory(&self) -> PathBuf {
-        self.directory.join(OBJECTS_DIRECTORY_NAME)
+    fn write_range(&self, file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+        file.write_all_at(data, offset)
     }
 
-    pub(crate) fn get_incarnations_path(&self) -> PathBuf {
-        self.directory.join(INCARNATIONS_FILE_NAME)
+    fn stream_range(&self, file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+        let is_aligned =
+            (offset as usize | data.len() | data.as_ptr().addr()).is_multiple_of(PAYLOAD_ALIGNMENT);
+        if is_aligned
+            && data.len() >= MIN_DIRECT_BYTES
+            && rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok()
+        {
+            let result = file.write_all_at(data, offset);
+            rustix::fs::fcntl_setfl(file, OFlags::empty())?;
+            return result;
+        }
+        file.write_all_at(data, offset)
     }
 
-    pub(crate) fn get_journal_storage(&self) -> DirectoryStorage {
-        DirectoryStorage::new(self.directory.join(JOURNAL_DIRECTORY_NAME))
+    /// Direct writes to allocated blocks share the inode's lock; others hold it exclusively.
+    fn allocate_range(&self, file: &File, offset: u64, length: u64) {
+        // A failure only makes the writes slower, or fails them too.
+        let _ = rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length);
     }
 
-    /// Returns the journal position from which records must be replayed.
-    pub(crate) fn read_checkpoint(&self) -> anyhow::Result<LogPosition> {
-        // A killed process may have left a newer position in the page cache only.
-        self.checkpoint_file.sync_data()?;
-        let bytes = fs::read(self.directory.join(CHECKPOINT_FILE_NAME))?;
-        bytes
-            .first_chunk()
-            .map(|bytes| LogPosition(u64::from_le_bytes(*bytes)))
-            .filter(|position| encode_checkpoint(*position) == bytes)
-            .context("the checkpoint file is damaged")
+    fn set_length(&self, file: &File, length: u64) -> io::Result<()> {
+        file.set_len(length)
     }
 
-    /// Makes all objects durable, then records that replay may start at `position`. The record is
-    /// overwritten within one sector, which is atomic and needs no free space.
-    pub(crate) fn write_checkpoint(&self, position: LogPosition) -> std::io::Result<()> {
-        rustix::fs::syncfs(&self.checkpoint_file)?;
-        self.checkpoint_file.write_all_at(&encode_checkpoint(position), 0)?;
-        self.checkpoint_file.sync_data()
+    fn sync_object(&self, file: &File) -> io::Result<()> {
+        file.sync_data()
     }
 
-    /// Returns the bytes that writes may still use, and the size of the file system. The reserve
-    /// lets the journal grow for truncations and deletions.
-    pub(crate) fn get_space(&self) -> std::io::Result<(u64, u64)> {
-        let status = rustix::fs::fstatvfs(&self.checkpoint_file)?;
-        let total_bytes = status.f_blocks * status.f_frsize;
-        let reserve_bytes = (total_bytes / 16).min(512 << 20);
-        Ok(((status.f_bavail * status.f_frsize).saturating_sub(reserve_bytes), total_bytes))
+    fn sync_object_name(&self, inode: InodeId) -> io::Result<()> {
+        self.files.get_shard_directory(inode).sync_all()
+    }
+
+    fn sync_all_objects(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(&self.directory)?)
+    }
+
+    fn read_index_row(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.index.read_row(key)
+    }
+
+    fn list_index_keys(&self, range: Range<Vec<u8>>, max_count: usize) -> io::Result<Vec<Vec<u8>>> {
+        self.index.list_keys(range, max_count)
+    }
+
+    fn write_index_rows(&self, writes: Vec<IndexWrite>) -> io::Result<()> {
+        // The error may remain from a time when the disk was full.
+        let result = self.index.write_rows(&writes).or_else(|_| {
+            self.index.reopen_database(is_full(&self.directory)?)?;
+            self.index.write_rows(&writes)
+        });
+        match result {
+            Err(error) if is_full(&self.directory)? => {
+                Err(io::Error::new(io::ErrorKind::StorageFull, error))
+            }
+            result => result,
+        }
     }
 }

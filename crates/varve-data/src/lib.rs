@@ -1,17 +1,15 @@
-//! The data server: keeps each file's share of stripe units as one sparse file, an *object*.
-//!
-//! Large writes go to their object and become durable with its `fsync`. Small writes, truncations and
-//! deletions become durable through a journal, where concurrent requests share one `fdatasync`.
+//! The data server's process: sockets, threads and the real disk under `varve-objects`.
 
 mod connection;
+mod directory;
 mod disk;
 mod incarnations;
-mod journal;
+mod index_store;
 mod metrics;
-mod objects;
+mod migration;
+mod object_files;
 mod server;
-mod store;
 
-pub use disk::format_data_server;
+pub use directory::format_data_server;
+pub use disk::LocalDisk;
 pub use server::{DataArgs, run_data_server};
-pub use store::{Store, UnsyncedFiles};

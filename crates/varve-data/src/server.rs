@@ -4,23 +4,29 @@ use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_net::{
-    ClusterConfig, Connection, Role, ServerAddress, ServerIdentity, ServerTable, TlsCredentials,
-    answer_scrape,
+    ClusterConfig, Connection, DescriptorClass, Role, ServerAddress, ServerIdentity, ServerTable,
+    TlsCredentials, answer_scrape, check_descriptor_reserve,
 };
+use varve_objects::{Scrubber, Store, StoreSettings};
 
 use crate::connection::Service;
+use crate::disk::LocalDisk;
 use crate::metrics::encode_metrics;
-use crate::store::Store;
 
 /// Threads for TLS. Each one handles 1 to 2 GB/s.
 const MAX_NETWORK_THREAD_COUNT: usize = 8;
+/// The scrub starts a pass with the server, and then at this interval unless one is running.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
+const SCRUB_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// What a step counts as at least, so that the rate also limits the seeks for small objects.
+const MIN_SCRUB_STEP_BYTES: u64 = 32 << 10;
 
 #[derive(Debug, clap::Args)]
 pub struct DataArgs {
@@ -33,6 +39,9 @@ pub struct DataArgs {
     /// The directory that `varve format` prepared for this server
     #[arg(long = "dir", value_name = "DIR")]
     pub directory: PathBuf,
+    /// MiB per second that the background check of all checksums may read
+    #[arg(long, value_name = "MIB", default_value = "32")]
+    pub scrub_rate: std::num::NonZeroU32,
 }
 
 /// Runs a data server until SIGTERM or SIGINT, or until its disk fails.
@@ -45,8 +54,14 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     let credentials = config.load_credentials(Role::Server)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-    let store = Store::open_directory(config.cluster_id, args.server, &args.directory)?;
+    let store = LocalDisk::open_directory(config.cluster_id, args.server, &args.directory)
+        .and_then(|disk| Store::open_disk(disk, StoreSettings::default()))
+        .with_context(|| format!("{server} cannot use {:?}", args.directory))?;
     let service = Arc::new(Service::new(store));
+    std::thread::Builder::new().name("varve-scrub".into()).spawn({
+        let service = service.clone();
+        move || run_scrub(&service.store, u64::from(args.scrub_rate.get()) << 20)
+    })?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(std::thread::available_parallelism()?.get().min(MAX_NETWORK_THREAD_COUNT))
         .thread_name("varve-data")
@@ -57,13 +72,13 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
         if let Some(address) = &entry.metrics_address {
             let service = service.clone();
             let serve_scrape = move |socket, _| {
-                let status = service.store.get_status();
+                let status = service.get_status();
                 answer_scrape(socket, async move { encode_metrics(server.index, status) })
             };
-            tokio::spawn(accept_connections(bind_listener(server, address).await?, serve_scrape));
+            tokio::spawn(accept_connections(bind_listener(server, address)?, serve_scrape));
         }
-        let listener = bind_listener(server, &entry.address).await?;
-        let disk = service.store.get_status().disk;
+        let listener = bind_listener(server, &entry.address)?;
+        let disk = service.get_status().disk;
         tracing::info!(server = args.server, address = entry.address, %disk, "serving");
         let checkpoints = tokio::task::spawn_blocking({
             let service = service.clone();
@@ -87,8 +102,28 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     result
 }
 
-async fn bind_listener(server: ServerAddress, address: &str) -> anyhow::Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("{server} cannot listen on {address}"))
+fn run_scrub(store: &Store<LocalDisk>, bytes_per_second: u64) {
+    let mut scrubber = Scrubber::new(fastrand::u16(..));
+    let mut next_pass_time = Instant::now();
+    loop {
+        if Instant::now() >= next_pass_time {
+            scrubber.start_pass();
+            next_pass_time += SCRUB_INTERVAL;
+        }
+        match scrubber.run_step(store) {
+            None => std::thread::sleep(SCRUB_POLL_INTERVAL),
+            Some(_) if store.is_scrub_requested() => {}
+            Some(byte_count) => {
+                let seconds = byte_count.max(MIN_SCRUB_STEP_BYTES) as f64 / bytes_per_second as f64;
+                std::thread::sleep(Duration::from_secs_f64(seconds));
+            }
+        }
+    }
+}
+
+fn bind_listener(server: ServerAddress, address: &str) -> anyhow::Result<TcpListener> {
+    varve_net::bind_listener(address)
+        .with_context(|| format!("{server} cannot listen on {address}"))
 }
 
 async fn accept_connections<Task: Future<Output: Send> + Send + 'static>(
@@ -97,7 +132,12 @@ async fn accept_connections<Task: Future<Output: Send> + Send + 'static>(
 ) {
     loop {
         match listener.accept().await {
-            Ok((socket, address)) => drop(tokio::spawn(create_task(socket, address))),
+            Ok((socket, address)) => {
+                // Dropping the socket keeps descriptors free for objects. The client retries.
+                if check_descriptor_reserve(&socket, DescriptorClass::Client).is_ok() {
+                    tokio::spawn(create_task(socket, address));
+                }
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(Duration::from_millis(100)).await;

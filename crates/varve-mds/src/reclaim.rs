@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::oneshot;
+use varve_check::fsck::audit_data_servers;
 use varve_client::{ClientOptions, Connector};
 use varve_core::scan_queue;
 use varve_net::{ClusterConfig, Role};
@@ -31,6 +32,7 @@ impl ReclaimThread {
                 .create_client(ClientOptions { unreachable_timeout, ..Default::default() });
             tokio::select! {
                 _ = stop_receiver => {}
+                never = audit_data_servers(&client, &*store) => match never {},
                 Err(error) = client.run_reclaim_worker(|after, count| scan_queue(&*store, after, count)) => {
                     tracing::error!(%error, "the reclaim worker stopped");
                 }

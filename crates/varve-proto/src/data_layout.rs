@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::DataServerStatus;
+
 /// Consecutive bytes of a file that one data server holds. Part of the disk format.
 pub const STRIPE_UNIT_BYTES: u64 = 1 << 20;
 /// Data servers that one file is striped over.
@@ -46,6 +48,10 @@ impl StripeVersions {
         }
     }
 
+    pub fn remove_version(&mut self, stripe_index: usize) {
+        self.0.retain(|(index, _)| usize::from(*index) != stripe_index);
+    }
+
     pub fn merge_versions(&mut self, other: &Self) {
         other.0.iter().for_each(|&(index, version)| self.raise_version(index.into(), version));
     }
@@ -66,6 +72,30 @@ pub struct DataLayout {
 }
 
 impl DataLayout {
+    /// Chooses among `servers`, from the one that `random` selects. Servers that are nearly full
+    /// are used only if all are, and then those with at least half of the most free space. The
+    /// result is empty if all are full.
+    pub fn select_stripes(servers: &[(u16, DataServerStatus)], random: u64) -> Self {
+        let mut candidates: Vec<_> =
+            servers.iter().filter(|(_, status)| !status.is_full()).collect();
+        let Some(max_free_bytes) = candidates.iter().map(|(_, status)| status.free_bytes).max()
+        else {
+            return Self::default();
+        };
+        if candidates.iter().all(|(_, status)| status.is_nearly_full()) {
+            candidates.retain(|(_, status)| status.free_bytes >= max_free_bytes / 2);
+        } else {
+            candidates.retain(|(_, status)| !status.is_nearly_full());
+        }
+        let first_index = (random % candidates.len() as u64) as usize;
+        candidates.rotate_left(first_index);
+        candidates.truncate(MAX_DATA_STRIPE_COUNT);
+        let stripes = candidates
+            .iter()
+            .map(|(server, status)| DataStripe { server: *server, disk: status.disk });
+        Self { stripes: stripes.collect() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.stripes.is_empty()
     }
@@ -97,6 +127,14 @@ impl DataLayout {
             (file_size % row_bytes).saturating_sub(stripe_index as u64 * STRIPE_UNIT_BYTES);
         file_size / row_bytes * STRIPE_UNIT_BYTES + last_row_bytes.min(STRIPE_UNIT_BYTES)
     }
+
+    /// Returns the smallest file size at which `stripe_index` holds `object_size` bytes.
+    pub fn get_file_size(&self, stripe_index: usize, object_size: u64) -> u64 {
+        let Some(last_offset) = object_size.checked_sub(1) else { return 0 };
+        let unit =
+            last_offset / STRIPE_UNIT_BYTES * self.stripes.len() as u64 + stripe_index as u64;
+        unit * STRIPE_UNIT_BYTES + last_offset % STRIPE_UNIT_BYTES + 1
+    }
 }
 
 #[cfg(test)]
@@ -115,9 +153,32 @@ mod tests {
             for size in [0, 1, 777, STRIPE_UNIT_BYTES - 1].map(|n| unit * STRIPE_UNIT_BYTES + n) {
                 let (stripe_index, object_offset) = layout.locate_offset(size);
                 assert_eq!(layout.get_object_size(stripe_index, size), object_offset);
+                assert_eq!(layout.get_file_size(stripe_index, object_offset + 1), size + 1);
                 assert_eq!((0..3).map(|i| layout.get_object_size(i, size)).sum::<u64>(), size);
             }
         }
+    }
+
+    #[test]
+    fn placement_avoids_servers_that_lack_bytes_or_inodes() {
+        let select_servers = |free_space: &[(u64, u64)]| {
+            let statuses =
+                free_space.iter().map(|&(free_mib, free_inode_count)| DataServerStatus {
+                    free_bytes: free_mib << 20,
+                    total_bytes: 1 << 40,
+                    free_inode_count,
+                    total_inode_count: 1000,
+                    ..Default::default()
+                });
+            let layout = DataLayout::select_stripes(&Vec::from_iter((0..).zip(statuses)), 1);
+            Vec::from_iter(layout.stripes.iter().map(|stripe| stripe.server))
+        };
+        assert_eq!(
+            select_servers(&[(20_000, 900), (30_000, 900), (900_000, 19), (900_000, 20)]),
+            [3, 1]
+        );
+        assert_eq!(select_servers(&[(2, 900), (600, 900), (1000, 900)]), [2, 1]);
+        assert_eq!(select_servers(&[(0, 900), (900_000, 0)]), [0; 0]);
     }
 
     #[test]

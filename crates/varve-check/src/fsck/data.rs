@@ -29,7 +29,7 @@ use super::protocol::{
 use super::servers::Servers;
 
 /// Inodes that one request reads from a snapshot.
-const PAGE_INODE_COUNT: usize = 1 << 16;
+pub(super) const PAGE_INODE_COUNT: usize = 1 << 16;
 /// Queries in flight for one data server.
 const QUERY_COUNT: usize = 1024;
 const LOCATION_BUCKET_COUNT: u32 = 1 << 24;
@@ -38,13 +38,67 @@ const LOCATION_BUCKET_COUNT: u32 = 1 << 24;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WrittenObjects {
     objects: Vec<(DataStripe, InodeId, DiskVersion)>,
-    next_inode: Option<InodeId>,
+    pub(super) next_inode: Option<InodeId>,
+}
+
+impl WrittenObjects {
+    pub(super) fn group_by_server(&self) -> BTreeMap<u16, Vec<(InodeId, Option<DiskVersion>)>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for &(stripe, inode, version) in &self.objects {
+            groups.entry(stripe.server).or_default().push((inode, Some(version)));
+        }
+        groups
+    }
+}
+
+async fn read_data_state(client: &Client, inode: InodeId) -> Result<Option<DataState>> {
+    match client.get_file_state(inode, 0).await {
+        Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
+        result => Ok(result?.data),
+    }
+}
+
+/// Returns those of the written `objects` of which data server `server` has lost bytes.
+pub(super) async fn find_damaged_objects(
+    client: &Client,
+    server: u16,
+    objects: &[(InodeId, Option<DiskVersion>)],
+) -> Result<Vec<(InodeId, DataStripe)>> {
+    let confirm_damage = async |inode| {
+        let Some(data) = read_data_state(client, inode).await?.filter(|data| !data.is_reclaiming)
+        else {
+            return Ok(None);
+        };
+        let Some(index) = data.layout.stripes.iter().position(|stripe| stripe.server == server)
+        else {
+            return Ok(None);
+        };
+        let is_damaged = client.is_object_damaged(inode, &data, index).await?
+            && read_data_state(client, inode).await?.is_some_and(|data| !data.is_reclaiming);
+        anyhow::Ok(is_damaged.then_some((inode, data.layout.stripes[index])))
+    };
+    let mut damaged_objects = Vec::new();
+    for objects in objects.chunks(QUERY_COUNT) {
+        let stripe = DataStripe { server, disk: Default::default() };
+        let summaries = client.inspect_objects(stripe, objects.into()).await?;
+        let intact_inodes: BTreeSet<_> = summaries
+            .iter()
+            .filter(|object| !object.is_damaged)
+            .map(|object| object.inode)
+            .collect();
+        let suspects =
+            objects.iter().map(|(inode, _)| *inode).filter(|inode| !intact_inodes.contains(inode));
+        damaged_objects
+            .extend(try_join_all(suspects.map(&confirm_damage)).await?.into_iter().flatten());
+    }
+    Ok(damaged_objects)
 }
 
 /// Runs on a metadata server. The namespace check reports values that cannot be decoded.
 pub(super) fn read_written_objects(
     store: &dyn StoreReader,
     start: InodeId,
+    max_inode_count: usize,
 ) -> io::Result<WrittenObjects> {
     let (mut page, mut inode_count) = (WrittenObjects::default(), 0);
     let [start, end] = [start, InodeId(u64::MAX)].map(|inode| StoreKey::Inode(inode).encode());
@@ -53,7 +107,7 @@ pub(super) fn read_written_objects(
             return ControlFlow::Continue(());
         };
         inode_count += 1;
-        if inode_count > PAGE_INODE_COUNT {
+        if inode_count > max_inode_count {
             page.next_inode = Some(id);
             return ControlFlow::Break(());
         }
@@ -112,8 +166,11 @@ impl Cluster {
         let mut parts = try_join_all(inode_checks).await?;
         // The snapshots are used first, before a long listing lets their connections go idle.
         let faults = parts.iter_mut().flat_map(|part| std::mem::take(&mut part.faults));
-        let faults = faults.take(max_fault_count).collect();
-        report.findings.extend(locate_files(Servers(&mut self.connections), faults).await?);
+        let faults: Vec<_> = faults.take(max_fault_count).collect();
+        let object_count = faults.len();
+        let findings = locate_files(Servers(&mut self.connections), faults).await?;
+        report.fault_count += (findings.len() - object_count) as u64;
+        report.findings.extend(findings.into_iter().take(max_fault_count));
         parts.extend(
             try_join_all((0..data_server_count).map(|it| checker.check_objects(it))).await?,
         );
@@ -144,10 +201,7 @@ impl Checker<'_> {
         if inode.get_home().to_index() >= self.metadata_server_count {
             return Ok(None);
         }
-        match self.client.get_file_state(inode, 0).await {
-            Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
-            result => Ok(result?.data),
-        }
+        read_data_state(self.client, inode).await
     }
 
     async fn read_data_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<DataState>>> {
@@ -158,32 +212,19 @@ impl Checker<'_> {
         Ok(states)
     }
 
-    /// Finds the written objects of one metadata server's inodes that are missing or outdated.
+    /// Finds the written objects of one metadata server's inodes that are missing or damaged.
     async fn check_inodes(&self, connection: &mut ServerConnection) -> Result<Results> {
         let (mut results, mut next_inode) = (Results::default(), Some(InodeId(0)));
         while let Some(start) = next_inode {
-            let ScanResponse::WrittenObjects(mut page) =
+            let ScanResponse::WrittenObjects(page) =
                 connection.send_request(ScanRequest::ReadWrittenObjects(start)).await?
             else {
                 return Err(create_response_error());
             };
             next_inode = page.next_inode;
-            page.objects.sort_by_key(|(stripe, ..)| (stripe.server, stripe.disk.0));
-            let groups = page.objects.chunk_by(|left, right| left.0 == right.0);
-            for objects in groups.flat_map(|objects| objects.chunks(MAX_BATCH_LENGTH)) {
-                let (stripe, mut inodes) =
-                    (objects[0].0, Vec::from_iter(objects.iter().map(|it| it.1)));
-                let versions = objects.iter().map(|it| (it.1, Some(it.2))).collect();
-                let present = self.client.inspect_objects(stripe, versions).await?;
-                let present = BTreeSet::from_iter(present.iter().map(|object| object.inode));
-                inodes.retain(|inode| !present.contains(inode));
-                for (&inode, state) in inodes.iter().zip(self.read_data_states(&inodes).await?) {
-                    if state.is_some_and(|data| !data.is_reclaiming) {
-                        self.add_fault(
-                            &mut results,
-                            Fault::LostData { inode, stripe, entry: None },
-                        );
-                    }
+            for (server, objects) in page.group_by_server() {
+                for (inode, stripe) in find_damaged_objects(self.client, server, &objects).await? {
+                    self.add_fault(&mut results, Fault::LostData { inode, stripe, entry: None });
                 }
             }
         }
@@ -217,7 +258,9 @@ impl Checker<'_> {
         let inodes = Vec::from_iter(objects.iter().map(|object| object.inode));
         let mut suspects = BTreeMap::new();
         for (object, state) in objects.iter().zip(self.read_data_states(&inodes).await?) {
-            match state.filter(|data| data.layout.stripes.contains(&stripe)) {
+            match state
+                .filter(|data| data.layout.stripes.iter().any(|own| own.server == stripe.server))
+            {
                 Some(data) if object.epoch > data.epoch => {
                     self.add_fault(results, Fault::WrongObjectEpoch { stripe, object: *object });
                 }
@@ -248,10 +291,10 @@ impl Checker<'_> {
     }
 }
 
-/// Gives each `LostData` the path of one entry of its file.
+/// Repeats each `LostData` for every entry of its file, with that path.
 async fn locate_files(
     mut servers: Servers<'_, ServerConnection>,
-    mut faults: Vec<Fault>,
+    faults: Vec<Fault>,
 ) -> Result<Vec<Finding>> {
     let get_inode = |fault: &Fault| match fault {
         Fault::LostData { inode, .. } => Some(*inode),
@@ -267,7 +310,8 @@ async fn locate_files(
     let request =
         ScanRequest::StartPass { bucket_count, selected_buckets: Some(Vec::from_iter(buckets)) };
     servers.send_requests(|_| [request.clone()]).await?;
-    let (mut entries, mut finished) = (BTreeMap::new(), BTreeSet::new());
+    let mut entries = BTreeMap::<_, BTreeMap<_, _>>::new();
+    let mut finished = BTreeSet::new();
     while finished.len() < servers.0.len() {
         let create_request =
             |server| (!finished.contains(&server)).then_some(ScanRequest::ContinuePass);
@@ -278,16 +322,20 @@ async fn locate_files(
                 if let Fact::Entry(entry) = fact
                     && inodes.contains(&entry.node.get_inode())
                 {
-                    entries.insert(entry.node.get_inode(), entry);
+                    let names = entries.entry(entry.node.get_inode()).or_default();
+                    names.insert((entry.directory.inode, entry.name.clone()), entry);
                 }
             }
         }
     }
-    for fault in &mut faults {
-        if let Fault::LostData { inode, entry, .. } = fault {
-            *entry = entries.get(inode).cloned();
+    let repeat_fault = |fault: Fault| match fault {
+        Fault::LostData { inode, stripe, .. } if entries.contains_key(&inode) => {
+            let entries = entries[&inode].values().cloned().map(Some);
+            entries.map(|entry| Fault::LostData { inode, stripe, entry }).collect()
         }
-    }
+        fault => vec![fault],
+    };
+    let faults: Vec<_> = faults.into_iter().flat_map(repeat_fault).collect();
     let ancestry = Ancestry::read_ancestors(&mut servers, &faults, &[]).await?;
     let create_finding = |fault: Fault| Finding {
         path: fault.get_location().map(|(inode, name)| ancestry.build_path(inode, name)),

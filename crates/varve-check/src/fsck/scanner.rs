@@ -8,6 +8,7 @@ use varve_namespace::{StoreKey, StoreReader};
 use varve_proto::codec::decode_value;
 use varve_proto::{InodeId, Name, Node, ServerId};
 
+use super::data::{PAGE_INODE_COUNT, read_written_objects};
 use super::fact::StoredEntry;
 use super::overlay::{Overlay, Writes};
 use super::pass::{Pass, read_stripe, summarize_stripe};
@@ -62,7 +63,7 @@ impl Scanner {
                 ScanResponse::Step(pass.run_step(store)?)
             }
             ScanRequest::ReadWrittenObjects(start) => {
-                ScanResponse::WrittenObjects(super::data::read_written_objects(store, start)?)
+                ScanResponse::WrittenObjects(read_written_objects(store, start, PAGE_INODE_COUNT)?)
             }
             ScanRequest::ReadRoot { after } => {
                 ScanResponse::Root(super::replacement::read_root_page(store, after)?)

@@ -1,9 +1,15 @@
 //! Connection attempts to data servers.
 
+use std::process::Command;
 use std::time::Duration;
 
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use varve_client::{Cause, ClientOptions, Connector, Error};
+use varve_cluster::testing::CommandOutput;
+use varve_net::Purpose;
+use varve_proto::codec::encode_value;
+use varve_proto::{ClientId, DataRequest};
 
 use crate::support::*;
 
@@ -36,4 +42,43 @@ async fn slow_handshake_with_a_live_data_server_is_not_repeated() {
             panic!("the client closed its first connection: {result:?}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn server_stops_reading_from_a_client_that_reads_no_status_replies() {
+    let cluster = start_cluster(1);
+    let connector = Connector::new(cluster.load_config().unwrap()).unwrap();
+    let table = connector.get_server_table();
+    let connection = table.connect_server(get_data_server(0), Purpose::Data, 30 * SHORT_TIMEOUT);
+    let mut stream = connection.await.unwrap().stream;
+    let encode_frame = |request: DataRequest| {
+        let message = encode_value(&(1u64, request));
+        [&(message.len() as u32).to_le_bytes()[..], &message].concat()
+    };
+    stream
+        .write_all(&encode_frame(DataRequest::Attach { holder: ClientId(1), generation: 1 }))
+        .await
+        .unwrap();
+    let frame = encode_frame(DataRequest::GetStatus);
+    let frames = frame.repeat((64 << 10) / frame.len());
+    let mut sent_bytes = 0;
+    while let Ok(result) = tokio::time::timeout(SHORT_TIMEOUT, stream.write_all(&frames)).await {
+        result.unwrap();
+        sent_bytes += frames.len();
+        assert!(sent_bytes < 48 * MIB, "the server accepts more than the socket buffers hold");
+    }
+    write_file(&create_client(&cluster), "/file", b"other clients are served").await.unwrap();
+}
+
+#[test]
+fn data_server_has_the_listen_backlog_of_a_metadata_server() {
+    let cluster = start_cluster(1);
+    let config = cluster.load_config().unwrap();
+    let get_backlog = |address: &str| -> u32 {
+        let output = CommandOutput::capture(Command::new("ss").args(["-Hltn", "src", address]));
+        output.expect_success().split_whitespace().nth(2).unwrap().parse().unwrap()
+    };
+    let backlog = get_backlog(&config.data_servers[0].address);
+    assert!(backlog > 128, "{backlog}");
+    assert_eq!(backlog, get_backlog(&config.metadata_servers[0].address));
 }

@@ -10,7 +10,7 @@ use varve_proto::{InodeId, LayoutRequest};
 use crate::support::*;
 
 /// Returns the kind and the path of each fault, sorted.
-fn list_faults(cluster: &TestCluster, options: &[&str]) -> Vec<String> {
+pub(crate) fn list_faults(cluster: &TestCluster, options: &[&str]) -> Vec<String> {
     let output = cluster.run_command([&["fsck", "--json"], options].concat());
     let report: serde_json::Value = serde_json::from_str(&output.stdout).expect(&output.stderr);
     let describe_fault = |fault: &serde_json::Value| {
@@ -51,10 +51,11 @@ async fn missing_orphaned_and_outdated_objects_are_reported() {
     }
     let error = read_file(&client, "/run/missing").await.unwrap_err();
     assert!(error.to_string().contains("object is missing"), "{error}");
-    let all_faults = ["lost_data /run/missing", "orphan_object -", "wrong_object_epoch -"];
+    let all_faults = ["lost_data /run/missing", "lost_data /run/outdated", "orphan_object -"];
+    assert_eq!(list_faults(&cluster, &["--scrub"]), all_faults);
     assert_eq!(list_faults(&cluster, &[]), all_faults);
     assert_eq!(list_faults(&cluster, &["--repair", "--dry-run"]), all_faults);
-    assert_eq!(list_faults(&cluster, &["--repair"]), [all_faults[0], all_faults[2]]);
+    assert_eq!(list_faults(&cluster, &["--repair"]), [all_faults[0], all_faults[1]]);
 
     client.unlink("/run/missing").await.unwrap();
     client.unlink("/run/outdated").await.unwrap();
@@ -164,8 +165,13 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
         }
     }
     assert_eq!(read_file(&client, "/intact").await.unwrap().len(), 2 * MIB);
-    let expected_faults =
-        ["lost_data /large", "lost_data /restarted", "lost_data /small", "wrong_object_epoch -"];
+    let expected_faults = [
+        "lost_data /cut",
+        "lost_data /large",
+        "lost_data /restarted",
+        "lost_data /small",
+        "wrong_object_epoch -",
+    ];
     assert_eq!(list_faults(&cluster, &[]), expected_faults);
 }
 

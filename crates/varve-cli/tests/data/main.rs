@@ -3,6 +3,7 @@
 mod commands;
 mod connections;
 mod crashes;
+mod damage;
 mod disk_faults;
 mod fsck;
 mod locks;

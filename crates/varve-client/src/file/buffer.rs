@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use varve_proto::{DataLayout, MAX_DATA_PAYLOAD_BYTES, ObjectRange, STRIPE_UNIT_BYTES};
+use varve_proto::{
+    DataLayout, MAX_DATA_PAYLOAD_BYTES, MAX_WRITE_RANGE_COUNT, ObjectRange, STRIPE_UNIT_BYTES,
+};
 
 /// Estimated memory of one extent, beyond its bytes.
 const EXTENT_OVERHEAD_BYTES: usize = 128;
 /// A shorter request continues past a boundary, so that scattered writes share it.
 const MIN_SPLIT_BYTES: usize = 256 << 10;
-const MAX_REQUEST_RANGE_COUNT: usize = 4096;
 
 #[derive(Debug, Clone)]
 struct Extent {
@@ -124,7 +125,7 @@ impl ObjectWrite {
             && self.byte_count >= MIN_SPLIT_BYTES;
         !is_boundary
             && self.byte_count + length <= MAX_DATA_PAYLOAD_BYTES
-            && self.ranges.len() < MAX_REQUEST_RANGE_COUNT
+            && self.ranges.len() < MAX_WRITE_RANGE_COUNT
     }
 
     fn push_data(&mut self, offset: u64, data: Bytes) {

@@ -100,6 +100,12 @@ impl DataConnection {
         // If this fails, the connection is about to be closed, which drops `sender`.
         let _ = self.frames.send(BulkFrame::new(tag, request, payload, ()));
         let (reply, payload) = receiver.await.map_err(|_| RequestFailure::Disconnected)?;
+        if let Ok(DataOutput::Data { checksum, .. }) = reply
+            && checksum != varve_proto::compute_payload_checksum(&[&payload])
+        {
+            let message = format!("the received bytes do not match their checksum {checksum:08x}");
+            return Err(RequestFailure::Refused(DataError::Failed(message)));
+        }
         Ok((reply.map_err(RequestFailure::Refused)?, payload))
     }
 

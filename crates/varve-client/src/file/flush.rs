@@ -292,39 +292,39 @@ impl OpenFile {
     }
 }
 
-/// Sends `writes` and syncs them, all to one incarnation of the server.
+/// Makes the non-empty `writes` durable, and returns the version of the last.
 async fn write_object(
     connection: Arc<DataConnection>,
     object: ObjectReference,
     writes: &[ObjectWrite],
 ) -> Result<DiskVersion, RequestFailure> {
-    let send_write = |write: ObjectWrite, sync| {
-        let request = DataRequest::Write { object: object.clone(), ranges: write.ranges, sync };
+    let send_write = |ObjectWrite { ranges, payload, .. }| {
+        let checksum = varve_proto::compute_payload_checksum(&payload);
+        let time = Timestamp::default();
+        let request =
+            DataRequest::Write { object: object.clone(), ranges, checksum, time, id: None };
         let connection = &connection;
-        async move { connection.send_request(&request, write.payload).await.map(|reply| reply.0) }
+        async move { convert_write_output(connection.send_request(&request, payload).await?.0) }
     };
-    if let [write] = writes {
-        return convert_sync_output(send_write(write.clone(), true).await?);
-    }
-    if let Some(range) = find_contiguous_range(writes) {
+    if let Some(range) = find_contiguous_range(writes).filter(|_| writes.len() > 1) {
         let request = DataRequest::Allocate { object: object.clone(), range };
         connection.send_request(&request, Vec::new()).await?;
     }
-    let sends: Vec<_> = writes.iter().map(|write| send_write(write.clone(), false)).collect();
-    let mut results = join_all(sends).await;
-    // Also after a refusal: the server keeps the object open until this request.
-    results.push(send_write(ObjectWrite::default(), true).await);
+    let results = join_all(writes.iter().cloned().map(send_write).collect::<Vec<_>>()).await;
     if results.contains(&Err(RequestFailure::Disconnected)) {
         return Err(RequestFailure::Disconnected);
     }
-    convert_sync_output(results.into_iter().try_fold(DataOutput::Done, |_, result| result)?)
+    let versions = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    Ok(versions.into_iter().max().expect("there is a write"))
 }
 
-fn convert_sync_output(output: DataOutput) -> Result<DiskVersion, RequestFailure> {
+fn convert_write_output(output: DataOutput) -> Result<DiskVersion, RequestFailure> {
     match output {
-        DataOutput::Synced(version) => Ok(version),
+        DataOutput::Written(varve_proto::ObjectStatus { version: Some(version), .. }) => {
+            Ok(version)
+        }
         output => Err(RequestFailure::Refused(DataError::Failed(format!(
-            "expected Synced, received {output:?}"
+            "expected Written, received {output:?}"
         )))),
     }
 }

@@ -1,9 +1,11 @@
 //! Direct access to data servers' objects, for checking and repair.
 
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataStripe, DiskVersion, InodeId, ObjectSummary,
+    DataError, DataOutput, DataRequest, DataState, DataStripe, DiskVersion, InodeId, ObjectRange,
+    ObjectSummary,
 };
 
+use super::open_file::locate_object;
 use super::pool::convert_refusal;
 use crate::{Client, Error};
 
@@ -16,9 +18,7 @@ impl Client {
         after: Option<InodeId>,
     ) -> Result<(DataStripe, Vec<ObjectSummary>), Error> {
         match self.send_object_request(server, DataRequest::List { shard, after }).await? {
-            Some(DataOutput::Objects { disk, objects }) => {
-                Ok((DataStripe { server, disk }, objects))
-            }
+            DataOutput::Objects { disk, objects } => Ok((DataStripe { server, disk }, objects)),
             output => Err(Error::from_unexpected_reply(output)),
         }
     }
@@ -29,10 +29,9 @@ impl Client {
         stripe: DataStripe,
         objects: Vec<(InodeId, Option<DiskVersion>)>,
     ) -> Result<Vec<ObjectSummary>, Error> {
-        let request = DataRequest::Inspect { disk: stripe.disk, objects };
+        let request = DataRequest::Inspect { objects };
         match self.send_object_request(stripe.server, request).await? {
-            Some(DataOutput::Objects { objects, .. }) => Ok(objects),
-            None => Ok(Vec::new()),
+            DataOutput::Objects { objects, .. } => Ok(objects),
             output => Err(Error::from_unexpected_reply(output)),
         }
     }
@@ -43,21 +42,45 @@ impl Client {
         stripe: DataStripe,
         inodes: Vec<InodeId>,
     ) -> Result<(), Error> {
-        let request = DataRequest::Delete { disk: stripe.disk, inodes };
+        let request = DataRequest::Delete { inodes };
         self.send_object_request(stripe.server, request).await.map(drop)
     }
 
-    /// Returns `None` if the request names a disk that was replaced.
+    /// Returns whether the object of `stripe_index` lacks bytes that were committed to `data`. The
+    /// data server then counts it as damaged.
+    pub async fn is_object_damaged(
+        &self,
+        inode: InodeId,
+        data: &DataState,
+        stripe_index: usize,
+    ) -> Result<bool, Error> {
+        let (server, object) = locate_object(inode, data, stripe_index);
+        let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
+        let pool = &self.get_data_service()?.pool;
+        match pool.send_request(server, self.get_data_deadline(), &request).await? {
+            Ok(_) | Err(DataError::StaleEpoch { .. }) => {}
+            Err(error) if error.is_data_loss() => return Ok(true),
+            Err(error) => return Err(convert_refusal(server, error)),
+        }
+        let objects = self.inspect_objects(data.layout.stripes[stripe_index], vec![(inode, None)]);
+        Ok(objects.await?.iter().any(|object| object.is_damaged))
+    }
+
+    /// Makes a data server check all its checksums. Its status has `is_scrub_requested` meanwhile.
+    pub async fn start_scrub(&self, server: u16) -> Result<varve_proto::DataServerStatus, Error> {
+        match self.send_object_request(server, DataRequest::StartScrub).await? {
+            DataOutput::Status(status) => Ok(status),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
     async fn send_object_request(
         &self,
         server: u16,
         request: DataRequest,
-    ) -> Result<Option<DataOutput>, Error> {
+    ) -> Result<DataOutput, Error> {
         let pool = &self.get_data_service()?.pool;
-        match pool.send_request(server, self.get_data_deadline(), &request).await? {
-            Ok((output, _)) => Ok(Some(output)),
-            Err(DataError::WrongDisk { .. }) => Ok(None),
-            Err(refusal) => Err(convert_refusal(server, refusal)),
-        }
+        let reply = pool.send_request(server, self.get_data_deadline(), &request).await?;
+        reply.map(|(output, _)| output).map_err(|error| convert_refusal(server, error))
     }
 }

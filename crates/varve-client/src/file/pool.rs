@@ -12,10 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use varve_net::{ConnectError, Connection, Purpose, ServerAddress, TlsStream};
-use varve_proto::{
-    ClientId, DataError, DataLayout, DataRequest, DataServerStatus, DataStripe, Errno,
-    MAX_DATA_STRIPE_COUNT, STRIPE_UNIT_BYTES,
-};
+use varve_proto::{ClientId, DataError, DataLayout, DataRequest, DataServerStatus, Errno};
 
 use super::connection::{DataConnection, RequestFailure};
 use crate::{ClientOptions, Connector, Error};
@@ -215,21 +212,16 @@ impl DataPool {
         &self,
         statuses: Vec<Result<DataServerStatus, Error>>,
     ) -> Result<DataLayout, Error> {
-        let (mut stripes, mut error) = (Vec::new(), Errno::ENOSPC.into());
+        let mut servers = Vec::new();
+        let mut error = Errno::ENOSPC.into();
         for (server, status) in (0..).zip(statuses) {
             match status {
-                Ok(status) if status.free_bytes < STRIPE_UNIT_BYTES => {}
-                Ok(status) => stripes.push(DataStripe { server, disk: status.disk }),
+                Ok(status) => servers.push((server, status)),
                 Err(cause) => error = cause,
             }
         }
-        if stripes.is_empty() {
-            return Err(error);
-        }
-        let first_index = self.random.lock().usize(..stripes.len());
-        stripes.rotate_left(first_index);
-        stripes.truncate(MAX_DATA_STRIPE_COUNT);
-        Ok(DataLayout { stripes })
+        let layout = DataLayout::select_stripes(&servers, self.random.lock().u64(..));
+        if layout.is_empty() { Err(error) } else { Ok(layout) }
     }
 }
 

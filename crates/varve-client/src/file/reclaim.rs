@@ -119,10 +119,9 @@ impl DataPool {
             }
         }
         let find_failure = |(stripe, inodes): (DataStripe, Vec<InodeId>)| async move {
-            let request = DataRequest::Delete { disk: stripe.disk, inodes };
+            let request = DataRequest::Delete { inodes };
             match self.send_request(stripe.server, deadline, &request).await {
-                // The objects of a replaced disk are gone with it.
-                Ok(Ok(_) | Err(DataError::WrongDisk { .. })) => None,
+                Ok(Ok(_)) => None,
                 _ => Some(stripe),
             }
         };

@@ -1,0 +1,67 @@
+//! Notices a data server that starts on an empty or old disk. Only inodes show what such a disk
+//! lacks, so each metadata server compares a sample of its own with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::Instant;
+use varve_client::Client;
+use varve_namespace::StoreReader;
+use varve_proto::InodeId;
+
+use super::data::{find_damaged_objects, read_written_objects};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Another audit finds further lost files once those of the last sample are removed.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
+const PAGE_INODE_COUNT: usize = 256;
+
+/// Audits each data server after each of its starts, forever. The data server records the damage
+/// that this finds, and reports it in its status.
+pub async fn audit_data_servers(client: &Client, store: &impl StoreReader) -> Infallible {
+    let mut audits = BTreeMap::<u16, (u64, Instant)>::new();
+    loop {
+        let mut due_servers = BTreeSet::new();
+        for (server, status) in (0..).zip(client.get_data_server_statuses().await) {
+            let Ok(status) = status else { continue };
+            let is_current = |(incarnation, time): &(u64, Instant)| {
+                *incarnation == status.incarnation && time.elapsed() < AUDIT_INTERVAL
+            };
+            if !audits.get(&server).is_some_and(is_current) {
+                audits.insert(server, (status.incarnation, Instant::now()));
+                due_servers.insert(server);
+            }
+        }
+        if !due_servers.is_empty() && audit_sample(client, store, &due_servers).await.is_err() {
+            audits.retain(|server, _| !due_servers.contains(server));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The sample is the pages that a binary search for the last inode reads: the oldest files, the
+/// newest, and some of each age between.
+async fn audit_sample(
+    client: &Client,
+    store: &impl StoreReader,
+    servers: &BTreeSet<u16>,
+) -> Result<()> {
+    let mut unread_inodes = 0..u64::MAX;
+    let mut start = 0;
+    while !unread_inodes.is_empty() {
+        let page = read_written_objects(store, InodeId(start), PAGE_INODE_COUNT)?;
+        for (server, objects) in page.group_by_server() {
+            if servers.contains(&server) {
+                find_damaged_objects(client, server, &objects).await?;
+            }
+        }
+        match page.next_inode {
+            Some(next_inode) => unread_inodes.start = next_inode.0,
+            None => unread_inodes.end = start,
+        }
+        start = unread_inodes.start.midpoint(unread_inodes.end);
+    }
+    Ok(())
+}

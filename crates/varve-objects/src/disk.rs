@@ -1,0 +1,83 @@
+//! The storage operations of a data server.
+
+use std::io;
+use std::ops::Range;
+
+use varve_proto::{DiskId, DiskVersion, InodeId, OBJECT_SHARD_COUNT};
+
+/// Returns a hash whose high bits depend on all of `inode`. Part of the disk format.
+pub(crate) fn hash_inode(inode: InodeId) -> u16 {
+    (inode.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
+}
+
+pub fn get_shard(inode: InodeId) -> u16 {
+    hash_inode(inode) % OBJECT_SHARD_COUNT
+}
+
+/// The free amounts exclude a reserve for the journal and the index.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+    pub free_inode_count: u64,
+    /// 0 if the file system has no limit.
+    pub total_inode_count: u64,
+}
+
+impl DiskSpace {
+    pub fn has_free_inode(&self) -> bool {
+        self.free_inode_count > 0 || self.total_inode_count == 0
+    }
+}
+
+#[derive(Debug, Clone)]
+pub enum IndexWrite {
+    Put { key: Vec<u8>, value: Vec<u8> },
+    DeleteRange(Range<Vec<u8>>),
+}
+
+/// Object files, an ordered key-value store for the index, and the journal's directory.
+pub trait Disk {
+    type File;
+    type JournalStorage: varve_log::Storage;
+
+    fn get_id(&self) -> DiskId;
+    fn get_space(&self) -> io::Result<DiskSpace>;
+    /// Delays the retry of an operation that found the disk full. An error stops the server.
+    fn wait_for_space(&self) -> io::Result<()>;
+    fn get_journal_storage(&self) -> Self::JournalStorage;
+    /// Durably records a start at `position` with a random incarnation. Returns all starts in order.
+    fn append_incarnation(&self, position: u64) -> io::Result<Vec<DiskVersion>>;
+
+    fn open_object(&self, inode: InodeId) -> io::Result<Option<Self::File>>;
+    fn open_or_create_object(&self, inode: InodeId) -> io::Result<Self::File>;
+    /// Succeeds if there is no such file.
+    fn remove_object(&self, inode: InodeId) -> io::Result<()>;
+    /// Returns the files of `shard`, in any order.
+    fn list_objects(&self, shard: u16) -> io::Result<Vec<InodeId>>;
+
+    fn get_length(&self, file: &Self::File) -> io::Result<u64>;
+    /// Returns a lower bound on the first allocated offset from `offset` on, at most the length.
+    fn find_data(&self, file: &Self::File, offset: u64) -> io::Result<u64>;
+    /// The result is short only at the end of the file.
+    fn read_range(&self, file: &Self::File, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    fn write_range(&self, file: &Self::File, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// As `write_range`, for bytes that are synced next.
+    fn stream_range(&self, file: &Self::File, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// A hint, which may extend the file with zeros.
+    fn allocate_range(&self, file: &Self::File, offset: u64, length: u64);
+    fn set_length(&self, file: &Self::File, length: u64) -> io::Result<()>;
+
+    /// Makes the contents and the length of `file` durable.
+    fn sync_object(&self, file: &Self::File) -> io::Result<()>;
+    /// Makes the directory entry of the file of `inode` durable.
+    fn sync_object_name(&self, inode: InodeId) -> io::Result<()>;
+    fn sync_all_objects(&self) -> io::Result<()>;
+
+    fn read_index_row(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+    /// Returns the first `max_count` keys of `range`.
+    fn list_index_keys(&self, range: Range<Vec<u8>>, max_count: usize) -> io::Result<Vec<Vec<u8>>>;
+    /// Applies `writes` atomically and durably. A deletion affects no `Put` that follows it. Only
+    /// `StorageFull` permits a retry.
+    fn write_index_rows(&self, writes: Vec<IndexWrite>) -> io::Result<()>;
+}

@@ -1,0 +1,44 @@
+//! Orders the connections of one client, so that a write from a broken connection cannot overwrite
+//! what the client sends on the next one.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use rustc_hash::FxHashMap;
+use varve_proto::ClientId;
+
+/// One connection of a client.
+pub struct Session {
+    pub(crate) holder: ClientId,
+    generation: u64,
+    /// Running requests hold it shared.
+    newest_generation: Arc<RwLock<u64>>,
+}
+
+impl Session {
+    /// Returns a guard that delays newer connections, or `None` if one has attached.
+    pub(crate) fn begin_request(&self) -> Option<RwLockReadGuard<'_, u64>> {
+        Some(self.newest_generation.read()).filter(|newest| **newest == self.generation)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Sessions(Mutex<FxHashMap<ClientId, Weak<RwLock<u64>>>>);
+
+impl Sessions {
+    /// Waits for the running requests of the other connections of `holder`.
+    pub(crate) fn attach_client(&self, holder: ClientId, generation: u64) -> Session {
+        let mut clients = self.0.lock();
+        let newest_generation = clients.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| {
+            clients.retain(|_, generation| generation.strong_count() > 0);
+            let generation = Arc::default();
+            clients.insert(holder, Arc::downgrade(&generation));
+            generation
+        });
+        drop(clients);
+        let mut newest = newest_generation.write();
+        *newest = generation.max(*newest);
+        drop(newest);
+        Session { holder, generation, newest_generation }
+    }
+}

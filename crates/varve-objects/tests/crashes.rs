@@ -1,0 +1,214 @@
+//! Random requests to one object, with crashes inside them, against a byte array.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use varve_objects::{Scrubber, Session, SimulatedDisk, Store, StoreSettings};
+use varve_proto::{
+    ClientId, DataError, DataOutput, DataReply, DataRequest, DiskId, InodeId, ObjectRange,
+    ObjectReference, Timestamp, Truncation, WriteId, compute_payload_checksum,
+};
+
+const MAX_SIZE: usize = 40_000;
+const SETTINGS: StoreSettings =
+    StoreSettings { max_journaled_write_bytes: 4096, checkpoint_bytes: 32 << 10 };
+
+struct Server {
+    disk: SimulatedDisk,
+    store: Store<SimulatedDisk>,
+    session: Session,
+}
+
+impl Server {
+    fn open_disk(disk: SimulatedDisk) -> Self {
+        let store = Store::open_disk(disk.clone(), SETTINGS).unwrap();
+        Self { session: store.attach_client(ClientId(1), 1), disk, store }
+    }
+
+    fn restart_server(&mut self, loses_power: bool) {
+        self.disk.clear_crash();
+        if loses_power {
+            self.disk.cut_power();
+        }
+        *self = Self::open_disk(self.disk.clone());
+    }
+
+    /// Returns `None` if the server crashed before its reply.
+    fn send_request(&self, request: &DataRequest, payload: &Bytes) -> Option<(DataReply, Bytes)> {
+        let response =
+            self.store.execute_request(&self.session, request, payload, Duration::ZERO)?;
+        self.store.call_when_durable(response.position, || {});
+        let is_answered = self.store.is_durable(response.position) && !self.disk.has_crashed();
+        is_answered.then_some((response.reply, response.payload))
+    }
+
+    fn read_object(&self, object: &ObjectReference) -> Vec<u8> {
+        let range = ObjectRange { offset: 0, length: MAX_SIZE as u32 };
+        let request = DataRequest::Read { object: object.clone(), range };
+        match self.send_request(&request, &Bytes::new()).unwrap() {
+            (Ok(DataOutput::Data { status, .. }), bytes) if status.size == bytes.len() as u64 => {
+                bytes.into()
+            }
+            (reply, bytes) => panic!("unexpected reply {reply:?} with {} bytes", bytes.len()),
+        }
+    }
+}
+
+fn create_reference() -> ObjectReference {
+    ObjectReference {
+        disk: DiskId(0),
+        inode: InodeId(7),
+        epoch: 0,
+        truncations: Vec::new(),
+        confirmed_epoch: 0,
+        version: None,
+    }
+}
+
+/// Returns a write of one or two ranges, and applies it to `contents`.
+fn generate_write(
+    random: &mut fastrand::Rng,
+    object: &ObjectReference,
+    id: Option<WriteId>,
+    contents: &mut Vec<u8>,
+) -> (DataRequest, Bytes) {
+    let alignment = [1, 1, 4096][random.usize(..3)];
+    let offset_count = 2 * random.usize(1..=2);
+    let mut offsets = std::collections::BTreeSet::new();
+    while offsets.len() < offset_count {
+        offsets.insert(random.usize(..MAX_SIZE) / alignment * alignment);
+    }
+    let mut ranges = Vec::new();
+    let mut payload = Vec::new();
+    for &[start, end] in Vec::from_iter(offsets).as_chunks().0 {
+        contents.resize(contents.len().max(end), 0);
+        random.fill(&mut contents[start..end]);
+        payload.extend_from_slice(&contents[start..end]);
+        ranges.push(ObjectRange { offset: start as u64, length: (end - start) as u32 });
+    }
+    let checksum = compute_payload_checksum(&[&payload]);
+    (
+        DataRequest::Write { object: object.clone(), ranges, checksum, time: Timestamp(1), id },
+        payload.into(),
+    )
+}
+
+/// Returns how many requests a crash interrupted.
+fn run_seed(seed: u64) -> u32 {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let mut server = Server::open_disk(SimulatedDisk::format_disk(seed));
+    let mut object = create_reference();
+    let mut expected = Vec::new();
+    let mut applied_writes = Vec::new();
+    let mut crash_count = 0;
+    for sequence in 0..60 {
+        let mut previous = expected.clone();
+        let id = Some(WriteId { sequence, oldest_pending: 0 });
+        let (request, payload) = match random.u32(..8) {
+            0 | 1 => generate_write(&mut random, &object, None, &mut expected),
+            2 | 3 => generate_write(&mut random, &object, id, &mut expected),
+            4 => {
+                let size = random.usize(..MAX_SIZE).saturating_sub(MAX_SIZE / 8);
+                expected.truncate(size);
+                previous.truncate(size);
+                object.epoch += 1;
+                object.truncations = vec![Truncation { epoch: object.epoch, size: size as u64 }];
+                (
+                    DataRequest::Read {
+                        object: object.clone(),
+                        range: ObjectRange { offset: 0, length: 0 },
+                    },
+                    Bytes::new(),
+                )
+            }
+            5 => {
+                // The second write and the read find the first still uncommitted.
+                for _ in 0..2 {
+                    let (request, payload) =
+                        generate_write(&mut random, &object, None, &mut expected);
+                    let response = server.store.execute_request(
+                        &server.session,
+                        &request,
+                        &payload,
+                        Duration::ZERO,
+                    );
+                    response.unwrap().reply.unwrap();
+                }
+                assert!(server.read_object(&object) == expected, "seed {seed}: uncommitted writes");
+                continue;
+            }
+            6 if !applied_writes.is_empty() => random.choice(&applied_writes).cloned().unwrap(),
+            _ => {
+                server.disk.schedule_crash(random.u64(..4));
+                server.store.write_checkpoint();
+                server.restart_server(random.bool());
+                continue;
+            }
+        };
+        let has_id = matches!(request, DataRequest::Write { id: Some(_), .. });
+        server.disk.schedule_crash(random.u64(..16));
+        let result = server.send_request(&request, &payload);
+        server.disk.clear_crash();
+        if result.is_none() || random.bool() {
+            server.restart_server(random.bool());
+        }
+        let actual = server.read_object(&object);
+        if let Some((reply, _)) = result {
+            reply.unwrap();
+            assert!(actual == expected, "seed {seed}: wrong contents after {request:?}");
+        } else if has_id {
+            assert!(actual == expected || actual == previous, "seed {seed}: {request:?} is torn");
+        } else {
+            crash_count += 1;
+            assert!(
+                actual.len() == expected.len() || actual.len() == previous.len(),
+                "seed {seed}"
+            );
+            previous.resize(expected.len(), 0);
+            let is_valid =
+                |index: usize| actual[index] == expected[index] || actual[index] == previous[index];
+            assert!(
+                (0..actual.len()).all(is_valid),
+                "seed {seed}: foreign bytes after {request:?}"
+            );
+        }
+        if has_id && actual == expected {
+            applied_writes.push((request, payload));
+        }
+        if random.u32(..4) == 0 {
+            let mut scrubber = Scrubber::new(random.u16(..));
+            scrubber.start_pass();
+            while scrubber.run_step(&server.store).is_some() {}
+        }
+        // What a read has returned must survive all later crashes.
+        expected = actual;
+    }
+    assert_eq!(server.store.get_status(Duration::ZERO).damaged_object_count, 0, "seed {seed}");
+    crash_count
+}
+
+#[test]
+fn contents_match_a_byte_array_across_crashes_and_duplicates() {
+    let crash_count: u32 = (0..1000).map(run_seed).sum();
+    assert!(crash_count > 1000, "only {crash_count} requests were interrupted");
+}
+
+#[test]
+fn requests_from_an_earlier_connection_or_epoch_change_nothing() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut server = Server::open_disk(SimulatedDisk::format_disk(1));
+    let (request, payload) =
+        generate_write(&mut random, &create_reference(), None, &mut Vec::new());
+    let newer_session = server.store.attach_client(ClientId(1), 2);
+    assert!(server.send_request(&request, &payload).is_none());
+    server.session = newer_session;
+
+    let fenced_object = ObjectReference { epoch: 1, ..create_reference() };
+    assert_eq!(server.read_object(&fenced_object), b"");
+    server.restart_server(true);
+    assert_eq!(
+        server.send_request(&request, &payload).unwrap().0,
+        Err(DataError::StaleEpoch { current: 1 })
+    );
+    assert_eq!(server.read_object(&fenced_object), b"");
+}
