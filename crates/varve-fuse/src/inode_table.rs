@@ -26,6 +26,18 @@ pub struct DentryKey {
     pub name: Name,
 }
 
+/// A lookup with which the mount's own thread moves the dentry of the directory `number`.
+pub(crate) struct PendingMove {
+    pub(crate) thread_id: u32,
+    pub(crate) number: INodeNo,
+    pub(crate) parent: InodeId,
+    pub(crate) name: Name,
+    /// The name that the thread looks up. It differs from `name` if an alias keeps that dentry.
+    pub(crate) kernel_name: Name,
+    /// Set by the lookup.
+    pub(crate) parent_number: Option<INodeNo>,
+}
+
 struct CachedInode {
     node: Node,
     /// Where the kernel has a directory other than the root.
@@ -50,6 +62,7 @@ pub(crate) struct InodeTable {
     /// The latest directory at each dentry. Its `dentry` is the key.
     directories: FxHashMap<DentryKey, INodeNo>,
     last_alias: u64,
+    pending_move: Option<PendingMove>,
 }
 
 impl InodeTable {
@@ -61,6 +74,7 @@ impl InodeTable {
             )]),
             directories: FxHashMap::default(),
             last_alias: FIRST_ALIAS,
+            pending_move: None,
         }
     }
 
@@ -116,6 +130,49 @@ impl InodeTable {
         }
     }
 
+    pub(crate) fn begin_move(&mut self, pending_move: PendingMove) {
+        assert!(self.pending_move.replace(pending_move).is_none(), "moves must not overlap");
+    }
+
+    /// If this lookup is that of the pending move, counts it and returns its result.
+    pub(crate) fn answer_move(
+        &mut self,
+        thread_id: u32,
+        key: &DentryKey,
+    ) -> Option<(INodeNo, Attributes)> {
+        let pending =
+            self.pending_move.as_mut().filter(|pending| pending.thread_id == thread_id)?;
+        if pending.kernel_name != key.name
+            || pending.parent != self.inodes.get(&key.parent)?.node.get_inode()
+        {
+            return None;
+        }
+        let inode = self.inodes.get_mut(&pending.number)?;
+        let attributes = inode.attributes?;
+        inode.lookup_count += 1;
+        pending.parent_number = Some(key.parent);
+        Some((pending.number, attributes))
+    }
+
+    /// Other callers get the moved directory's number only now, when it cannot cause `ESTALE`.
+    pub(crate) fn end_move(&mut self, has_succeeded: bool) {
+        let pending = self.pending_move.take().expect("begin_move was called");
+        if has_succeeded
+            && let Some(parent) = pending.parent_number
+            && let Some(inode) = self.inodes.get_mut(&pending.number)
+        {
+            let key = DentryKey { parent, name: pending.name };
+            if let Some(old_key) = inode.dentry.replace(key.clone())
+                && self.directories.get(&old_key) == Some(&pending.number)
+            {
+                self.directories.remove(&old_key);
+            }
+            if key.name == pending.kernel_name {
+                self.directories.insert(key, pending.number);
+            }
+        }
+    }
+
     pub(crate) fn forget_lookups(&mut self, number: INodeNo, lookup_count: u64) {
         let Entry::Occupied(mut inode) = self.inodes.entry(number) else { return };
         if inode.get().lookup_count > lookup_count {
@@ -142,8 +199,22 @@ impl InodeTable {
         self.inodes.get(&number)?.attributes
     }
 
-    pub(crate) fn find_directory_attributes(&self, key: &DentryKey) -> Option<Attributes> {
-        self.find_attributes(*self.directories.get(key)?)
+    /// Returns the directory that the kernel may have at `key`.
+    pub(crate) fn find_directory(&self, key: &DentryKey) -> Option<(INodeNo, Attributes)> {
+        let number = *self.directories.get(key)?;
+        Some((number, self.find_attributes(number)?))
+    }
+
+    pub(crate) fn find_dentry(&self, number: INodeNo) -> Option<&DentryKey> {
+        self.inodes.get(&number)?.dentry.as_ref()
+    }
+
+    /// Returns the cached directories along `path`, which starts at the root.
+    pub(crate) fn resolve_path(&self, path: &[Name]) -> impl Iterator<Item = INodeNo> {
+        path.iter().scan(INodeNo::ROOT, |parent, name| {
+            *parent = *self.directories.get(&DentryKey { parent: *parent, name: name.clone() })?;
+            Some(*parent)
+        })
     }
 
     pub(crate) fn update_attributes(&mut self, number: INodeNo, attributes: Attributes) {

@@ -1,6 +1,6 @@
 //! Requests on entries and attributes, and the kernel's references that result from them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo};
@@ -22,7 +22,9 @@ use crate::convert::convert_attributes;
 use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
 use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
+use crate::mount_point::MountPoint;
 use crate::recent_lookup::{FoundEntry, RecentInode, RecentLookups};
+use crate::relocation::Relocator;
 
 /// The execute bits of owner, group and others.
 const MODE_EXECUTE_ALL: u16 = 0o111;
@@ -42,8 +44,10 @@ pub struct Namespace {
     client: Client,
     permission_mode: PermissionMode,
     classifier: Arc<dyn CallClassifier>,
-    inodes: Mutex<InodeTable>,
+    inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
+    /// Set once the file system is mounted.
+    relocator: OnceLock<Arc<Relocator>>,
 }
 
 impl Namespace {
@@ -52,8 +56,20 @@ impl Namespace {
         permission_mode: PermissionMode,
         classifier: Arc<dyn CallClassifier>,
     ) -> Self {
-        let inodes = Mutex::new(InodeTable::new(client.get_root()));
-        Self { client, permission_mode, classifier, inodes, recent_lookups: Mutex::default() }
+        let inodes = Arc::new(Mutex::new(InodeTable::new(client.get_root())));
+        Self {
+            client,
+            permission_mode,
+            classifier,
+            inodes,
+            recent_lookups: Mutex::default(),
+            relocator: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn enable_relocation(&self, mount_point: MountPoint) {
+        self.relocator
+            .get_or_init(|| Relocator::new(&self.client, self.inodes.clone(), mount_point));
     }
 
     pub(crate) fn get_node(&self, number: INodeNo) -> Node {
@@ -114,6 +130,9 @@ impl Namespace {
     }
 
     pub async fn look_up_entry(&self, caller: Caller, key: DentryKey) -> Result<FileAttr, Error> {
+        if let Some((ino, attributes)) = self.inodes.lock().answer_move(caller.thread_id, &key) {
+            return Ok(FileAttr { ino, ..convert_attributes(&attributes) });
+        }
         let link_time = BootClock.get_time();
         let parent = self.get_directory(key.parent)?;
         let contents = self.read_entry_as(caller, parent, &key).await?;
@@ -151,9 +170,23 @@ impl Namespace {
         parent: DirectoryHandle,
         key: &DentryKey,
     ) -> Result<EntryContents, Error> {
-        let last_known = self.inodes.lock().find_directory_attributes(key);
-        self.run_checked_read(caller, |client| read_entry(client, parent, &key.name, last_known))
-            .await
+        let cached = self.inodes.lock().find_directory(key);
+        let last_known = cached.map(|(_, attributes)| attributes);
+        let result = self
+            .run_checked_read(caller, |client| read_entry(client, parent, &key.name, last_known))
+            .await;
+        if let Some((number, attributes)) = cached
+            && let Some(relocator) = self.relocator.get()
+        {
+            let has_left = match &result {
+                Ok(contents) => contents.attributes.node != attributes.node,
+                Err(error) => *error == Errno::ENOENT,
+            };
+            if has_left {
+                relocator.reattach_directory(number);
+            }
+        }
+        result
     }
 
     /// Runs a read that the kernel has permitted in `KernelAndServers` mode. Most such reads succeed
@@ -192,6 +225,12 @@ impl Namespace {
     /// Serves `stat` and the kernel's permission checks.
     pub async fn get_attributes(&self, caller: Caller, number: INodeNo) -> Result<FileAttr, Error> {
         let node = self.get_node(number);
+        let follows_lookup = self
+            .recent_lookups
+            .lock()
+            .get_adjacent_entries(caller.thread_id)
+            .last()
+            .is_some_and(|entry| entry.node == node);
         let recent = self.take_recent_inode(caller, node);
         let client = caller.create_primary_client(&self.client);
         let result = match (node, recent) {
@@ -201,13 +240,14 @@ impl Namespace {
                 Ok(attributes)
             }
             (Node::Directory(directory), _) => {
-                self.read_directory_attributes(&client, caller, number, directory).await
+                self.read_directory_attributes(&client, caller, number, directory, follows_lookup)
+                    .await
             }
             (Node::File(_), _) => read_attributes(&client, node).await,
         };
         let attributes = match result {
             Err(error) if error == Errno::ENOENT => {
-                self.get_removed_attributes(caller, number, recent).await?
+                self.get_removed_attributes(caller, number, recent, follows_lookup).await?
             }
             result => result?,
         };
@@ -231,8 +271,20 @@ impl Namespace {
         caller: Caller,
         number: INodeNo,
         directory: DirectoryHandle,
+        follows_lookup: bool,
     ) -> Result<Attributes, Error> {
-        if self.classifier.wait_for_call(caller.thread_id).await.is_permission_check() {
+        let relocator = self
+            .relocator
+            .get()
+            .filter(|relocator| !follows_lookup && relocator.needs_check(number));
+        let call = self.classifier.wait_for_call(caller.thread_id).await;
+        // A walk starts or continues here without a lookup, and its next component may be `..`.
+        if let Some(relocator) = relocator
+            && call == KernelCall::WalkPermissionCheck
+        {
+            relocator.update_dentry(number).await;
+        }
+        if call.is_permission_check() {
             let last_known = self.inodes.lock().find_attributes(number);
             read_directory_permissions(client, directory, last_known).await
         } else {
@@ -247,12 +299,14 @@ impl Namespace {
         caller: Caller,
         number: INodeNo,
         recent: Option<RecentInode>,
+        follows_lookup: bool,
     ) -> Result<Attributes, Errno> {
         let attributes = match recent {
             // The `stat` takes effect at its lookup.
             Some(recent)
-                if self.classifier.wait_for_call(caller.thread_id).await
-                    == KernelCall::PathStat =>
+                if follows_lookup
+                    && self.classifier.wait_for_call(caller.thread_id).await
+                        == KernelCall::PathStat =>
             {
                 return Ok(recent.attributes);
             }
@@ -388,7 +442,12 @@ impl Namespace {
             client.get_attributes_of(Node::File(file)),
             client.link_at(file, parent, key.name.clone())
         );
-        result.map_err(report_stale_inode)?;
+        if let Err(error) = result {
+            // `ENOENT` is about the file, unless `parent` was removed.
+            let has_parent = error == Errno::ENOENT
+                && client.get_permissions_of(Node::Directory(parent)).await.is_ok();
+            return Err(if has_parent { report_stale_inode(error) } else { error });
+        }
         let mut attributes = match attributes {
             Ok(attributes) => attributes,
             Err(error) if error == Errno::ENOENT => create_placeholder(&client, Node::File(file)),

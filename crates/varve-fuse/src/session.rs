@@ -1,12 +1,11 @@
 //! The life cycle of a mount: its threads, its options and its end.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::anyhow;
 use fuser::{MountOption, SessionACL, SessionUnmounter};
-use rustix::fs::{AtFlags, CWD, StatxFlags};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use varve_client::Client;
@@ -16,6 +15,7 @@ use crate::call_stack::StackClassifier;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::file::OpenFiles;
+use crate::mount_point::MountPoint;
 use crate::namespace::{Namespace, PermissionMode};
 
 /// Threads that read the kernel's requests. None of them waits for a server.
@@ -56,18 +56,18 @@ impl Session {
         let mut session = fuser::Session::new(adapter, mount_point, &config)?;
         file_system.files.set_notifier(session.notifier());
         let unmounter = session.unmount_callable();
+        let mount_point = MountPoint::new(mount_point)?;
+        file_system.namespace.enable_relocation(mount_point.clone());
         let thread = std::thread::spawn(move || session.run());
-        let mount =
-            MountPoint { path: mount_point.into(), device: read_device(mount_point), unmounter };
         if permission_mode == PermissionMode::KernelAndServers
-            && !classifier.verify_symbols(mount_point)
+            && !classifier.verify_symbols(&mount_point.path)
         {
             tracing::warn!(
                 "cannot recognize permission checks in /proc/TID/stack, which needs CAP_SYS_ADMIN: \
                  path walks will be slow, and need every stripe of each directory"
             );
         }
-        tokio::spawn(mount.unmount_on_signal(signals));
+        tokio::spawn(unmount_on_signal(mount_point, unmounter, signals));
         Ok(Self { file_system, thread })
     }
 
@@ -101,38 +101,27 @@ fn create_config(
     Ok(config)
 }
 
-/// Returns the device number of the file system at `path`, without a request to it.
-fn read_device(path: &Path) -> Option<(u32, u32)> {
-    let status =
-        rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-    Some((status.stx_dev_major, status.stx_dev_minor))
-}
-
-struct MountPoint {
-    path: PathBuf,
-    device: Option<(u32, u32)>,
-    unmounter: SessionUnmounter,
-}
-
-impl MountPoint {
-    /// Detaches the mount at one of `signals`. It is served until its last file is closed.
-    async fn unmount_on_signal(mut self, [mut terminate, mut interrupt]: [Signal; 2]) {
-        loop {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-            // Unmounting goes by path, where another mount may have replaced or covered this one.
-            if read_device(&self.path) == self.device {
-                break;
-            }
-            tracing::warn!(path = ?self.path, "not unmounting: the path has another file system");
+/// Detaches the mount at either signal. It is served until its last file is closed.
+async fn unmount_on_signal(
+    mount_point: MountPoint,
+    mut unmounter: SessionUnmounter,
+    [mut terminate, mut interrupt]: [Signal; 2],
+) {
+    loop {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
         }
-        // On a thread of its own, because unmounting can send requests to this process.
-        std::thread::spawn(move || {
-            if let Err(error) = self.unmounter.unmount() {
-                tracing::error!(%error, "cannot unmount");
-            }
-        });
+        // Unmounting goes by path, where another mount may have replaced or covered this one.
+        if mount_point.is_attached() {
+            break;
+        }
+        tracing::warn!(path = ?mount_point.path, "not unmounting: the path has another file system");
     }
+    // On a thread of its own, because unmounting can send requests to this process.
+    std::thread::spawn(move || {
+        if let Err(error) = unmounter.unmount() {
+            tracing::error!(%error, "cannot unmount");
+        }
+    });
 }

@@ -49,3 +49,19 @@ fn a_foreground_mount_ends_with_sigterm_or_cluster_stop() {
     assert!(process.wait().unwrap().success());
     assert!(cluster.list_mount_points().unwrap().is_empty());
 }
+
+#[test]
+fn sigterm_to_a_detached_mount_keeps_its_successor() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script(&format!(
+        r#"touch marker; cd "$LOCAL"; mkdir mount; export VARVE_CONFIG={config:?}
+        prlimit --nofile=64: {program} mount --foreground mount 2> log &
+        until test -e mount/marker; do kill -0 $!; sleep 0.02; done
+        awk '/open files/ {{ exit $4 != $5 }}' /proc/$!/limits
+        exec 3< mount/marker; umount -l mount; {program} mount mount 3<&-
+        kill -TERM $!; timeout 60 sh -c 'until grep -q "not unmounting" log; do sleep 0.02; done'
+        exec 3<&-; wait $!; test -e mount/marker"#,
+        config = mounts.cluster.get_config_path(),
+        program = env!("CARGO_BIN_EXE_varve"),
+    ));
+}

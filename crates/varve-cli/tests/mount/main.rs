@@ -3,9 +3,13 @@
 mod coherence;
 mod command;
 mod data;
+mod errors;
 mod failure;
 mod fixture;
 mod locks;
+mod moved_directories;
 mod permissions;
 mod real_clients;
+mod replaced_names;
+mod request_order;
 mod watches;

@@ -73,3 +73,51 @@ fn a_write_by_another_user_clears_the_setuid_bit() {
     );
     assert_eq!(mounts.run_script(&script), "777\n777\n");
 }
+
+#[test]
+fn fifo_cannot_be_reopened_with_more_access() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script("mkfifo -m 644 fifo");
+    let user = format!("exec 3<> fifo 4< fifo; {NON_MEMBER}");
+    expect_denial(&mounts, &user, "echo bytes > /proc/self/fd/4", "Permission denied");
+}
+
+#[test]
+fn execute_only_program_is_not_dumpable() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = format!(
+        "install -m 711 /usr/bin/stat private; install -m 755 /usr/bin/stat public
+        {NON_MEMBER} sh -c './private -c %u /proc/self/mem; ./public -c %u /proc/self/mem'"
+    );
+    assert_eq!(mounts.run_script(&script), "0\n1002\n");
+}
+
+#[test]
+fn capabilities_decide_who_reads_a_private_file() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    mounts.run_script(&format!(
+        "{MEMBER} sh -c 'umask 77; mkdir home; echo secret | tee file > home/file'"
+    ));
+    expect_denial(
+        &mounts,
+        "setpriv --bounding-set -all --inh-caps -all",
+        "cat file",
+        "Permission denied",
+    );
+    let backup_user =
+        format!("{NON_MEMBER} --inh-caps +dac_read_search --ambient-caps +dac_read_search");
+    let output = mounts.run_script(&format!("{backup_user} sh -c 'ls home; cat home/file'"));
+    assert_eq!(output, "file\nsecret\n");
+    expect_denial(&mounts, &backup_user, "echo >> home/file", "Permission denied");
+}
+
+/// `fs.protected_symlinks` and its siblings decide by these values.
+#[test]
+fn kernel_caches_true_owners_and_modes_during_a_path_walk() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let output = mounts.run_script(
+        r#"install -d -m 1777 -o 1234 -g 99 sticky; ln -s target sticky/link; chown -h 7:8 sticky/link
+        stat --cached=always -c '%a %u %g' "$SECOND"/sticky{,/link}"#,
+    );
+    assert_eq!(output, "1777 1234 99\n777 7 8\n");
+}

@@ -1,0 +1,75 @@
+//! The errno of each system call while servers are dead.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use libc::{EAGAIN, EIO, ENOLCK};
+use rustix::fs::{FlockOperation, XattrFlags};
+use varve_net::ServerAddress;
+
+use crate::fixture::{DATA_SERVER_COUNT, MountedCluster, get_errno};
+
+#[test]
+fn no_call_reports_an_outage_as_permanent_or_as_missing_data() {
+    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    mounts.run_script(r#"head -c 1000000 /dev/urandom | tee "$SECOND/output" > "$SECOND/input""#);
+    let path = mounts.first.join("input");
+    let new_path = mounts.first.join("new");
+    let mut input = File::open(&path).unwrap();
+    let output = File::options().write(true).open(mounts.first.join("output")).unwrap();
+    mounts.cluster.kill_servers(&mounts.cluster.list_servers().unwrap()).unwrap();
+    // This call outlasts the leases.
+    assert!([EAGAIN, EIO].contains(&get_errno(fs::create_dir(&new_path))));
+    let convert_result = |result: rustix::io::Result<()>| result.map_err(std::io::Error::from);
+    let cases = [
+        ("read", input.read_to_end(&mut Vec::new()).map(drop), EIO),
+        ("lseek", input.seek(SeekFrom::End(0)).map(drop), EIO),
+        ("ftruncate", output.set_len(1), EIO),
+        ("flock", convert_result(rustix::fs::flock(&input, FlockOperation::LockShared)), ENOLCK),
+        (
+            "fcntl",
+            convert_result(rustix::fs::fcntl_lock(
+                &output,
+                FlockOperation::NonBlockingLockExclusive,
+            )),
+            ENOLCK,
+        ),
+        ("fstat", input.metadata().map(drop), EAGAIN),
+        ("fchmod", input.set_permissions(PermissionsExt::from_mode(0o600)), EAGAIN),
+        (
+            "fsetxattr",
+            convert_result(rustix::fs::fsetxattr(&input, "user.a", b"", XattrFlags::empty())),
+            EAGAIN,
+        ),
+        (
+            "flistxattr",
+            convert_result(rustix::fs::flistxattr(&input, &mut [0u8; 9]).map(drop)),
+            EAGAIN,
+        ),
+        ("fstatfs", convert_result(rustix::fs::fstatfs(&input).map(drop)), EAGAIN),
+        ("stat", fs::metadata(&path).map(drop), EAGAIN),
+        ("open", File::open(&path).map(drop), EAGAIN),
+        ("opendir", fs::read_dir(&mounts.first).map(drop), EAGAIN),
+        ("link", fs::hard_link(&path, &new_path), EAGAIN),
+        ("symlink", symlink("target", &new_path), EAGAIN),
+        ("rename", fs::rename(&path, &new_path), EAGAIN),
+        ("unlink", fs::remove_file(&path), EAGAIN),
+    ];
+    for (call, result, expected_errno) in cases {
+        assert_eq!(
+            result.map_err(|error| error.raw_os_error()),
+            Err(Some(expected_errno)),
+            "{call}"
+        );
+    }
+}
+
+#[test]
+fn statfs_does_not_report_dead_data_servers_as_a_full_disk() {
+    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    for index in 0..DATA_SERVER_COUNT as u16 {
+        mounts.cluster.kill_server(ServerAddress::from_data_index(index)).unwrap();
+    }
+    assert_eq!(rustix::fs::statfs(&mounts.first).map(drop), Err(rustix::io::Errno::AGAIN));
+}

@@ -1,0 +1,141 @@
+//! The mount's logic without a kernel: another client acts between the requests of a system call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use varve_client::{Client, Error};
+use varve_cluster::testing::TestCluster;
+use varve_fuse::{
+    CallClassifier, Caller, DentryKey, INodeNo, KernelCall, Namespace, PermissionMode,
+};
+use varve_proto::{Credentials, Errno, LayoutRequest, Name, ServerId, ServerSet};
+
+const CALLER: Caller = Caller { uid: 0, gid: 0, thread_id: u32::MAX };
+
+struct FixedClassifier(Mutex<KernelCall>);
+
+impl CallClassifier for FixedClassifier {
+    fn classify_call(&self, _: u32) -> Option<KernelCall> {
+        Some(*self.0.lock())
+    }
+}
+
+struct Harness {
+    namespace: Namespace,
+    classifier: Arc<FixedClassifier>,
+    other_client: Client,
+    cluster: TestCluster,
+}
+
+fn create_key(name: &str) -> DentryKey {
+    DentryKey { parent: INodeNo::ROOT, name: Name::new(name).unwrap() }
+}
+
+impl Harness {
+    fn start(permission_mode: PermissionMode) -> Self {
+        let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 3, 1);
+        let create_client = || {
+            let client = Client::from_cluster_file(cluster.get_config_path()).unwrap();
+            client.with_credentials(Credentials::default())
+        };
+        let classifier = Arc::new(FixedClassifier(KernelCall::Unknown.into()));
+        let namespace = Namespace::new(create_client(), permission_mode, classifier.clone());
+        Self { namespace, classifier, other_client: create_client(), cluster }
+    }
+
+    async fn look_up_name(&self, name: &str) -> Result<INodeNo, Error> {
+        Ok(self.namespace.look_up_entry(CALLER, create_key(name)).await?.ino)
+    }
+
+    /// Returns the mode and the link count in the reply to a GETATTR that `call` sent.
+    async fn get_attributes(&self, number: INodeNo, call: KernelCall) -> Result<(u16, u32), Error> {
+        *self.classifier.0.lock() = call;
+        let attributes = self.namespace.get_attributes(CALLER, number).await?;
+        Ok((attributes.perm, attributes.nlink))
+    }
+
+    async fn start_walk(&self) {
+        self.get_attributes(INodeNo::ROOT, KernelCall::WalkPermissionCheck).await.unwrap();
+    }
+
+    async fn rename_entry(&self, source: &str, target: &str) -> Result<(), Error> {
+        self.namespace.rename_entry(CALLER, create_key(source), create_key(target), false).await
+    }
+}
+
+#[tokio::test]
+async fn servers_decide_a_rename_whose_operands_were_one_inode() {
+    let harness = Harness::start(PermissionMode::KernelAndServers);
+    harness.other_client.create("/a", 0o644).await.unwrap();
+    harness.other_client.link("/a", "/link").await.unwrap();
+    for source_returns in [true, false] {
+        harness.start_walk().await;
+        let number = harness.look_up_name("a").await.unwrap();
+        harness.other_client.rename("/a", "/b").await.unwrap();
+        // A revalidation, and then a new lookup.
+        for _ in 0..2 {
+            assert_eq!(harness.look_up_name("b").await, Err(Errno::ENOENT.into()));
+        }
+        if source_returns {
+            harness.other_client.rename("/b", "/a").await.unwrap();
+            harness.rename_entry("a", "b").await.unwrap();
+        } else {
+            assert_eq!(harness.rename_entry("a", "b").await, Err(Errno::ENOENT.into()));
+        }
+        harness.start_walk().await;
+        assert_eq!(harness.look_up_name("b").await, Ok(number));
+        harness.other_client.rename("/b", "/a").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn type_mismatch_reaches_the_kernel_only_while_the_source_holds() {
+    let harness = Harness::start(PermissionMode::KernelAndServers);
+    harness.other_client.create("/file", 0o644).await.unwrap();
+    harness.other_client.mkdir("/directory", 0o755, LayoutRequest::Default).await.unwrap();
+    harness.look_up_name("file").await.unwrap();
+    harness.look_up_name("directory").await.unwrap();
+    harness.start_walk().await;
+    harness.look_up_name("file").await.unwrap();
+    harness.other_client.unlink("/file").await.unwrap();
+    assert_eq!(harness.look_up_name("directory").await, Err(Errno::ENOENT.into()));
+}
+
+#[tokio::test]
+async fn target_is_an_alias_without_kernel_permission_checks() {
+    let harness = Harness::start(PermissionMode::ServersOnly);
+    harness.other_client.create("/a", 0o640).await.unwrap();
+    let source = harness.look_up_name("a").await.unwrap();
+    harness.other_client.rename("/a", "/b").await.unwrap();
+    let target = harness.look_up_name("b").await.unwrap();
+    assert_ne!(source, target);
+    assert_eq!(harness.get_attributes(target, KernelCall::Unknown).await, Ok((0o640, 1)));
+    assert_eq!(harness.look_up_name("b").await, Ok(source));
+}
+
+#[tokio::test]
+async fn link_that_is_removed_after_its_lookup_can_be_read() {
+    let harness = Harness::start(PermissionMode::KernelAndServers);
+    harness.other_client.symlink("release-1", "/current").await.unwrap();
+    let number = harness.look_up_name("current").await.unwrap();
+    harness.other_client.unlink("/current").await.unwrap();
+    assert_eq!(harness.get_attributes(number, KernelCall::PathStat).await, Ok((0o777, 1)));
+    assert_eq!(harness.get_attributes(number, KernelCall::PathStat).await, Ok((0o777, 0)));
+    assert_eq!(harness.namespace.read_link(CALLER, number).await.unwrap(), "release-1");
+}
+
+#[tokio::test]
+async fn only_a_recognized_permission_check_does_without_a_dead_stripe() {
+    let harness = Harness::start(PermissionMode::KernelAndServers);
+    let layout = LayoutRequest::Servers(ServerSet::from_iter([ServerId(1), ServerId(2)]));
+    let directory = harness.other_client.mkdir("/striped", 0o750, layout).await.unwrap().handle;
+    let number = harness.look_up_name("striped").await.unwrap();
+    harness.other_client.chmod("/striped", 0o710).await.unwrap();
+    harness.other_client.stat("/striped").await.unwrap();
+    let server = directory.servers.iter().find(|&server| server != directory.inode.get_home());
+    harness.cluster.kill_server(server.unwrap()).unwrap();
+    assert_eq!(harness.get_attributes(number, KernelCall::PermissionCheck).await.unwrap().0, 0o710);
+    let stat = harness.get_attributes(number, KernelCall::Unknown);
+    tokio::time::timeout(Duration::from_millis(500), stat).await.unwrap_err();
+}
