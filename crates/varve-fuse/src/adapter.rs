@@ -284,15 +284,21 @@ impl Filesystem for Adapter {
         reply: ReplyXattr,
     ) {
         let FileSystem { client, namespace, .. } = self.file_system;
-        let node = namespace.get_node(number);
-        let operation = get_xattr(client, request.into(), node, name.as_bytes().into());
+        let caller = Caller::from(request);
+        let name = name.as_bytes().to_vec();
+        let operation = async move {
+            let read_value = |node| get_xattr(client, caller, node, &name);
+            namespace.read_by_name(caller, number, read_value).await
+        };
         let reply = XattrReply { reply, buffer_size };
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn listxattr(&self, request: &Request, number: INodeNo, buffer_size: u32, reply: ReplyXattr) {
         let FileSystem { client, namespace, .. } = self.file_system;
-        let operation = list_xattrs(client, request.into(), namespace.get_node(number));
+        let caller = Caller::from(request);
+        let read_names = move |node| list_xattrs(client, caller, node);
+        let operation = namespace.read_by_name(caller, number, read_names);
         let reply = XattrReply { reply, buffer_size };
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }

@@ -18,7 +18,7 @@ use crate::attributes::{
 };
 use crate::call_stack::{CallClassifier, KernelCall};
 use crate::caller::Caller;
-use crate::convert::convert_attributes;
+use crate::convert::{convert_attributes, get_file_type};
 use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
 use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
@@ -106,6 +106,35 @@ impl Namespace {
     pub(crate) fn end_lookups(&self, caller: Caller, number: INodeNo) -> Option<MonotonicTime> {
         let recent = self.recent_lookups.lock().take_inode(caller.thread_id)?;
         (recent.attributes.node.get_inode().0 == number.0).then_some(recent.link_time)
+    }
+
+    /// Runs `read` on the inode `number`. If the caller has just found it under a name, and another
+    /// node has replaced it since, `read` runs on the replacement.
+    pub(crate) async fn read_by_name<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+        read: impl Fn(Node) -> F,
+    ) -> Result<T, Error> {
+        let mut node = self.get_node(number);
+        let entry =
+            self.recent_lookups.lock().get_adjacent_entries(caller.thread_id).last().cloned();
+        let entry = entry.filter(|entry| entry.node == node);
+        self.end_lookups(caller, number);
+        loop {
+            match (read(node).await, &entry) {
+                (Err(error), Some(entry)) if error == Errno::ENOENT => {
+                    let client = caller.create_client(&self.client)?;
+                    let replacement = client.lookup_at(entry.parent, entry.name.clone()).await?;
+                    // The kernel may have to follow a link, or to check another type differently.
+                    if replacement == node || get_file_type(&replacement) != get_file_type(&node) {
+                        return Err(Errno::ESTALE.into());
+                    }
+                    node = replacement;
+                }
+                (result, _) => return result.map_err(report_stale_inode),
+            }
+        }
     }
 
     /// Counts an entry reply. No `await` may follow, or an interrupt would leak the count.

@@ -40,9 +40,9 @@ pub(crate) async fn get_xattr(
     client: &Client,
     caller: Caller,
     node: Node,
-    name: Vec<u8>,
+    name: &[u8],
 ) -> Result<Vec<u8>, Error> {
-    let result = match name.as_slice() {
+    match name {
         CAPABILITY_NAME => Err(Errno::ENODATA.into()),
         name if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP.into()),
         DEFAULT_STRIPE_COUNT_NAME if node.is_directory() => {
@@ -54,8 +54,7 @@ pub(crate) async fn get_xattr(
                 .run_read(client, |client| async move { client.get_xattr_of(node, name).await })
                 .await
         }
-    };
-    result.map_err(report_stale_inode)
+    }
 }
 
 pub(crate) async fn list_xattrs(
@@ -63,8 +62,7 @@ pub(crate) async fn list_xattrs(
     caller: Caller,
     node: Node,
 ) -> Result<Vec<u8>, Error> {
-    let names = caller.create_primary_client(client).list_xattrs_of(node).await;
-    let names = names.map_err(report_stale_inode)?.into_iter();
+    let names = caller.create_primary_client(client).list_xattrs_of(node).await?.into_iter();
     Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
 }
 

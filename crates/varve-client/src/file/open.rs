@@ -46,9 +46,21 @@ pub struct DataSpace {
 impl Client {
     /// Opens the regular file at `path`.
     pub async fn open(&self, path: impl AsRef<[u8]>, options: OpenOptions) -> Result<File, Error> {
-        match self.resolve_path(path, Symlinks::Follow).await? {
-            Node::File(file) => self.open_file(file, options).await,
-            Node::Directory(_) => Err(Errno::EISDIR.into()),
+        let mut removed_file = None;
+        loop {
+            let link_time = self.get_engine().get_time();
+            let Node::File(file) = self.resolve_path(path.as_ref(), Symlinks::Follow).await? else {
+                return Err(Errno::EISDIR.into());
+            };
+            // A writer must not get a replaced file while the path names another.
+            let link_time = (!options.write && !options.truncate).then_some(link_time);
+            match self.open_linked_file(file, options, link_time).await {
+                // A rename may have replaced the file after the lookup, while the path existed.
+                Err(error) if error == Errno::ENOENT && removed_file != Some(file) => {
+                    removed_file = Some(file);
+                }
+                result => return result,
+            }
         }
     }
 
