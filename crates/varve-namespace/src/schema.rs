@@ -1,11 +1,15 @@
 //! The values in the store.
 
+mod encoding;
+mod format1;
+
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     Attributes, DataState, DirectoryEntry, DirectoryHandle, FileHandle, FileKind, InodeId, Node,
     Permissions, QueueReason, Timestamp,
 };
 
+use self::encoding::{deserialize_extension, serialize_extension};
 use crate::Xattrs;
 
 /// A stripe keeps up to this many entries inside its own value. Most directories are that small,
@@ -51,6 +55,7 @@ pub struct Inode {
     pub link_count: u32,
     pub size: u64,
     pub times: Times,
+    #[serde(serialize_with = "serialize_extension", deserialize_with = "deserialize_extension")]
     pub extension: Option<Box<InodeExtension>>,
 }
 
@@ -108,7 +113,7 @@ pub struct ParentLink {
 }
 
 /// One server's part of a directory: a stripe, a replica of the root, or a whole single directory.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Stripe {
     pub handle: DirectoryHandle,
     pub permissions: Permissions,

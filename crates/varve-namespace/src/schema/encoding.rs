@@ -1,0 +1,170 @@
+//! The encoding of inodes and stripes, in the store and in log records.
+//!
+//! Each value has fixed fields, followed by a list of the optional fields that are present. A new
+//! attribute is a variant appended to `InodeField` or `StripeField`: it needs no migration, and
+//! takes no space in a value that lacks it.
+//!
+//! The list starts with the tag 2, at an offset where format 1 has 0 or 1. Both formats therefore
+//! decode as the same type, and a value is converted when it is next written.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::Bytes;
+use varve_proto::{DataState, DirectoryEntry, DirectoryHandle, Permissions};
+
+use super::format1::Format1Extension;
+use crate::{InodeExtension, ParentLink, Stripe, Times, Xattrs};
+
+#[derive(Serialize, Deserialize)]
+enum InodeField<'a> {
+    Device(u32),
+    SymlinkTarget(Cow<'a, Bytes>),
+    Xattrs(Cow<'a, Xattrs>),
+    Data(Box<Cow<'a, DataState>>),
+}
+
+#[derive(Serialize, Deserialize)]
+enum EncodedExtension<'a> {
+    Absent,
+    #[serde(skip_serializing)]
+    Format1(Box<Format1Extension>),
+    Fields(Vec<InodeField<'a>>),
+}
+
+pub(crate) fn serialize_extension<S: Serializer>(
+    extension: &Option<Box<InodeExtension>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let Some(InodeExtension { device, symlink_target, xattrs, data }) = extension.as_deref() else {
+        return EncodedExtension::Absent.serialize(serializer);
+    };
+    let mut fields = Vec::new();
+    if *device != 0 {
+        fields.push(InodeField::Device(*device));
+    }
+    if !symlink_target.is_empty() {
+        fields.push(InodeField::SymlinkTarget(Cow::Borrowed(Bytes::new(symlink_target))));
+    }
+    if *xattrs != Xattrs::default() {
+        fields.push(InodeField::Xattrs(Cow::Borrowed(xattrs)));
+    }
+    if let Some(data) = data {
+        fields.push(InodeField::Data(Box::new(Cow::Borrowed(data))));
+    }
+    EncodedExtension::Fields(fields).serialize(serializer)
+}
+
+pub(crate) fn deserialize_extension<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Box<InodeExtension>>, D::Error> {
+    let fields = match EncodedExtension::deserialize(deserializer)? {
+        EncodedExtension::Absent => return Ok(None),
+        EncodedExtension::Format1(stored) => return Ok(Some(Box::new((*stored).into()))),
+        EncodedExtension::Fields(fields) => fields,
+    };
+    let mut extension = Box::<InodeExtension>::default();
+    for field in fields {
+        match field {
+            InodeField::Device(device) => extension.device = device,
+            InodeField::SymlinkTarget(target) => {
+                extension.symlink_target = target.into_owned().into_vec()
+            }
+            InodeField::Xattrs(xattrs) => extension.xattrs = xattrs.into_owned(),
+            InodeField::Data(data) => extension.data = Some(data.into_owned()),
+        }
+    }
+    Ok(Some(extension))
+}
+
+#[derive(Serialize, Deserialize)]
+enum StripeField<'a> {
+    ExplicitModifyTime,
+    ParentLink(ParentLink),
+    Xattrs(Cow<'a, Xattrs>),
+}
+
+/// In format 1, the tag is `Stripe::is_modify_time_explicit`.
+#[derive(Serialize, Deserialize)]
+enum OptionalStripeFields<'a> {
+    Format1(Option<ParentLink>, Xattrs),
+    Format1WithExplicitTime(Option<ParentLink>, Xattrs),
+    Fields(Vec<StripeField<'a>>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedStripe<'a> {
+    handle: DirectoryHandle,
+    permissions: Permissions,
+    default_stripe_count: i16,
+    entry_count: u64,
+    subdirectory_count: u32,
+    version: u64,
+    times: Times,
+    optional_fields: OptionalStripeFields<'a>,
+    inline_entries: Option<Cow<'a, [DirectoryEntry]>>,
+}
+
+impl Serialize for Stripe {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut fields = Vec::new();
+        if self.is_modify_time_explicit {
+            fields.push(StripeField::ExplicitModifyTime);
+        }
+        fields.extend(self.position.map(StripeField::ParentLink));
+        if self.xattrs != Xattrs::default() {
+            fields.push(StripeField::Xattrs(Cow::Borrowed(&self.xattrs)));
+        }
+        let encoded = EncodedStripe {
+            handle: self.handle,
+            permissions: self.permissions,
+            default_stripe_count: self.default_stripe_count,
+            entry_count: self.entry_count,
+            subdirectory_count: self.subdirectory_count,
+            version: self.version,
+            times: self.times,
+            optional_fields: OptionalStripeFields::Fields(fields),
+            inline_entries: self.inline_entries.as_deref().map(Cow::Borrowed),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Stripe {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let encoded = EncodedStripe::deserialize(deserializer)?;
+        let mut stripe = Self {
+            handle: encoded.handle,
+            permissions: encoded.permissions,
+            default_stripe_count: encoded.default_stripe_count,
+            entry_count: encoded.entry_count,
+            subdirectory_count: encoded.subdirectory_count,
+            version: encoded.version,
+            times: encoded.times,
+            is_modify_time_explicit: matches!(
+                encoded.optional_fields,
+                OptionalStripeFields::Format1WithExplicitTime(..)
+            ),
+            position: None,
+            xattrs: Xattrs::default(),
+            inline_entries: encoded.inline_entries.map(Cow::into_owned),
+        };
+        match encoded.optional_fields {
+            OptionalStripeFields::Format1(position, xattrs)
+            | OptionalStripeFields::Format1WithExplicitTime(position, xattrs) => {
+                stripe.position = position;
+                stripe.xattrs = xattrs;
+            }
+            OptionalStripeFields::Fields(fields) => {
+                for field in fields {
+                    match field {
+                        StripeField::ExplicitModifyTime => stripe.is_modify_time_explicit = true,
+                        StripeField::ParentLink(position) => stripe.position = Some(position),
+                        StripeField::Xattrs(xattrs) => stripe.xattrs = xattrs.into_owned(),
+                    }
+                }
+            }
+        }
+        Ok(stripe)
+    }
+}
