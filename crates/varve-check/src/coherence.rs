@@ -1,0 +1,121 @@
+//! Checks the concurrent history of one file, which starts empty, against a byte-level model.
+//!
+//! Each offset has two registers: its byte, and whether it lies below the size. A call must observe
+//! in each register an update that is concurrent with the call, or one that no later update had
+//! replaced before the call started. Calls are not atomic across offsets.
+//!
+//! There are two exceptions. A change that failed may be applied at any later time, or never. A
+//! write that no sync confirmed may be lost once its node is silent, or if its handle reports an
+//! error. Neither may be applied after another node has taken a lock from its node.
+
+mod locks;
+mod registers;
+mod updates;
+
+use std::ops::Range;
+
+use varve_proto::LockRequest;
+
+/// One call. Times come from one clock, in any unit; calls with equal times are concurrent.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct FileCall {
+    pub node: usize,
+    /// Identifies an open file within `node`. Each open has a new number.
+    pub handle: u64,
+    pub start_time: u64,
+    /// `u64::MAX` if the call never returned.
+    pub end_time: u64,
+    pub operation: FileOperation,
+    /// False if the call returned an error or never returned.
+    pub is_successful: bool,
+}
+
+/// The arguments and the result of a call.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FileOperation {
+    Write {
+        offset: u64,
+        data: Vec<u8>,
+    },
+    /// Without `offset`, the append explains each byte value of `data` at any offset, and any size.
+    Append {
+        offset: Option<u64>,
+        data: Vec<u8>,
+    },
+    Truncate {
+        size: u64,
+    },
+    Read {
+        offset: u64,
+        length: u64,
+        data: Vec<u8>,
+    },
+    GetSize {
+        size: u64,
+    },
+    /// An fsync or a close. Record the unlocks of a close as `SetLock` calls with the same times.
+    Sync,
+    /// The owner is local to the node.
+    SetLock(LockRequest),
+    /// A lock request that returned `EAGAIN`.
+    LockConflict(LockRequest),
+    /// Not a call: the node was paused, cut off or dead during this interval.
+    Silence,
+}
+
+/// What a successful check covered.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct CoherenceReport {
+    /// Comparisons of a call's result with a range of registers.
+    pub observation_count: usize,
+    /// The comparisons in which the model allowed exactly one update.
+    pub exact_observation_count: usize,
+    /// Pairs of conflicting locks of which one was taken from a silent node.
+    pub eviction_count: usize,
+}
+
+/// A result that the model does not allow.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("call {call_index} violates file coherence: {description}")]
+pub struct CoherenceViolation {
+    pub call_index: usize,
+    pub description: String,
+}
+
+/// Checks `calls`, which may be in any order. The time is quadratic in their count.
+pub fn check_file_history(calls: &[FileCall]) -> Result<CoherenceReport, CoherenceViolation> {
+    let evictions = locks::check_locks(calls)?;
+    let updates = updates::collect_updates(calls, &evictions)?;
+    updates::check_appends_are_disjoint(&updates)?;
+    let report = registers::check_observations(calls, &updates)?;
+    Ok(CoherenceReport { eviction_count: evictions.len(), ..report })
+}
+
+impl FileCall {
+    fn has_same_handle(&self, other: &Self) -> bool {
+        self.node == other.node && self.handle == other.handle
+    }
+}
+
+impl CoherenceViolation {
+    fn new(call_index: usize, call: &FileCall, cause: String) -> Self {
+        let FileCall { node, start_time, end_time, .. } = call;
+        let description = format!("node {node}, time {start_time}..{end_time}: {cause}");
+        Self { call_index, description }
+    }
+}
+
+/// Returns the earliest start of a silence of `node` that ends at or after `time`.
+fn find_silence_start(calls: &[FileCall], node: usize, time: u64) -> Option<u64> {
+    let silences = calls.iter().filter(|call| call.operation == FileOperation::Silence);
+    let silences = silences.filter(|silence| silence.node == node && silence.end_time >= time);
+    silences.map(|silence| silence.start_time).min()
+}
+
+/// Splits all offsets into consecutive ranges at `boundaries`.
+fn split_into_segments(boundaries: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+    let mut boundaries: Vec<u64> = boundaries.chain([0, u64::MAX]).collect();
+    boundaries.sort_unstable();
+    boundaries.dedup();
+    boundaries.windows(2).map(|pair| pair[0]..pair[1]).collect()
+}
