@@ -1,5 +1,8 @@
 //! `varve cp` and `varve cat`: file contents without a mount.
 
+mod import;
+mod local_file;
+
 use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs;
@@ -29,6 +32,13 @@ const THREAD_COUNT: usize = 4;
 #[derive(clap::Args)]
 #[command(after_help = "Example: varve cp input.nc varve:/scratch/")]
 pub(crate) struct CpArgs {
+    /// Copy local trees into the cluster in parallel, with their attributes, hard links and holes.
+    /// Repeat an interrupted command to resume it
+    #[arg(short, long)]
+    archive: bool,
+    /// With -a: make TARGET the copy of SOURCE even if it is a directory
+    #[arg(short = 'T', long, requires = "archive")]
+    no_target_directory: bool,
     /// A local file, varve:PATH for a file in the cluster, or - for stdin
     #[arg(required = true, value_name = "SOURCE")]
     sources: Vec<Location>,
@@ -75,6 +85,13 @@ impl std::fmt::Display for Location {
 }
 
 impl Location {
+    fn get_local_path(&self) -> Option<&Path> {
+        match self {
+            Self::Local(path) => Some(path),
+            Self::Cluster(_) | Self::StandardStream => None,
+        }
+    }
+
     async fn is_directory(
         &self,
         client: &Client,
@@ -297,6 +314,14 @@ fn copy_files(
 }
 
 pub(crate) fn run_cp(args: CpArgs) -> anyhow::Result<ExitCode> {
+    if args.archive {
+        let sources: Option<Vec<_>> = args.sources.iter().map(Location::get_local_path).collect();
+        let (Some(sources), Location::Cluster(target)) = (sources, &args.target) else {
+            let message = "-a requires local sources, and a target of the form varve:PATH\n";
+            clap::Error::raw(clap::error::ErrorKind::InvalidValue, message).exit();
+        };
+        return import::import_trees(&args.client, &sources, target, args.no_target_directory);
+    }
     let is_local = |location: &&Location| !matches!(location, Location::Cluster(_));
     if let Some(source) = args.sources.iter().find(is_local).filter(|_| is_local(&&args.target)) {
         let message = format!(

@@ -153,6 +153,22 @@ impl OperandResolver {
         Ok(paths)
     }
 
+    /// Returns the path in the cluster of `local_path`, if that is in one of its mounts.
+    pub(crate) async fn find_mounted_path(
+        &self,
+        client: &Client,
+        local_path: &Path,
+    ) -> anyhow::Result<Option<VarvePath>> {
+        let Ok(real_path) = local_path.canonicalize() else { return Ok(None) };
+        match self
+            .resolve_operand(client, &real_path.into_os_string().into(), Symlinks::NoFollow)
+            .await
+        {
+            Err(error) if error.is::<OutsideCluster>() => Ok(None),
+            result => result.map(|(path, is_mounted)| is_mounted.then_some(path)),
+        }
+    }
+
     /// Also returns whether `operand` leads through a mount.
     async fn resolve_operand(
         &self,

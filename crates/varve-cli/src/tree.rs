@@ -79,7 +79,7 @@ pub(crate) fn walk_paths<V: Visitor>(
 }
 
 /// Shows the count of entries and their rate on stderr, if that is a terminal.
-fn create_progress_bar(is_printing: bool) -> ProgressBar {
+pub(crate) fn create_progress_bar(is_printing: bool) -> ProgressBar {
     if !std::io::stderr().is_terminal() || is_printing && std::io::stdout().is_terminal() {
         return ProgressBar::hidden();
     }

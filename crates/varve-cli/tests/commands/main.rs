@@ -5,6 +5,7 @@ mod bad_input;
 mod cluster_control;
 mod file_commands;
 mod formats;
+mod import;
 mod main_job;
 mod monitoring;
 mod operands;
