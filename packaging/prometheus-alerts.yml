@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Server {{ $labels.server }} has {{ $value }} transactions in doubt; `varve status` names the peers that they wait for"
+      - alert: VarveHungDisk
+        expr: varve_mds_log_latency_seconds > 5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A log write of server {{ $labels.server }} has taken {{ $value | humanizeDuration }}"
       - alert: VarveSlowDisk
         expr: histogram_quantile(0.99, rate(varve_mds_log_sync_seconds_bucket[5m])) > 0.02
         for: 5m

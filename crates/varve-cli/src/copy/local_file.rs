@@ -6,10 +6,13 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::buffer::spare_capacity;
 use rustix::fs::{FileType, SeekFrom, lgetxattr, llistxattr, seek};
 use rustix::io::Errno;
 use varve_proto::{NewFile, STRIPE_UNIT_BYTES};
 
+/// Linux's limit on a value, and on the list of names.
+const MAX_XATTR_BYTES: usize = 64 << 10;
 /// Attributes that describe the source file system's own placement of a file.
 const PLACEMENT_XATTR_PREFIXES: [&[u8]; 7] = [
     b"lustre.",
@@ -24,21 +27,21 @@ const PLACEMENT_XATTR_PREFIXES: [&[u8]; 7] = [
 pub(super) type Xattrs = Vec<(Vec<u8>, Vec<u8>)>;
 
 pub(super) fn read_xattrs(path: &Path) -> io::Result<Xattrs> {
-    let mut names = match llistxattr(path, &mut [0u8; 0]) {
-        Ok(0) | Err(Errno::OPNOTSUPP) => return Ok(Xattrs::new()),
-        size => vec![0u8; size?],
+    let mut names = Vec::with_capacity(MAX_XATTR_BYTES);
+    match llistxattr(path, spare_capacity(&mut names)) {
+        Err(Errno::OPNOTSUPP) => return Ok(Xattrs::new()),
+        result => result?,
     };
-    let size = llistxattr(path, &mut names[..])?;
     let is_copied = |name: &&[u8]| {
         !name.is_empty() && !PLACEMENT_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
     };
     let read_value = |name: &[u8]| {
-        let mut value = vec![0; lgetxattr(path, name, &mut [0u8; 0])?];
-        let size = lgetxattr(path, name, &mut value[..])?;
-        value.truncate(size);
+        let mut value = Vec::with_capacity(MAX_XATTR_BYTES);
+        lgetxattr(path, name, spare_capacity(&mut value))?;
+        value.shrink_to_fit();
         Ok((name.into(), value))
     };
-    names[..size].split(|&byte| byte == 0).filter(is_copied).map(read_value).collect()
+    names.split(|&byte| byte == 0).filter(is_copied).map(read_value).collect()
 }
 
 /// Describes a file that is neither regular nor a directory.
