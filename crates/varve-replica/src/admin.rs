@@ -38,6 +38,8 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     pub role: ReplicaRole,
     pub incarnation: u64,
+    /// The disk has recorded that an in-sync set listed it, so it does not count as empty.
+    pub is_listed: bool,
     /// `None` without a store.
     pub log_end: Option<LogPoint>,
     /// On a leader, the log bytes that its slowest follower lacks.

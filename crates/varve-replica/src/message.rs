@@ -11,6 +11,7 @@ use crate::health::HealthReport;
 use crate::log::LogSummary;
 use crate::map::MapChange;
 use crate::register::RegisterMessage;
+use crate::takeover::LogReport;
 use crate::{ClusterMap, Epoch, GroupId, LogPoint};
 
 /// A message between two servers. The driver only encodes and delivers it.
@@ -44,12 +45,11 @@ pub(crate) enum Body {
         group: GroupId,
         version: u64,
     },
-    /// `end` is `None` if the sender's disk counts as empty.
     CompareResponse {
         group: GroupId,
         version: u64,
         incarnation: u64,
-        end: Option<LogPoint>,
+        report: LogReport,
     },
 }
 

@@ -11,7 +11,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::{LogSummary, ReplicaLog};
 use crate::message::{FollowerMessage, LeaderMessage};
-use crate::takeover::{Candidate, Takeover};
+use crate::takeover::{Candidate, LogReport, Takeover};
 use crate::{
     Batch, Effect, Epoch, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
 };
@@ -297,25 +297,25 @@ impl Replica {
         leader.handle_message(sender, message, log, environment)
     }
 
-    /// Returns the incarnation, and the log's end unless the disk counts as empty.
-    pub(crate) fn describe_for_comparison(&self) -> (u64, Option<LogPoint>) {
-        let candidate = self.create_candidate().filter(|candidate| candidate.is_listed);
-        (self.member.incarnation, candidate.map(|candidate| candidate.log_end))
+    /// Returns the incarnation, and what its disk holds.
+    pub(crate) fn describe_for_comparison(&self) -> (u64, LogReport) {
+        let report = self.create_candidate().map(|candidate| candidate.report);
+        (self.member.incarnation, report.unwrap_or_default())
     }
 
-    pub(crate) fn record_comparison(
-        &mut self,
-        version: u64,
-        sender: Member,
-        end: Option<LogPoint>,
-    ) {
-        self.takeover.record_comparison(&self.entry, version, sender, end);
+    pub(crate) fn record_comparison(&mut self, version: u64, sender: Member, report: LogReport) {
+        self.takeover.record_comparison(&self.entry, version, sender, report);
     }
 
     fn create_candidate(&self) -> Option<Candidate> {
-        let log_end = self.log.as_ref().filter(|_| !self.is_damaged)?.get_end();
+        let log = self.log.as_ref().filter(|_| !self.is_damaged)?;
         let is_listed = self.disk_state == DiskState::Listed;
-        Some(Candidate { group: self.group, member: self.member, log_end, is_listed })
+        Some(Candidate {
+            group: self.group,
+            member: self.member,
+            report: LogReport { end: Some(log.get_end()), is_listed },
+            is_synced: log.get_synced_position() == log.get_end().position,
+        })
     }
 
     fn start_copy(&mut self, source: HostId, environment: &mut Environment) {
@@ -478,6 +478,7 @@ impl Replica {
             group: self.group,
             role,
             incarnation: self.member.incarnation,
+            is_listed: self.disk_state == DiskState::Listed,
             log_end: self.log.as_ref().map(ReplicaLog::get_end),
             lag_bytes: leader_and_log.map_or(0, |(leader, log)| leader.get_lag_bytes(log)),
         })

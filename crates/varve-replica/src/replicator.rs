@@ -258,15 +258,15 @@ impl Replicator {
             }
             Body::CompareRequest { group, version } => {
                 self.update_replica(group, |replica, environment| {
-                    let (incarnation, end) = replica.describe_for_comparison();
-                    let response = Body::CompareResponse { group, version, incarnation, end };
+                    let (incarnation, report) = replica.describe_for_comparison();
+                    let response = Body::CompareResponse { group, version, incarnation, report };
                     environment.send_message(peer, response);
                 });
             }
-            Body::CompareResponse { group, version, incarnation, end } => {
+            Body::CompareResponse { group, version, incarnation, report } => {
                 let sender = Member { host: peer, incarnation };
                 self.update_replica(group, |replica, _| {
-                    replica.record_comparison(version, sender, end);
+                    replica.record_comparison(version, sender, report);
                 });
                 affects_proposals = true;
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use varve_proto::{HostId, MonotonicTime};
 
 use crate::environment::Environment;
@@ -18,10 +19,10 @@ pub(crate) struct Takeover {
     contact_time: MonotonicTime,
     /// The leader has named this replica as its successor.
     is_successor: bool,
-    /// The version of the entry that `log_ends` and `is_forced` apply to.
+    /// The version of the entry that `reports` and `is_forced` apply to.
     version: u64,
-    /// The responses of restarted members. `None` stands for an empty disk.
-    log_ends: BTreeMap<HostId, Option<LogPoint>>,
+    /// The responses of restarted members.
+    reports: BTreeMap<HostId, LogReport>,
     /// An operator has accepted the loss of what this replica lacks.
     is_forced: bool,
 }
@@ -30,8 +31,17 @@ pub(crate) struct Takeover {
 pub(crate) struct Candidate {
     pub(crate) group: GroupId,
     pub(crate) member: Member,
-    pub(crate) log_end: LogPoint,
-    /// The disk has recorded that an in-sync set listed it.
+    pub(crate) report: LogReport,
+    /// The whole log is on the disk.
+    pub(crate) is_synced: bool,
+}
+
+/// What restarted members compare.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct LogReport {
+    /// `None` without an intact store.
+    pub(crate) end: Option<LogPoint>,
+    /// The disk has recorded that an in-sync set listed it. Otherwise it counts as empty.
     pub(crate) is_listed: bool,
 }
 
@@ -56,7 +66,7 @@ impl Takeover {
     pub(crate) fn set_version(&mut self, version: u64) {
         if version != self.version {
             self.version = version;
-            self.log_ends.clear();
+            self.reports.clear();
             self.is_forced = false;
         }
     }
@@ -66,12 +76,12 @@ impl Takeover {
         entry: &GroupEntry,
         version: u64,
         responder: Member,
-        log_end: Option<LogPoint>,
+        report: LogReport,
     ) {
         // A member that has not restarted can acknowledge further batches after it has responded.
         let is_restarted = !entry.members.contains(&responder);
         if version == self.version && entry.has_member(responder.host) && is_restarted {
-            self.log_ends.insert(responder.host, log_end);
+            self.reports.insert(responder.host, report);
         }
     }
 
@@ -116,7 +126,7 @@ impl Takeover {
 
     fn is_due(&self, entry: &GroupEntry, candidate: &Candidate, environment: &Environment) -> bool {
         let host = candidate.member.host;
-        if !entry.has_member(host) || environment.health.is_stopping() {
+        if !entry.has_member(host) {
             return false;
         }
         let is_restarted_leader =
@@ -137,11 +147,15 @@ impl Takeover {
         if entry.members.contains(&candidate.member) {
             return true;
         }
-        if !candidate.is_listed && entry.was_replicated {
-            return false;
-        }
-        let empty_count = self.log_ends.values().filter(|end| end.is_none()).count();
-        self.log_ends.values().flatten().any(|end| candidate.log_end >= *end)
-            || empty_count == entry.members.len() - 1
+        let own = candidate.report;
+        let is_at_least = |other: &LogReport| own.end >= other.end;
+        let exceeds_second_disk = own.is_listed
+            && self.reports.values().any(|other| other.is_listed && is_at_least(other));
+        // A member that crashed just after it joined is unlisted, but may have the only full log.
+        let is_greatest_of_all = self.reports.len() == entry.members.len() - 1
+            && self.reports.values().all(is_at_least)
+            && (!entry.was_replicated
+                || self.reports.values().chain([&own]).any(|it| it.is_listed));
+        candidate.is_synced && (exceeds_second_disk || is_greatest_of_all)
     }
 }

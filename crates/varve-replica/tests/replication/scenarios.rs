@@ -1,0 +1,252 @@
+//! The policies, with bounds on the pauses that clients see in simulated time.
+
+use std::time::Duration;
+
+use varve_proto::HostId;
+use varve_replica::{GroupId, HostState, ReplicaRole, ReplicationRequest};
+
+use crate::cluster::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+const GROUP: GroupId = GroupId(0);
+
+fn start_cluster(host_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(host_count, 3, 1);
+    cluster.start_all();
+    cluster.run_until("the new cluster is balanced", Cluster::is_balanced);
+    cluster.run_for(5 * SECOND);
+    take_longest_pause(&mut cluster);
+    cluster
+}
+
+fn take_longest_pause(cluster: &mut Cluster) -> Duration {
+    cluster.world.oracle.take_longest_pause(cluster.world.now)
+}
+
+#[track_caller]
+fn assert_pause_below(cluster: &mut Cluster, limit_milliseconds: u128) {
+    let pause = take_longest_pause(cluster);
+    println!("{}: longest pause {pause:?}", std::panic::Location::caller());
+    assert!(pause.as_millis() < limit_milliseconds, "a group paused for {pause:?}");
+}
+
+fn submit_request(cluster: &mut Cluster, request: ReplicationRequest) -> Result<(), String> {
+    cluster.get_replicator(HostId(1)).unwrap().submit_request(request)
+}
+
+fn get_targets(cluster: &Cluster) -> [HostId; 3] {
+    cluster.get_map().groups[0].targets.clone().try_into().unwrap()
+}
+
+fn is_served(cluster: &Cluster) -> bool {
+    let map = cluster.get_map();
+    let mut replicas = map.groups[0].members.iter().flat_map(|it| cluster.find_member(GROUP, *it));
+    replicas.any(|replica| replica.role == ReplicaRole::Leader)
+}
+
+#[test]
+fn one_failed_server_pauses_groups_for_less_than_two_seconds() {
+    let faults: [fn(&mut Cluster, HostId); 4] = [
+        Cluster::crash_server,
+        Cluster::isolate_server,
+        |cluster, host| cluster.get_server(host).is_paused = true,
+        |cluster, host| cluster.get_server(host).is_disk_hung = true,
+    ];
+    for inject_fault in faults {
+        // Server 0 is also the coordinator.
+        for host in [HostId(0), HostId(3)] {
+            let mut cluster = start_cluster(4);
+            inject_fault(&mut cluster, host);
+            cluster.run_for(30 * SECOND);
+            assert_pause_below(&mut cluster, 1800);
+            assert!(cluster.get_map().groups.iter().all(|entry| !entry.has_member(host)));
+        }
+    }
+}
+
+#[test]
+fn group_with_one_copy_is_rebuilt_at_once_and_survives_a_third_failure() {
+    let mut cluster = start_cluster(8);
+    let [first, second, third] = get_targets(&cluster);
+    cluster.crash_server(first);
+    cluster.crash_server(second);
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.get_map().groups[0].members.len(), 3);
+    cluster.crash_server(third);
+    cluster.run_for(10 * SECOND);
+    assert_pause_below(&mut cluster, 1500);
+}
+
+#[test]
+fn group_with_two_copies_waits_for_a_reboot_and_needs_no_full_copy() {
+    let mut cluster = start_cluster(6);
+    let count_copies = |cluster: &Cluster| cluster.servers.iter().map(|it| it.copy_count).sum();
+    let expected_count: usize = count_copies(&cluster);
+    cluster.crash_server(HostId(0));
+    cluster.run_for(120 * SECOND);
+    cluster.start_server(HostId(0));
+    cluster.run_until("the server leads again", Cluster::is_balanced);
+    assert_eq!(count_copies(&cluster), expected_count);
+
+    cluster.crash_server(HostId(0));
+    cluster.run_for(cluster.settings.rebuild_delay);
+    cluster.run_until("its replicas are rebuilt", Cluster::is_converged);
+    assert!(!cluster.get_map().involves_host(HostId(0)));
+    cluster.start_server(HostId(0));
+    cluster.run_until("the server leads again", Cluster::is_balanced);
+}
+
+#[test]
+fn power_loss_with_one_dead_and_one_old_disk_loses_nothing() {
+    let mut cluster = start_cluster(6);
+    let [first, second, _] = get_targets(&cluster);
+    let old_disk = cluster.get_server(first).disk.clone();
+    cluster.run_for(SECOND);
+    cluster.list_hosts().into_iter().for_each(|host| cluster.crash_server(host));
+    cluster.get_server(first).disk = old_disk;
+    cluster.start_all();
+    cluster.crash_server(second);
+    cluster.run_for(10 * SECOND);
+    assert_pause_below(&mut cluster, 2500);
+}
+
+#[test]
+fn slow_disk_leaves_all_groups_within_two_seconds_and_returns_when_fast() {
+    let mut cluster = start_cluster(4);
+    cluster.get_server(HostId(2)).disk_latency = Duration::from_millis(200);
+    cluster.run_for(2 * SECOND);
+    take_longest_pause(&mut cluster);
+    cluster.run_for(30 * SECOND);
+    assert_pause_below(&mut cluster, 20);
+    assert!(cluster.get_map().groups.iter().all(|entry| !entry.has_member(HostId(2))));
+    cluster.get_server(HostId(2)).disk_latency = Duration::ZERO;
+    cluster.run_until("the server leads again", Cluster::is_balanced);
+}
+
+#[test]
+fn equally_slow_disks_change_nothing() {
+    let mut cluster = start_cluster(4);
+    let expected_map = cluster.get_map();
+    cluster.servers.iter_mut().for_each(|server| server.disk_latency = Duration::from_millis(700));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_map(), expected_map);
+}
+
+#[test]
+fn slowness_leaves_two_members() {
+    let mut cluster = start_cluster(8);
+    let [_, second, third] = get_targets(&cluster);
+    for host in [second, third] {
+        cluster.get_server(host).disk_latency = Duration::from_millis(300);
+    }
+    for _ in 0..1000 {
+        cluster.run_for(Duration::from_millis(10));
+        assert!(cluster.get_map().groups[0].members.len() >= 2);
+    }
+}
+
+#[test]
+fn rolling_restart_pauses_groups_briefly() {
+    let mut cluster = start_cluster(4);
+    for host in cluster.list_hosts() {
+        cluster.get_server(host).begin_shutdown();
+        cluster.run_until("the server exits", |it| it.servers[host.to_index()].process.is_none());
+        cluster.run_for(2 * SECOND);
+        cluster.start_server(host);
+        cluster.run_until("the server leads again", Cluster::is_balanced);
+    }
+    assert_pause_below(&mut cluster, 150);
+}
+
+#[test]
+fn drained_server_can_be_removed_and_added_server_takes_its_share() {
+    let mut cluster = start_cluster(5);
+    let host = HostId(0);
+    let removal = ReplicationRequest::SetHostState(host, HostState::Removed);
+    assert!(submit_request(&mut cluster, removal).unwrap_err().contains("not been drained"));
+    submit_request(&mut cluster, ReplicationRequest::SetHostState(host, HostState::Draining))
+        .unwrap();
+    cluster.run_until("the server is drained", |it| !it.get_map().involves_host(host));
+    cluster.run_until("its stores are deleted", |it| it.servers[0].disk.stores.is_empty());
+    submit_request(&mut cluster, removal).unwrap();
+    cluster.run_for(SECOND);
+    cluster.crash_server(host);
+    cluster.run_for(SECOND);
+    assert_pause_below(&mut cluster, 150);
+    let second_drain = ReplicationRequest::SetHostState(HostId(2), HostState::Draining);
+    assert!(submit_request(&mut cluster, second_drain).unwrap_err().contains("needs 4 active"));
+
+    cluster.add_server();
+    cluster.start_server(HostId(5));
+    cluster.run_until("the added server holds three replicas", |cluster| {
+        let map = cluster.get_map();
+        let entries = map.groups.iter().filter(|entry| entry.has_member(HostId(5)));
+        cluster.is_converged() && entries.count() >= 3
+    });
+}
+
+#[test]
+fn replica_count_changes_under_load() {
+    let mut cluster = start_cluster(5);
+    for replica_count in [1, 4, 2] {
+        submit_request(&mut cluster, ReplicationRequest::SetReplicaCount(replica_count)).unwrap();
+        cluster.run_until("all groups have the new count", |cluster| {
+            cluster.get_map().replica_count == replica_count && cluster.is_converged()
+        });
+    }
+    assert_pause_below(&mut cluster, 150);
+}
+
+#[test]
+fn group_that_lost_two_disks_waits_for_forced_recovery() {
+    let mut cluster = start_cluster(8);
+    let [first, second, survivor] = get_targets(&cluster);
+    let force_recovery = |cluster: &mut Cluster| {
+        let version = cluster.get_map().groups[0].version;
+        let request = ReplicationRequest::ForceRecovery { group: GROUP, version };
+        cluster.get_replicator(survivor).unwrap().submit_request(request)
+    };
+    assert!(force_recovery(&mut cluster).unwrap_err().contains("it has a leader"));
+    let old_disk = cluster.get_server(survivor).disk.clone();
+    cluster.run_for(SECOND);
+    [first, second, survivor].into_iter().for_each(|host| cluster.crash_server(host));
+    cluster.get_server(survivor).disk = old_disk;
+    cluster.start_server(survivor);
+    cluster.run_for(20 * SECOND);
+    assert!(!is_served(&cluster));
+
+    cluster.world.oracle.accept_loss(GROUP);
+    force_recovery(&mut cluster).unwrap();
+    cluster.run_until("the group is served", is_served);
+    // The other replicas hold records that the recovery has discarded.
+    cluster.start_all();
+    cluster.run_until("they have rejoined", Cluster::is_balanced);
+    cluster.world.append_probability = 0.0;
+    cluster.run_for(30 * SECOND);
+    let stores = cluster.servers.iter().filter_map(|server| server.disk.stores.get(&GROUP));
+    let states: Vec<_> = stores.map(|store| store.checkpoint.state).collect();
+    assert_eq!(states, [states[0]; 3]);
+}
+
+#[test]
+fn sole_member_on_an_old_disk_neither_serves_nor_overwrites_former_members() {
+    let mut cluster = start_cluster(8);
+    let [leader, second, third] = get_targets(&cluster);
+    let old_disk = cluster.get_server(leader).disk.clone();
+    cluster.run_for(5 * SECOND);
+    cluster.world.copy_time = 1000 * SECOND;
+    [second, third].into_iter().for_each(|host| cluster.isolate_server(host));
+    cluster.run_until("one member remains", |it| it.get_map().groups[0].members.len() == 1);
+    cluster.crash_server(leader);
+    cluster.world.network.unblock_all();
+    let current_disk = std::mem::replace(&mut cluster.get_server(leader).disk, old_disk);
+    cluster.start_server(leader);
+    cluster.world.oracle.accept_divergence(GROUP);
+    cluster.run_for(10 * SECOND);
+    assert!(!is_served(&cluster));
+
+    cluster.crash_server(leader);
+    cluster.get_server(leader).disk = current_disk;
+    cluster.start_server(leader);
+    cluster.run_until("the current disk serves", is_served);
+}

@@ -1,0 +1,230 @@
+//! Random faults. `VARVE_REPLICA_SEEDS=FIRST..END` selects the seeds.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use varve_proto::HostId;
+use varve_replica::{GroupId, HostState, ReplicationRequest};
+
+use crate::cluster::Cluster;
+use crate::disk::Disk;
+
+const DEFAULT_SEEDS: &str = "0..600";
+const THREAD_COUNT: usize = 6;
+const FAULT_KIND_COUNT: usize = 16;
+
+struct Run {
+    cluster: Cluster,
+    old_disks: Vec<(HostId, Disk)>,
+    /// The server whose disk was replaced, until the cluster has repaired that.
+    unrepaired_host: Option<HostId>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let replica_count = [1, 2, 3, 3, 3, 3][random.usize(..6)];
+        let mut cluster = Cluster::new(random.usize(4..=7), replica_count, random.u64(..));
+        cluster.world.max_delay = Duration::from_millis([0, 20, 100, 400][random.usize(..4)]);
+        cluster.world.append_probability = [0.01, 0.1, 0.5][random.usize(..3)];
+        cluster.settings.rebuild_delay = Duration::from_secs(random.u64(1..30));
+        cluster.settings.retained_bytes = [4 << 10, 1 << 30][random.usize(..2)];
+        cluster.settings.window_bytes = [2 << 10, 1 << 20][random.usize(..2)];
+        if random.bool() {
+            cluster.settings.stabilization_delay = Duration::from_millis(200);
+            cluster.settings.voter_replacement_delay = Duration::from_millis(600);
+        }
+        cluster.start_all();
+        let mut run = Self { cluster, old_disks: Vec::new(), unrepaired_host: None };
+        run.submit_request(HostId(0), ReplicationRequest::SetReplicaCount(replica_count.max(2)));
+        run.cluster.run_until("a map is chosen", |it| it.world.oracle.get_latest_map().is_some());
+        run
+    }
+
+    /// A refusal is as valid an outcome as a change.
+    fn submit_request(&mut self, host: HostId, request: ReplicationRequest) {
+        if let Some(replicator) = self.cluster.get_replicator(host) {
+            let _ = replicator.submit_request(request);
+        }
+    }
+
+    fn inject_fault(&mut self, kind: usize) {
+        let cluster = &mut self.cluster;
+        let mut random = cluster.world.random.fork();
+        let hosts = cluster.list_hosts();
+        let [host, peer] = [(); 2].map(|()| hosts[random.usize(..hosts.len())]);
+        match kind {
+            0 => cluster.crash_server(host),
+            1 => {
+                cluster.crash_server(host);
+                cluster.start_server(host);
+            }
+            2 => {
+                hosts.iter().for_each(|host| cluster.crash_server(*host));
+                hosts.iter().filter(|it| **it != host).for_each(|host| cluster.start_server(*host));
+            }
+            3 => cluster.get_server(host).is_paused = true,
+            4 => cluster.isolate_server(host),
+            5 => cluster.world.network.set_blocked(host, peer, true),
+            6 => cluster.reset_connection(host, peer),
+            7 => cluster.get_server(host).is_disk_hung = true,
+            8 => cluster.get_server(host).disk_latency = Duration::from_millis(random.u64(..400)),
+            9 => cluster.get_server(host).begin_shutdown(),
+            10 | 11 => self.replace_disk(host, &mut random),
+            12 => {
+                self.submit_request(host, ReplicationRequest::SetReplicaCount(random.usize(1..5)))
+            }
+            13 => {
+                let state = [HostState::Active, HostState::Draining][random.usize(..2)];
+                self.submit_request(host, ReplicationRequest::SetHostState(peer, state));
+            }
+            14 if hosts.len() < 9 && random.u8(..4) == 0 => cluster.add_server(),
+            _ => {
+                if let Some(replicator) = cluster.get_replicator(host) {
+                    replicator.resign_leadership(GroupId(peer.0.into()));
+                }
+            }
+        }
+    }
+
+    /// Gives `host` an old, empty or damaged disk, unless another server's is unrepaired.
+    fn replace_disk(&mut self, host: HostId, random: &mut fastrand::Rng) {
+        if self.unrepaired_host.is_some() || self.is_sole_member(host, |_| true) {
+            return;
+        }
+        self.unrepaired_host = Some(host);
+        let cluster = &mut self.cluster;
+        if let Some(replicator) = cluster.get_replicator(host).filter(|_| random.u8(..4) == 0) {
+            return replicator.invalidate_replica(GroupId(host.0.into()));
+        }
+        let is_power_loss = random.bool();
+        let mut hosts = cluster.list_hosts();
+        hosts.retain(|other| *other == host || is_power_loss);
+        hosts.iter().for_each(|host| cluster.crash_server(*host));
+        let old_disk = self.old_disks.iter().rfind(|old| old.0 == host && random.u8(..3) > 0);
+        cluster.get_server(host).disk =
+            old_disk.map_or_else(|| Cluster::format_disk(host), |old| old.1.clone());
+        hosts.iter().for_each(|host| cluster.start_server(*host));
+    }
+
+    /// `accepts` receives whether the member is the replica's current incarnation.
+    fn is_sole_member(&self, host: HostId, accepts: impl Fn(bool) -> bool) -> bool {
+        self.cluster.get_map().iterate_groups().any(|(group, entry)| {
+            matches!(entry.members[..], [member] if member.host == host
+                && accepts(self.cluster.find_member(group, member).is_some()))
+        })
+    }
+
+    fn repair_server(&mut self, host: HostId) {
+        self.cluster.start_server(host);
+        let server = self.cluster.get_server(host);
+        server.is_paused = false;
+        server.is_disk_hung = false;
+        server.disk_latency = Duration::ZERO;
+        for peer in self.cluster.list_hosts() {
+            self.cluster.world.network.set_blocked(host, peer, false);
+            self.cluster.world.network.set_blocked(peer, host, false);
+        }
+    }
+
+    /// Returns false if a proposal has made a lost disk a sole member. Nothing is promised then.
+    fn run_within_fault_model(&mut self, duration: Duration) -> bool {
+        let Some(host) = self.unrepaired_host else {
+            self.cluster.run_for(duration);
+            return true;
+        };
+        let end_time = self.cluster.world.now + duration;
+        while self.cluster.world.now < end_time {
+            self.cluster.run_for(Duration::from_millis(10));
+            if self.is_sole_member(host, |is_current| !is_current) {
+                return false;
+            }
+        }
+        let replicator = self.cluster.get_replicator(host);
+        if replicator.is_some_and(|it| it.get_status().is_voter_repaired)
+            && self.cluster.is_converged()
+        {
+            self.unrepaired_host = None;
+        }
+        true
+    }
+
+    /// Returns whether the run stayed within the fault model.
+    fn run_faults(&mut self) -> bool {
+        let mut random = self.cluster.world.random.fork();
+        let mut kinds: Vec<_> = (0..FAULT_KIND_COUNT).collect();
+        random.shuffle(&mut kinds);
+        kinds.truncate(random.usize(2..=FAULT_KIND_COUNT));
+        let repair_probability = 0.1 + 0.5 * random.f32();
+        for _ in 0..80 {
+            self.inject_fault(kinds[random.usize(..kinds.len())]);
+            if !self.run_within_fault_model(Duration::from_secs(3).mul_f32(random.f32().powi(3))) {
+                return false;
+            }
+            for host in self.cluster.list_hosts() {
+                if random.f32() < repair_probability {
+                    self.repair_server(host);
+                    self.old_disks.push((host, self.cluster.get_server(host).disk.clone()));
+                }
+            }
+        }
+        self.run_until_converged()
+    }
+
+    fn run_until_converged(&mut self) -> bool {
+        self.cluster.world.max_delay = Duration::ZERO;
+        for _ in 0..90 {
+            self.cluster.list_hosts().into_iter().for_each(|host| self.repair_server(host));
+            if !self.run_within_fault_model(Duration::from_secs(1)) {
+                return false;
+            }
+            if self.cluster.is_converged() {
+                return true;
+            }
+        }
+        let processes = self.cluster.servers.iter().filter_map(|server| server.process.as_ref());
+        let replicas: Vec<_> = processes.map(|it| it.replicator.get_status().replicas).collect();
+        let map = self.cluster.get_map();
+        // A member that crashed just after it joined is a second empty disk.
+        let has_only_empty_members = map.iterate_groups().any(|(group, entry)| {
+            let mut statuses = entry.members.iter().flat_map(|it| &replicas[it.host.to_index()]);
+            !statuses.any(|status| status.group == group && status.is_listed)
+        });
+        assert!(
+            has_only_empty_members && self.unrepaired_host.is_some(),
+            "no convergence without faults: {map:?}\n{replicas:?}"
+        );
+        false
+    }
+}
+
+#[test]
+fn random_faults_lose_nothing_and_end_in_full_redundancy() {
+    let seeds = std::env::var("VARVE_REPLICA_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
+    let (first_seed, end_seed) = seeds.split_once("..").expect("the format is FIRST..END");
+    let seeds = first_seed.parse::<u64>().unwrap()..end_seed.parse().unwrap();
+    let next_seed = AtomicU64::new(seeds.start);
+    let failed_seed = AtomicU64::new(u64::MAX);
+    let complete_count = AtomicU64::new(0);
+    let run_seeds = || loop {
+        let seed = next_seed.fetch_add(1, Ordering::Relaxed);
+        if seed >= seeds.end.min(failed_seed.load(Ordering::Relaxed)) {
+            return;
+        }
+        match catch_unwind(AssertUnwindSafe(|| Run::new(seed).run_faults())) {
+            Ok(is_complete) => complete_count.fetch_add(is_complete.into(), Ordering::Relaxed),
+            Err(_) => failed_seed.fetch_min(seed, Ordering::Relaxed),
+        };
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..THREAD_COUNT {
+            scope.spawn(run_seeds);
+        }
+    });
+    let failed_seed = failed_seed.into_inner();
+    assert!(failed_seed == u64::MAX, "seed {failed_seed} failed");
+    let complete_count = complete_count.into_inner();
+    println!("{complete_count} of the seeds {seeds:?} stayed within the fault model");
+    assert!(complete_count >= (seeds.end - seeds.start) * 3 / 4, "too few runs reach their end");
+}
