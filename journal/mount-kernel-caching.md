@@ -48,6 +48,8 @@ A system call is several requests, and other nodes act between them. Three cases
 The first guard was incomplete, and it left EISDIR and ENOTDIR from two lookups as a race "by construction".
 [independent-check.md](independent-check.md) has what the audit found there, and the fixes.
 
+[mount-permissions.md](mount-permissions.md) describes what has replaced the rename guard and the FIFO check.
+
 ## Wrong guesses
 
 - Regular files seemed to need an inode table, and so a bound on it. Their handle is their inode number, so the table
