@@ -8,6 +8,7 @@ mod fsck;
 mod growth;
 mod log_dump;
 mod manual;
+mod metadata_server;
 mod operand;
 mod setup;
 mod status;
@@ -94,6 +95,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cp(args) => return copy::run_cp(args),
         Command::Cat(args) => return copy::run_cat(args),
         Command::Find(args) => return tree::find::run_find(args),
+        Command::Mds(args) => return metadata_server::run_metadata_server(args),
         Command::Fsck(args) => return fsck::run_fsck(args),
         Command::Du(args) => return tree::du::run_du(args),
 
@@ -104,7 +106,6 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Grow(args) => growth::run_grow(args),
         Command::CloseServer(args) => growth::run_set_closed(args, true),
         Command::OpenServer(args) => growth::run_set_closed(args, false),
-        Command::Mds(args) => varve_mds::run_server(args),
         Command::Data(args) => varve_data::run_data_server(args),
         Command::Status(args) => status::run_status(args),
         Command::Top(args) => top::run_top(args),

@@ -4,8 +4,9 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_core::ProtocolError;
 use varve_proto::codec::encode_value;
-use varve_proto::{ChannelHeader, LeaderHint, SectionKind, ServerId, ServerSet};
+use varve_proto::{ChannelHeader, SectionKind, ServerId, ServerSet};
 
+use crate::context::Context;
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::LedShards;
 use crate::shard::{ChannelId, ClientEvent, Input};
@@ -70,8 +71,7 @@ impl ClientRouter {
         socket: SocketId,
         frame: &[u8],
         shards: &mut LedShards,
-        queues: &mut FrameQueues,
-        find_leader: impl Fn(ServerId) -> Option<LeaderHint>,
+        context: &mut Context,
     ) -> Result<(), ProtocolError> {
         let (ChannelHeader { kind, shard, channel: number }, body) =
             ChannelHeader::split_frame(frame)?;
@@ -83,23 +83,25 @@ impl ClientRouter {
                 return Err(ProtocolError::Invalid("a client sent a section of kind Opened"));
             }
             (SectionKind::Leaders, _) => {
-                let hints: Vec<_> = (0..=u8::MAX).map(ServerId).map_while(find_leader).collect();
-                send_section(kind, shard, channel, &encode_value(&hints), queues);
+                let hints = context.logs.replicator.get_map().list_leader_hints();
+                send_section(kind, shard, channel, &encode_value(&hints), &mut context.queues);
             }
-            (SectionKind::ReplicationStatus, _) => send_section(kind, shard, channel, &[], queues),
-            (SectionKind::Open, None) => send_close(shard, channel, find_leader(shard), queues),
+            (SectionKind::ReplicationStatus, _) => {
+                let status = context.logs.replicator.get_status();
+                send_section(kind, shard, channel, &encode_value(&status), &mut context.queues);
+            }
+            (SectionKind::Open, None) => send_close(shard, channel, context),
             (SectionKind::Open, Some(led)) => {
                 if let Some(number) = client.remove_channel(shard) {
                     led.push_client_event(ChannelId { socket, number }, ClientEvent::Close, &[]);
                 }
                 if led.queued_client_bytes >= self.queue_bytes {
-                    send_close(shard, channel, find_leader(shard), queues);
+                    send_close(shard, channel, context);
                     return Ok(());
                 }
                 client.channels.push((shard, number));
                 let event = ClientEvent::Open { is_administrator: client.is_administrator };
                 led.push_client_event(channel, event, &[]);
-                send_section(SectionKind::Opened, shard, channel, &[], queues);
             }
             (SectionKind::Data, Some(led))
                 if is_open && led.queued_client_bytes < self.queue_bytes =>
@@ -111,7 +113,7 @@ impl ClientRouter {
                 led.push_client_event(channel, ClientEvent::Close, &[]);
                 // Leaving the frame in its socket would stall the client's other shards.
                 if kind == SectionKind::Data {
-                    send_close(shard, channel, find_leader(shard), queues);
+                    send_close(shard, channel, context);
                 }
             }
             // The client has not received the channel's `Close` yet.
@@ -123,6 +125,7 @@ impl ClientRouter {
     #[inline]
     pub(crate) fn send_frame(
         &self,
+        kind: SectionKind,
         shard: ServerId,
         channel: ChannelId,
         body: &[u8],
@@ -130,7 +133,7 @@ impl ClientRouter {
     ) {
         let client = self.sockets.get(&channel.socket);
         if client.is_some_and(|client| client.channels.contains(&(shard, channel.number))) {
-            send_section(SectionKind::Data, shard, channel, body, queues);
+            send_section(kind, shard, channel, body, queues);
         }
     }
 
@@ -153,15 +156,20 @@ impl ClientRouter {
             }
         }
     }
+
+    /// Closes all channels of `shard`, which this server no longer leads.
+    pub(crate) fn close_channels(&mut self, shard: ServerId, context: &mut Context) {
+        for (&socket, client) in &mut self.sockets {
+            if let Some(number) = client.remove_channel(shard) {
+                send_close(shard, ChannelId { socket, number }, context);
+            }
+        }
+    }
 }
 
-fn send_close(
-    shard: ServerId,
-    channel: ChannelId,
-    leader: Option<LeaderHint>,
-    queues: &mut FrameQueues,
-) {
-    send_section(SectionKind::Close, shard, channel, &encode_value(&leader), queues);
+fn send_close(shard: ServerId, channel: ChannelId, context: &mut Context) {
+    let hint = encode_value(&context.find_leader(shard));
+    send_section(SectionKind::Close, shard, channel, &hint, &mut context.queues);
 }
 
 #[inline]

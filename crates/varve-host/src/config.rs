@@ -6,7 +6,15 @@ use varve_proto::HostId;
 #[derive(Debug, Clone)]
 pub struct HostConfig {
     pub host: HostId,
+    /// A random number, new at each start.
+    pub incarnation: u64,
     pub host_count: usize,
+    /// The count of servers at the cluster's creation.
+    pub initial_host_count: usize,
+    /// For each shard, the server on which it is formatted.
+    pub first_leaders: Vec<HostId>,
+    /// Applies until the cluster map is first written.
+    pub replica_count: usize,
     pub settings: HostSettings,
     pub shard_settings: Settings,
 }
@@ -18,11 +26,25 @@ pub struct HostSettings {
     pub client_queue_bytes: usize,
     /// Segment space of the log that one shard may keep from being reused.
     pub pinned_log_bytes: u64,
+    /// Bytes of a table file or a full copy in one frame.
+    pub chunk_bytes: usize,
+    /// Bytes of a full copy's keys and values in one table file.
+    pub copy_write_bytes: usize,
+    /// Whether followers get the leader's checkpoints. Otherwise each replays its own log.
+    pub ships_tables: bool,
+    pub replication: varve_replica::Settings,
 }
 
 impl Default for HostSettings {
     fn default() -> Self {
-        Self { client_queue_bytes: 16 << 20, pinned_log_bytes: 64 << 20 }
+        Self {
+            client_queue_bytes: 16 << 20,
+            pinned_log_bytes: 64 << 20,
+            chunk_bytes: 256 << 10,
+            copy_write_bytes: 64 << 20,
+            ships_tables: true,
+            replication: varve_replica::Settings::default(),
+        }
     }
 }
 

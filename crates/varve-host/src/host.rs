@@ -1,37 +1,41 @@
 //! The calls of a server's driver.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use varve_core::{Config, FatalError, ProtocolError, Server, StoreRequest};
+use varve_core::{FatalError, ProtocolError, Server, StoreRequest, StoreResult};
 use varve_proto::codec::decode_value;
-use varve_proto::{HostId, LeaderHint, LogPosition, MonotonicTime, ServerId, ServerStatus};
+use varve_proto::{HostId, LogPosition, MonotonicTime, SectionKind, ServerId, ServerStatus};
+use varve_replica::{Effect, Replicator};
 
 use crate::client_router::ClientRouter;
+use crate::context::Context;
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
-use crate::log::SharedLog;
 use crate::peer_router::PeerRouter;
+use crate::replicas::Replicas;
 use crate::shard::{Input, Output};
+use crate::shard_logs::{ShardLogs, to_group, to_shard};
 use crate::{
-    CheckpointSource, Conditions, Endpoint, HostConfig, HostMessage, Job, JobResult, Leadership,
-    LogEntry, LogReplay, ReplicaBase, RestoreError, RestoredLog, ServerCall, ShardInput,
-    ShardOutput, SocketId, StoreId,
+    Conditions, Endpoint, HostConfig, HostMessage, Job, JobResult, Leadership, Notice,
+    RestoreError, RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId, StoreId,
 };
 
-/// A shard's log and store on this server.
-struct Replica {
-    base: ReplicaBase,
-    end: LogPosition,
-    /// For each batch that is not durable, its physical and its logical end.
-    unsynced: VecDeque<(LogPosition, LogPosition)>,
-    /// The position of the checkpoint that is being written.
-    checkpoint: Option<LogPosition>,
-    is_checkpoint_requested: bool,
+/// How often per `HostSettings::pinned_log_bytes` the log is searched for segments to release.
+const TRIM_CHECK_COUNT: u64 = 8;
+
+/// Why a server must stop.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum HostError {
+    #[error(transparent)]
+    OldDisk(FatalError),
+    #[error("{0}")]
+    Store(String),
 }
 
 /// One metadata server. Its driver repeats these steps:
 ///
-/// 1. Report connections, frames, [`Host::handle_log_durable`] and [`Host::handle_job_result`].
+/// 1. Call [`Host::set_time`]. Report connections, frames, [`Host::handle_log_durable`] and
+///    [`Host::handle_job_result`], and then call [`Host::start_due_work`].
 /// 2. For each [`Shard`](crate::Shard) that has input or a due deadline, call
 ///    [`Host::take_shard_input`] and run an iteration on any thread. Pass its output to
 ///    [`Host::handle_shard_output`], in this round or a later one.
@@ -40,144 +44,235 @@ struct Replica {
 /// 4. Start each [`Host::pop_job`] and, unless one is being written, [`Host::take_log_batch`].
 /// 5. Send the frames of [`Host::take_ready_endpoints`].
 pub struct Host {
-    config: HostConfig,
-    conditions: Conditions,
-    now: MonotonicTime,
+    context: Context,
     start_time: MonotonicTime,
-    log: SharedLog,
-    replicas: BTreeMap<ServerId, Replica>,
+    replicas: Replicas,
     shards: LedShards,
     clients: ClientRouter,
     peers: PeerRouter,
-    queues: FrameQueues,
-    jobs: VecDeque<Job>,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
-    notices: VecDeque<String>,
-    fatal_error: Option<FatalError>,
+    fatal_error: Option<HostError>,
 }
 
 impl Host {
     pub fn new(
         config: HostConfig,
-        mut restored: RestoredLog,
+        restored: RestoredLog,
         now: MonotonicTime,
     ) -> Result<Self, RestoreError> {
-        if let Some((_, error)) = restored.failures.pop() {
-            return Err(error);
-        }
+        let replication = varve_replica::Config {
+            host: config.host,
+            incarnation: config.incarnation,
+            initial_host_count: config.initial_host_count,
+            host_count: config.host_count,
+            first_leaders: config.first_leaders.clone(),
+            replica_count: config.replica_count,
+            settings: config.settings.replication.clone(),
+        };
+        let replicator = Replicator::new(replication, restored.states, now)?;
         let mut host = Self {
-            conditions: Conditions { shard_count: config.host_count, ..Conditions::default() },
-            log: restored.log,
-            replicas: BTreeMap::new(),
+            start_time: now,
+            replicas: Replicas::new(config.incarnation),
             shards: LedShards::default(),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
             peers: PeerRouter::new(config.host),
-            queues: FrameQueues::default(),
-            jobs: VecDeque::new(),
             protocol_errors: Vec::new(),
-            notices: VecDeque::new(),
             fatal_error: None,
-            now,
-            start_time: now,
-            config,
+            context: Context {
+                conditions: Conditions {
+                    shard_count: config.first_leaders.len(),
+                    ..Conditions::default()
+                },
+                config,
+                now,
+                logs: ShardLogs::new(replicator, restored.log),
+                queues: FrameQueues::default(),
+                jobs: restored.obsolete_stores.into_iter().map(Job::DeleteStore).collect(),
+                notices: VecDeque::new(),
+            },
         };
-        for (shard, restored) in restored.replicas {
-            let base = restored.base;
-            let end = restored.batches.last().map_or(base.position, |batch| batch.get_end());
-            let replica = Replica {
-                base,
-                end,
-                unsynced: VecDeque::new(),
-                checkpoint: None,
-                is_checkpoint_requested: false,
-            };
-            host.replicas.insert(shard, replica);
-            let mut led = LedShard::new(0, end);
-            led.update_progress(end, MonotonicTime::NEVER);
-            host.shards.0.insert(shard, led);
-            let config = Config {
-                server: shard,
-                server_count: host.config.host_count,
-                settings: host.config.shard_settings.clone(),
-            };
-            let batches = restored.batches.into_iter().map(|batch| batch.records).collect();
-            host.jobs.push_back(Job::StartShard {
-                leadership: Leadership { shard, epoch: 0 },
-                store: StoreId { shard, generation: base.generation },
-                replay: Box::new(LogReplay { config, batches }),
-            });
+        for (shard, replica) in restored.replicas {
+            host.replicas.restore_replica(shard, replica, &mut host.context)?;
+            if !host.get_replicator().is_active() {
+                host.start_leading(Leadership { shard, epoch: 0 });
+            }
         }
+        host.start_due_work();
         Ok(host)
     }
 
     /// Sets the clock. Call it after reading the sockets, and before handing over their frames.
     pub fn set_time(&mut self, now: MonotonicTime) {
-        self.now = now;
+        self.context.now = now;
+        self.context.logs.replicator.set_time(now);
+    }
+
+    /// Returns when [`Self::start_due_work`] has work without further input.
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        self.get_replicator().get_next_deadline()
+    }
+
+    /// Runs the timers, and starts what the input since the last call has made possible.
+    pub fn start_due_work(&mut self) {
+        for shard in self.context.logs.list_unreplicated() {
+            self.stop_leading(shard);
+            let store = self.replicas.get_store(shard);
+            if store.is_idle() {
+                self.context.logs.start_replication(shard, store.get_point());
+            }
+        }
+        self.update_replicator(Replicator::handle_tick);
+        self.replicas.start_due_work(|shard| self.shards.0.contains_key(&shard), &mut self.context);
+        self.apply_effects();
+        let logs = &self.context.logs;
+        for (&shard, led) in &mut self.shards.0 {
+            led.update_progress(logs.get_durable_position(shard), logs.get_lease(shard));
+        }
+    }
+
+    pub fn get_replicator(&self) -> &Replicator {
+        &self.context.logs.replicator
+    }
+
+    /// Hands a stalled shard over at once, if another replica can take it.
+    pub fn resign_leadership(&mut self, leadership: Leadership) {
+        if self.shards.find_leadership(leadership).is_some() {
+            self.update_replicator(|it| it.resign_leadership(to_group(leadership.shard)));
+        }
+    }
+
+    /// A driver uses it for an operator's requests and for a shutdown.
+    #[inline]
+    pub fn update_replicator<T>(&mut self, update: impl FnOnce(&mut Replicator) -> T) -> T {
+        let output = update(&mut self.context.logs.replicator);
+        self.apply_effects();
+        output
+    }
+
+    fn apply_effects(&mut self) {
+        while let Some(effect) = self.context.logs.replicator.pop_effect() {
+            match effect {
+                Effect::Send { peer, message } => {
+                    HostMessage::Replication(message).send_to(peer, &mut self.context.queues);
+                }
+                Effect::Write(write) => self.replicas.apply_write(write, &mut self.context),
+                Effect::StartLeading { group, epoch } => {
+                    let leadership = Leadership { shard: to_shard(group), epoch };
+                    self.start_leading(leadership);
+                    self.context
+                        .notices
+                        .push_back(Notice::Info(format!("leading shard {group} in epoch {epoch}")));
+                }
+                Effect::StopLeading { group } => self.stop_leading(to_shard(group)),
+                Effect::PrepareHandover { group } => {
+                    let led = self.shards.get_shard(to_shard(group));
+                    led.input.push_message(Input::Call(Box::new(Server::request_checkpoint)));
+                }
+                Effect::FetchCopy { group, source } => {
+                    self.replicas.receiver.start_copy(to_shard(group), source, &mut self.context);
+                }
+                Effect::CancelCopy { group } => {
+                    self.replicas.receiver.abort_copies(|_, shard| to_group(shard) == group);
+                }
+            }
+        }
+    }
+
+    fn start_leading(&mut self, leadership: Leadership) {
+        let Leadership { shard, epoch } = leadership;
+        let log_end = self.context.logs.get_end(shard).expect("a leader has a log");
+        let previous = self.shards.0.insert(shard, LedShard::new(epoch, log_end));
+        assert!(previous.is_none(), "this server already leads shard {shard}");
+        self.replicas.get_store(shard).set_pending_start(Some(leadership));
+        let conditions = self.context.conditions;
+        let call =
+            move |server: &mut Server| conditions.apply_changes(Conditions::default(), server);
+        self.call_server(leadership, Box::new(call));
+    }
+
+    fn stop_leading(&mut self, shard: ServerId) {
+        let Some(led) = self.shards.0.remove(&shard) else { return };
+        self.replicas.get_store(shard).set_pending_start(None);
+        self.clients.close_channels(shard, &mut self.context);
+        if led.is_running {
+            self.peers.remove_local_shard(shard, &mut self.shards, &mut self.context.queues);
+            self.context.jobs.push_back(Job::StopShard(Leadership { shard, epoch: led.epoch }));
+        }
+        self.context.notices.push_back(Notice::Info(format!("stopped leading shard {shard}")));
+    }
+
+    /// Returns the store of each replica, with the position of its checkpoint.
+    pub fn iterate_stores(&self) -> impl Iterator<Item = (StoreId, LogPosition)> {
+        self.replicas.iterate_stores()
     }
 
     /// Returns the status without any shard's share.
     pub fn get_status(&self) -> ServerStatus {
-        let (free_bytes, total_bytes) = self.conditions.disk_space.unwrap_or_default();
+        let (free_bytes, total_bytes) = self.context.conditions.disk_space.unwrap_or_default();
         ServerStatus {
-            server: ServerId(self.config.host.0),
-            server_count: self.config.host_count,
-            is_closed: self.conditions.is_closed,
-            uptime_milliseconds: (self.now - self.start_time).as_millis() as u64,
+            server: ServerId(self.context.config.host.0),
+            server_count: self.context.config.host_count,
+            is_closed: self.context.conditions.is_closed,
+            uptime_milliseconds: (self.context.now - self.start_time).as_millis() as u64,
             free_bytes,
             total_bytes,
-            is_full: free_bytes < self.config.shard_settings.reserve_bytes,
+            is_full: self.context.is_disk_full(),
             ..ServerStatus::default()
         }
     }
 
-    /// Returns an event that an operator may want to know of, as a line for the server's messages.
-    pub fn pop_notice(&mut self) -> Option<String> {
-        self.notices.pop_front()
+    pub fn pop_notice(&mut self) -> Option<Notice> {
+        self.context.notices.pop_front()
     }
 
     /// Applies `update` to the conditions of all present and future shards.
     pub fn update_conditions(&mut self, update: impl FnOnce(&mut Conditions)) {
-        let previous = self.conditions;
-        update(&mut self.conditions);
-        let conditions = self.conditions;
+        let previous = self.context.conditions;
+        update(&mut self.context.conditions);
+        let conditions = self.context.conditions;
         for led in self.shards.0.values_mut().filter(|_| conditions != previous) {
             let call = move |server: &mut Server| conditions.apply_changes(previous, server);
             led.input.push_message(Input::Call(Box::new(call)));
         }
     }
 
-    /// Records that the cluster has at least `host_count` servers.
-    pub fn raise_host_count(&mut self, host_count: usize) {
-        self.config.host_count = self.config.host_count.max(host_count);
-        self.update_conditions(|conditions| {
-            conditions.shard_count = conditions.shard_count.max(host_count);
-        });
+    /// Reports added servers and shards. See [`HostConfig`] for the parameters.
+    pub fn extend_cluster(&mut self, host_count: usize, first_leaders: Vec<HostId>) {
+        self.update_conditions(|conditions| conditions.shard_count = first_leaders.len());
+        let Context { config, logs, .. } = &mut self.context;
+        config.host_count = host_count;
+        config.first_leaders.clone_from(&first_leaders);
+        logs.replicator.extend_cluster(config.host_count, first_leaders);
     }
 
     /// An administrator has a server's credentials.
     pub fn connect_client(&mut self, is_administrator: bool) -> SocketId {
         let socket = self.clients.add_socket(is_administrator);
-        self.queues.open_queue(Endpoint::Client(socket));
+        self.context.queues.open_queue(Endpoint::Client(socket));
         socket
     }
 
     /// Reports a connection to `peer`, which has no other.
     pub fn connect_peer(&mut self, peer: HostId) {
         assert!(
-            peer != self.config.host && !self.peers.is_connected(peer),
+            peer != self.context.config.host && !self.peers.is_connected(peer),
             "server {peer} is this one, or is connected"
         );
-        self.raise_host_count(peer.to_index() + 1);
-        self.queues.open_queue(Endpoint::Peer(peer));
-        self.peers.add_host(peer, &mut self.shards, &mut self.queues);
+        self.context.queues.open_queue(Endpoint::Peer(peer));
+        self.peers.add_host(peer, &mut self.shards, &mut self.context.queues);
+        self.update_replicator(|replicator| replicator.connect_peer(peer));
     }
 
     pub fn disconnect_endpoint(&mut self, endpoint: Endpoint) {
-        self.queues.close_queue(endpoint);
+        self.context.queues.close_queue(endpoint);
         self.protocol_errors.retain(|(sender, _)| *sender != endpoint);
         match endpoint {
             Endpoint::Client(socket) => self.clients.remove_socket(socket, &mut self.shards),
-            Endpoint::Peer(peer) => self.peers.remove_host(peer, &mut self.shards),
+            Endpoint::Peer(peer) => {
+                self.peers.remove_host(peer, &mut self.shards);
+                self.replicas.handle_disconnection(peer, &mut self.context);
+                self.update_replicator(|replicator| replicator.disconnect_peer(peer));
+            }
         }
     }
 
@@ -191,15 +286,7 @@ impl Host {
     pub fn handle_frame(&mut self, sender: Endpoint, frame: &[u8]) -> Result<(), ProtocolError> {
         match sender {
             Endpoint::Client(socket) => {
-                let find_leader =
-                    |shard: ServerId| Some(LeaderHint { host: HostId(shard.0), epoch: 0 });
-                self.clients.handle_frame(
-                    socket,
-                    frame,
-                    &mut self.shards,
-                    &mut self.queues,
-                    find_leader,
-                )
+                self.clients.handle_frame(socket, frame, &mut self.shards, &mut self.context)
             }
             Endpoint::Peer(peer) => {
                 self.handle_peer_message(peer, decode_value(frame)?);
@@ -220,18 +307,24 @@ impl Host {
             HostMessage::ShardStopped { shard } => {
                 self.peers.remove_route(shard, peer, &mut self.shards);
             }
+            HostMessage::Replication(message) => {
+                self.update_replicator(|replicator| replicator.handle_message(peer, message));
+            }
+            HostMessage::Transfer(message) => {
+                self.replicas.handle_message(peer, message, &mut self.context)
+            }
         }
     }
 
     /// Appends the connections that have frames. Each is reported again only once it is drained.
     pub fn take_ready_endpoints(&mut self, endpoints: &mut Vec<Endpoint>) {
-        self.queues.take_ready_endpoints(endpoints);
+        self.context.queues.take_ready_endpoints(endpoints);
     }
 
     /// Appends the payload of the next frame for `endpoint`, and returns whether there was one.
     #[inline]
     pub fn take_frame(&mut self, endpoint: Endpoint, output: &mut Vec<u8>) -> bool {
-        let has_frame = self.queues.take_frame(endpoint, output);
+        let has_frame = self.context.queues.take_frame(endpoint, output);
         if let (Endpoint::Client(socket), false) = (endpoint, has_frame) {
             self.clients.resume_channels(socket, &mut self.shards);
         }
@@ -243,7 +336,7 @@ impl Host {
         self.protocol_errors.pop()
     }
 
-    pub fn get_fatal_error(&self) -> Option<&FatalError> {
+    pub fn get_fatal_error(&self) -> Option<&HostError> {
         self.fatal_error.as_ref()
     }
 
@@ -281,9 +374,8 @@ impl Host {
 
     /// Handles and empties `output`.
     pub fn handle_shard_output(&mut self, leadership: Leadership, output: &mut ShardOutput) {
-        let is_current = self.shards.find_leadership(leadership).is_some();
         output.0.drain_messages(|message, payload| {
-            if is_current {
+            if self.shards.find_leadership(leadership).is_some() {
                 self.handle_shard_message(leadership, message, payload);
             }
         });
@@ -293,8 +385,23 @@ impl Host {
     fn handle_shard_message(&mut self, leadership: Leadership, message: Output, payload: &[u8]) {
         let shard = leadership.shard;
         match message {
+            Output::ChannelOpened(channel) => {
+                self.clients.send_frame(
+                    SectionKind::Opened,
+                    shard,
+                    channel,
+                    &[],
+                    &mut self.context.queues,
+                );
+            }
             Output::ClientFrame(channel) => {
-                self.clients.send_frame(shard, channel, payload, &mut self.queues);
+                self.clients.send_frame(
+                    SectionKind::Data,
+                    shard,
+                    channel,
+                    payload,
+                    &mut self.context.queues,
+                );
             }
             Output::WindowFull(channel) => {
                 self.clients.block_channel(shard, channel.socket);
@@ -306,101 +413,142 @@ impl Host {
                 self.shards.get_shard(shard).queued_client_bytes -= byte_count;
             }
             Output::PeerFrame(link) => {
-                self.peers.send_frame(shard, link, payload, &mut self.shards, &mut self.queues);
+                self.peers.send_frame(
+                    shard,
+                    link,
+                    payload,
+                    &mut self.shards,
+                    &mut self.context.queues,
+                );
             }
             Output::PeerError(link, error) => {
                 if let Some(peer) = self.peers.find_host(link) {
                     assert_ne!(
-                        peer, self.config.host,
+                        peer, self.context.config.host,
                         "shard {shard} rejected a local frame: {error}"
                     );
                     self.protocol_errors.push((Endpoint::Peer(peer), error));
                 }
             }
-            Output::LogBatch => self.append_records(leadership, payload),
+            Output::LogBatch => {
+                self.context.logs.append_records(leadership, payload);
+                self.apply_effects();
+            }
             Output::StoreRequest(request) => self.submit_store_request(leadership, request),
             Output::Serving => {
                 self.shards.get_shard(shard).is_serving = true;
-                self.notices.push_back(format!("serving shard {shard}"));
+                self.context.notices.push_back(Notice::Info(format!("serving shard {shard}")));
+                self.update_replicator(|replicator| replicator.confirm_serving(to_group(shard)));
             }
-            Output::Failed(error) => self.fatal_error = Some(error),
-        }
-    }
-
-    fn append_records(&mut self, leadership: Leadership, records: &[u8]) {
-        let Leadership { shard, epoch } = leadership;
-        let replica = self.replicas.get_mut(&shard).expect("a leader has a replica");
-        self.log.append_entry(LogEntry::Records { shard, epoch, position: replica.end, records });
-        replica.end.0 += records.len() as u64;
-        replica.unsynced.push_back((self.log.get_end_position(), replica.end));
-        if self.log.get_pinned_bytes(shard) >= self.config.settings.pinned_log_bytes
-            && replica.checkpoint.is_none()
-            && !std::mem::replace(&mut replica.is_checkpoint_requested, true)
-        {
-            self.call_server(leadership, Box::new(Server::request_checkpoint));
+            Output::Failed(error) if self.get_replicator().is_active() => {
+                self.replicas.invalidate_store(shard, &error.to_string(), &mut self.context);
+                self.apply_effects();
+            }
+            Output::Failed(error) => self.fatal_error = Some(HostError::OldDisk(error)),
         }
     }
 
     fn submit_store_request(&mut self, leadership: Leadership, request: StoreRequest) {
-        let replica = self.replicas.get_mut(&leadership.shard).expect("a leader has a replica");
-        let store = StoreId { shard: leadership.shard, generation: replica.base.generation };
-        self.jobs.push_back(match request {
+        let store = self.replicas.get_store(leadership.shard);
+        match request {
             StoreRequest::Checkpoint(checkpoint) => {
-                replica.checkpoint = Some(checkpoint.get_position());
-                replica.is_checkpoint_requested = false;
-                Job::WriteCheckpoint { store, source: CheckpointSource::Leader { checkpoint } }
+                store.write_leader_checkpoint(leadership, checkpoint, &mut self.context);
             }
-            request => Job::Request { leadership, store, request },
-        });
+            request => self.context.jobs.push_back(Job::Request {
+                leadership,
+                store: store.get_id(),
+                request,
+            }),
+        }
     }
 
     pub fn has_log_batch(&self) -> bool {
-        self.log.has_batch()
+        self.context.logs.physical.has_batch()
     }
 
     /// Replaces the contents of `batch` with the pending entries. Once they are durable, the driver
     /// may trim the log below the returned position.
     pub fn take_log_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
-        self.log.take_batch(batch)
+        let Context { logs, config, .. } = &mut self.context;
+        let pinned_bytes = config.settings.pinned_log_bytes;
+        if logs.physical.get_bytes_since_trim() >= pinned_bytes / TRIM_CHECK_COUNT {
+            let bases =
+                self.replicas.iterate_stores().map(|(store, position)| (store.shard, position));
+            logs.release_segments(&Vec::from_iter(bases), pinned_bytes);
+        }
+        logs.physical.take_batch(batch)
     }
 
     /// Reports that the physical log is durable through `position`.
     pub fn handle_log_durable(&mut self, position: LogPosition) {
-        for (&shard, replica) in &mut self.replicas {
-            let count = replica.unsynced.partition_point(|&(physical, _)| physical <= position);
-            if let Some((_, end)) = replica.unsynced.drain(..count).next_back() {
-                self.shards.get_shard(shard).update_progress(end, MonotonicTime::NEVER);
-            }
-        }
+        self.context.logs.handle_log_durable(position);
+        self.replicas.handle_log_durable(position, &mut self.context);
+        self.apply_effects();
     }
 
     /// The driver starts jobs in this order.
     pub fn pop_job(&mut self) -> Option<Job> {
-        self.jobs.pop_front()
+        self.context.jobs.pop_front()
     }
 
     pub fn handle_job_result(&mut self, result: JobResult) {
         match result {
-            JobResult::ShardStarted(leadership) => match self.shards.find_leadership(leadership) {
-                Some(led) => {
-                    led.is_running = true;
-                    self.peers.add_local_shard(leadership, &mut self.shards, &mut self.queues);
+            JobResult::ShardStarted { leadership, store } => {
+                if let Some(store) = self.replicas.find_store(store) {
+                    store.finish_start();
                 }
-                None => self.jobs.push_back(Job::StopShard(leadership)),
-            },
-            JobResult::Read(leadership, result) => {
-                if let Some(led) = self.shards.find_leadership(leadership) {
-                    led.input.push_message(Input::StoreResult(result));
+                let Some(led) = self.shards.find_leadership(leadership) else {
+                    return self.context.jobs.push_back(Job::StopShard(leadership));
+                };
+                led.is_running = true;
+                self.peers.add_local_shard(leadership, &mut self.shards, &mut self.context.queues);
+            }
+            JobResult::Read(leadership, result) => self.deliver_result(leadership, result),
+            JobResult::CheckpointWritten { store, result, table } => {
+                let Some(store) = self.replicas.find_store(store) else { return };
+                if let Some(owner) = store.finish_checkpoint(table, &mut self.context) {
+                    self.deliver_result(owner, result.expect("a leader's checkpoint has a result"));
                 }
             }
-            JobResult::CheckpointWritten { store: StoreId { shard, .. }, result } => {
-                let replica = self.replicas.get_mut(&shard).expect("a leader has a replica");
-                replica.base.position =
-                    replica.checkpoint.take().expect("a checkpoint was started");
-                self.log.append_entry(LogEntry::Base { shard, base: Some(replica.base) });
-                self.log.advance_trim_position();
-                if let Some(result) = result {
-                    self.shards.get_shard(shard).input.push_message(Input::StoreResult(result));
+            JobResult::CopyRead { copy, chunk } => {
+                self.replicas.sender.handle_read(copy, chunk, &mut self.context);
+            }
+            JobResult::CopyWritten(store) => self.replicas.receiver.finish_write(store.shard, true),
+            JobResult::DiskFull(store) if self.replicas.receiver.is_receiving(store) => {
+                self.replicas.receiver.finish_write(store.shard, false);
+            }
+            JobResult::DiskFull(store) => {
+                if let Some(store) = self.replicas.find_store(store) {
+                    store.postpone_checkpoint(self.context.now);
+                }
+            }
+            JobResult::Failed { store, is_damage, cause } => {
+                self.handle_failure(store, is_damage, cause)
+            }
+        }
+    }
+
+    #[inline]
+    fn deliver_result(&mut self, leadership: Leadership, result: StoreResult) {
+        if let Some(led) = self.shards.find_leadership(leadership) {
+            led.input.push_message(Input::StoreResult(result));
+        }
+    }
+
+    fn handle_failure(&mut self, id: StoreId, is_damage: bool, cause: String) {
+        let is_led = self.shards.0.contains_key(&id.shard);
+        match self.replicas.find_store(id) {
+            Some(store) if store.is_damaged() && !is_led => {}
+            Some(_) if is_damage && self.context.has_other_member(id.shard) => {
+                self.context.jobs.push_back(Job::QuarantineStore(id));
+                self.replicas.invalidate_store(id.shard, &cause, &mut self.context);
+                self.apply_effects();
+            }
+            Some(_) => self.fatal_error = Some(HostError::Store(cause)),
+            None => {
+                // Otherwise the store has been deleted.
+                if self.replicas.receiver.is_receiving(id) {
+                    self.fatal_error = Some(HostError::Store(cause));
                 }
             }
         }

@@ -1,11 +1,15 @@
 //! The host's end of each shard that it leads: the queue of its input.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use varve_proto::{LogPosition, MonotonicTime, ServerId};
 
 use crate::Leadership;
-use crate::shard::{ChannelId, ClientEvent, Input, MessageBatch};
+use crate::shard::{ChannelId, ClientEvent, Input, LeaderLease, MessageBatch};
+
+/// A shorter extension of the lease is not worth an iteration of the shard.
+const LEASE_UPDATE_STEP: Duration = Duration::from_millis(20);
 
 pub(crate) struct LedShard {
     pub(crate) epoch: u64,
@@ -17,7 +21,7 @@ pub(crate) struct LedShard {
     pub(crate) queued_client_bytes: usize,
     /// The values last sent to the shard.
     durable_position: LogPosition,
-    lease_end: MonotonicTime,
+    lease: LeaderLease,
 }
 
 impl LedShard {
@@ -30,7 +34,7 @@ impl LedShard {
             input: MessageBatch::default(),
             queued_client_bytes: 0,
             durable_position: log_end,
-            lease_end: MonotonicTime::default(),
+            lease: LeaderLease::default(),
         }
     }
 
@@ -46,10 +50,13 @@ impl LedShard {
     }
 
     /// Tells the shard of the values that have changed.
-    pub(crate) fn update_progress(&mut self, durable: LogPosition, lease_end: MonotonicTime) {
-        if lease_end != self.lease_end {
-            self.lease_end = lease_end;
-            self.input.push_message(Input::SetLease(lease_end));
+    pub(crate) fn update_progress(&mut self, durable: LogPosition, lease: LeaderLease) {
+        let has_changed = |old: MonotonicTime, new| new < old || new > old + LEASE_UPDATE_STEP;
+        if has_changed(self.lease.output_end, lease.output_end)
+            || has_changed(self.lease.grant_end, lease.grant_end)
+        {
+            self.lease = lease;
+            self.input.push_message(Input::SetLease(lease));
         }
         if durable > self.durable_position {
             self.durable_position = durable;

@@ -6,6 +6,8 @@
 
 mod client_router;
 mod config;
+mod context;
+mod copy;
 mod frame_queue;
 mod host;
 mod job;
@@ -14,13 +16,19 @@ mod log;
 mod pacing;
 mod peer_message;
 mod peer_router;
+mod replicas;
 mod shard;
+mod shard_logs;
+mod store;
 
 pub use config::{Conditions, HostConfig, HostSettings};
+pub use context::Notice;
+pub use copy::{ChunkRead, CopyChunk, CopyId, CopyWrites};
 pub use frame_queue::{Endpoint, SocketId};
-pub use host::Host;
+pub use host::{Host, HostError};
 pub use job::{CheckpointSource, Job, JobResult, LogReplay, StoreId};
 pub use log::{LogEntry, LogRestorer, ReplicaBase, RestoreError, RestoredLog};
 pub use pacing::Pacer;
-pub use peer_message::HostMessage;
+pub use peer_message::{HostMessage, TransferMessage};
 pub use shard::{Leadership, ServerCall, Shard, ShardInput, ShardOutput};
+pub use store::TableId;

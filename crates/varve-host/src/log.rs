@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use varve_proto::{LogPosition, ServerId};
 
 pub use self::entry::{LogEntry, ReplicaBase};
+pub(crate) use self::restore::RestoredReplica;
 pub use self::restore::{LogRestorer, RestoreError, RestoredLog};
 
 /// The start of a physical batch.
@@ -61,7 +62,7 @@ impl LogIndex {
             }
             LogEntry::Base { shard, base } => {
                 let entries = self.records.entry(shard).or_default();
-                let position = base.map_or(LogPosition(u64::MAX), |base| base.position);
+                let position = base.map_or(LogPosition(u64::MAX), |base| base.point.position);
                 while entries.pop_front_if(|(end, _)| *end <= position).is_some() {}
                 RetainedKey::Base(shard)
             }
@@ -81,6 +82,8 @@ pub(crate) struct SharedLog {
     next_location: BatchLocation,
     /// No replay needs the log below this position once `batch` is durable.
     trim_position: LogPosition,
+    /// The value of `next_location` when `trim_position` was computed.
+    trim_location: BatchLocation,
 }
 
 impl SharedLog {
@@ -112,6 +115,16 @@ impl SharedLog {
         oldest.map_or(0, |(_, location)| self.next_location.padded_bytes - location.padded_bytes)
     }
 
+    /// States that no replay needs the `Records` entries of `shard` that were appended so far.
+    pub(crate) fn forget_records(&mut self, shard: ServerId) {
+        self.index.records.remove(&shard);
+    }
+
+    /// Returns the segment space used since [`Self::advance_trim_position`].
+    pub(crate) fn get_bytes_since_trim(&self) -> u64 {
+        self.next_location.padded_bytes - self.trim_location.padded_bytes
+    }
+
     /// Advances the trim position to the oldest records that a shard needs.
     pub(crate) fn advance_trim_position(&mut self) {
         let oldest_entries = self.index.records.values().filter_map(VecDeque::front);
@@ -124,5 +137,6 @@ impl SharedLog {
             }
         }
         self.trim_position = limit.position;
+        self.trim_location = self.next_location;
     }
 }

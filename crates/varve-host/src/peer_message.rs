@@ -1,13 +1,15 @@
 //! The frames between two servers. Each holds one message.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::append_encoded;
 use varve_proto::{HostId, ServerId};
+use varve_replica::LogPoint;
 
-use crate::Endpoint;
 use crate::frame_queue::FrameQueues;
+use crate::{CopyChunk, Endpoint, StoreId, TableId};
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum HostMessage<'a> {
     /// `PeerMessage`s for the leader of `destination` in `epoch`.
     ShardFrame {
@@ -24,6 +26,44 @@ pub enum HostMessage<'a> {
     },
     ShardStopped {
         shard: ServerId,
+    },
+    Replication(varve_replica::Message),
+    Transfer(TransferMessage),
+}
+
+/// Moves the contents of stores.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum TransferMessage {
+    /// The leader has written a checkpoint.
+    TableWritten {
+        shard: ServerId,
+        id: TableId,
+    },
+    /// Answered by `TableChunk`.
+    TableRequest {
+        shard: ServerId,
+        id: TableId,
+        offset: usize,
+    },
+    /// The bytes from `offset` on and whether they are the last, unless the sender lacks the table.
+    TableChunk {
+        shard: ServerId,
+        id: TableId,
+        offset: usize,
+        chunk: Option<(Bytes, bool)>,
+    },
+    /// Answered by `CopyChunk`. The first request of a copy has an empty `start_key`.
+    CopyRequest {
+        target: StoreId,
+        start_key: Bytes,
+    },
+    /// `None` ends the copy.
+    CopyChunk {
+        target: StoreId,
+        chunk: Option<CopyChunk<LogPoint>>,
+    },
+    CopyAborted {
+        target: StoreId,
     },
 }
 

@@ -78,6 +78,18 @@ impl PeerRouter {
         }
     }
 
+    pub(crate) fn remove_local_shard(
+        &mut self,
+        shard: ServerId,
+        shards: &mut LedShards,
+        queues: &mut FrameQueues,
+    ) {
+        self.remove_route(shard, self.host, shards);
+        for &host in &self.connected_hosts {
+            HostMessage::ShardStopped { shard }.send_to(host, queues);
+        }
+    }
+
     pub(crate) fn add_route(
         &mut self,
         leadership: Leadership,

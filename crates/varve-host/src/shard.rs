@@ -6,16 +6,23 @@ mod message;
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use varve_core::{ConnectionId, Destination, KeyRead, Now, Server, StoreRequest, StoreResult};
+use varve_core::{
+    ConnectionId, Destination, KeyRead, LogRecord, Now, Server, StoreRequest, StoreResult,
+};
+use varve_proto::codec::decode_next;
 use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{MonotonicTime, ServerId};
 
-pub(crate) use self::message::{ChannelId, ClientEvent, Input, LinkId, MessageBatch, Output};
+pub(crate) use self::message::{
+    ChannelId, ClientEvent, Input, LeaderLease, LinkId, MessageBatch, Output,
+};
 pub use self::message::{ServerCall, ShardInput, ShardOutput};
 
 /// Bytes that a shard sends on a channel before it waits for the socket to take them. Further
 /// replies stay in the state machine, which bounds them.
 const CHANNEL_WINDOW_BYTES: usize = 1 << 20;
+/// A follower gets each batch in one frame, whose size is limited.
+const LOG_BATCH_BYTES: usize = 2 << 20;
 
 /// One period in which this server leads a shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -146,7 +153,9 @@ impl Shard {
             }
             Input::DisconnectPeer(peer) => self.disconnect_peer(peer),
             Input::LogDurable(position) => self.server.handle_log_durable(position),
-            Input::SetLease(end) => self.lease_end = end,
+            Input::SetLease(lease) => {
+                self.lease_end = lease.output_end;
+            }
             Input::StoreResult(result) => self.server.handle_store_result(result),
             Input::Call(call) => call(&mut self.server),
         }
@@ -172,6 +181,7 @@ impl Shard {
                 if is_administrator {
                     self.server.mark_administrator(connection);
                 }
+                output.push_message(Output::ChannelOpened(id));
                 self.connections.insert(id, connection);
                 self.channels
                     .insert(connection, Channel { id, window_bytes: CHANNEL_WINDOW_BYTES });
@@ -214,7 +224,10 @@ impl Shard {
         }
         if self.server.is_log_flush_due() {
             self.server.take_log_batch(&mut self.log_batch);
-            output.push_payload(Output::LogBatch, &self.log_batch);
+            let mut records = self.log_batch.as_slice();
+            while !records.is_empty() {
+                output.push_payload(Output::LogBatch, split_batch(&mut records));
+            }
         }
         self.take_store_requests(output);
         for read in self.reads.drain(..) {
@@ -260,4 +273,16 @@ impl Shard {
             }
         }
     }
+}
+
+/// Removes and returns the first `records`, up to the first boundary after `LOG_BATCH_BYTES`.
+fn split_batch<'a>(records: &mut &'a [u8]) -> &'a [u8] {
+    let batch = *records;
+    if batch.len() <= LOG_BATCH_BYTES {
+        return std::mem::take(records);
+    }
+    while batch.len() - records.len() < LOG_BATCH_BYTES {
+        decode_next::<LogRecord>(records).expect("the shard's own records are valid");
+    }
+    &batch[..batch.len() - records.len()]
 }

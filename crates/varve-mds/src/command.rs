@@ -10,7 +10,7 @@ use varve_net::ClusterConfig;
 use varve_proto::ServerId;
 
 use crate::inbox::Event;
-use crate::server::{DEFAULT_STORE_CACHE_MIB, ServerHandle, ServerOptions};
+use crate::server::{DEFAULT_STORE_CACHE_MIB, ServerHandle, ServerOptions, ShardTask};
 
 #[derive(Debug, clap::Args)]
 pub struct MdsArgs {
@@ -39,7 +39,7 @@ pub struct MdsArgs {
 }
 
 /// Runs a server until SIGTERM or SIGINT, or until an error stops it.
-pub fn run_server(args: MdsArgs) -> Result<()> {
+pub fn run_server(args: MdsArgs, shard_task: ShardTask) -> Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
     let defaults = ServerOptions::new(config, ServerId(args.server), args.directory);
     let options = ServerOptions {
@@ -47,6 +47,7 @@ pub fn run_server(args: MdsArgs) -> Result<()> {
         store_cache_bytes: (args.store_cache_mib as usize) << 20,
         pins_event_loop: args.pin_event_loop,
         is_fault_injection_enabled: args.enable_fault_injection,
+        shard_task: Some(shard_task),
         ..defaults
     };
     // The usual soft limit of 1,024 is below one descriptor per client node.

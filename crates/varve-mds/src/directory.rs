@@ -15,7 +15,7 @@ use varve_log::server_directory::{
 };
 use varve_log::{DirectoryStorage, LogHeader, LogStart, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{HostId, LogPosition, ServerId};
+use varve_proto::{HostId, LogPosition, ServerId, ServerSet};
 
 use crate::store::Database;
 use crate::system::{generate_random_number, read_clocks};
@@ -60,8 +60,13 @@ pub fn format_server(
     directory: &Path,
     log_directory: Option<&Path>,
 ) -> Result<()> {
-    let (server_count, time) = (config.initial_server_count, read_clocks().wall);
-    let create_writes = || Ok(varve_core::create_initial_writes(server, server_count, time));
+    let time = read_clocks().wall;
+    let shards = ServerSet::from_count(config.get_shard_count()).iter();
+    let shards = shards.filter(|&shard| config.get_first_leader(shard) == HostId(server.0));
+    let create_store = |shard| {
+        (shard, varve_core::create_initial_writes(shard, config.initial_server_count, time))
+    };
+    let create_writes = || Ok(shards.map(create_store).collect());
     format_directories(config, server, directory, log_directory, create_writes)
         .with_context(|| format!("cannot format {directory:?} for metadata server {server}"))
 }
@@ -77,7 +82,10 @@ pub fn format_replacement(
 ) -> Result<()> {
     let create_writes = || {
         let (replacement, root) = retire_old_disk()?;
-        Ok(varve_core::create_replacement_writes(server, replacement, root.as_ref()))
+        Ok(vec![(
+            server,
+            varve_core::create_replacement_writes(server, replacement, root.as_ref()),
+        )])
     };
     format_directories(config, server, directory, log_directory, create_writes)
         .with_context(|| format!("cannot replace the disk of metadata server {server}"))
@@ -88,7 +96,7 @@ fn format_directories(
     server: ServerId,
     directory: &Path,
     log_directory: Option<&Path>,
-    create_writes: impl FnOnce() -> Result<WriteBatch>,
+    create_writes: impl FnOnce() -> Result<Vec<(ServerId, WriteBatch)>>,
 ) -> Result<()> {
     get_server_address(config, server)?;
     create_empty_directory(directory)?;
@@ -112,9 +120,12 @@ fn format_directories(
 
     let ClusterConfig { cluster_id, initial_server_count, .. } = *config;
     let database = Database::create(&get_store_directory(directory), HostId(server.0))?;
-    database
-        .create_store(StoreId { shard: server, generation: 0 })?
-        .write_atomically(writes.iter())?;
+    if writes.iter().all(|(shard, _)| *shard != server) {
+        database.delete_store(&database.get_store(StoreId { shard: server, generation: 0 }))?;
+    }
+    for (shard, writes) in writes {
+        database.create_store(StoreId { shard, generation: 0 })?.write_atomically(writes.iter())?;
+    }
     drop(database);
     sync_directory(directory)?;
 

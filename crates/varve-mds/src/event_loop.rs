@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use varve_host::{Host, Job, JobResult, Pacer};
+use varve_host::{Host, Job, JobResult, Notice, Pacer};
 use varve_net::Faults;
 use varve_proto::{MonotonicTime, ServerStatus};
 
@@ -32,6 +32,7 @@ use crate::server::ServerOptions;
 use crate::store::StoreWorkers;
 use crate::system::read_monotonic_time;
 
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a stopping server lets its transactions in flight finish.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -56,6 +57,8 @@ pub(crate) struct EventLoop {
     faults: Faults,
     /// Free and total bytes.
     disk_space: (u64, u64),
+    /// A stopping server first hands over its shards, and then drains those that remain.
+    handover_deadline: Option<MonotonicTime>,
     drain_deadline: Option<MonotonicTime>,
 }
 
@@ -85,6 +88,7 @@ impl EventLoop {
             metrics,
             faults: Faults::default(),
             disk_space: (0, 0),
+            handover_deadline: None,
             drain_deadline: None,
         })
     }
@@ -102,6 +106,12 @@ impl EventLoop {
     pub(crate) fn run_until_stopped(&mut self) -> Result<()> {
         while !self.is_stop_due() {
             self.run_period()?;
+            if let Some(deadline) = self.handover_deadline
+                && let now = read_monotonic_time()
+                && (now >= deadline || self.host.get_replicator().is_ready_to_stop())
+            {
+                self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
+            }
         }
         Ok(())
     }
@@ -139,9 +149,11 @@ impl EventLoop {
 
     fn wait_for_input(&mut self) -> Result<()> {
         let socket_deadline = self.connections.get_next_deadline(self.is_accepting_clients());
-        let deadline = socket_deadline.min(self.shards.get_next_deadline(&self.host));
+        let deadline = socket_deadline
+            .min(self.host.get_next_deadline())
+            .min(self.shards.get_next_deadline(&self.host));
         let mut timeout = deadline - read_monotonic_time();
-        if self.drain_deadline.is_some() {
+        if self.handover_deadline.is_some() {
             timeout = timeout.min(DRAIN_POLL_INTERVAL);
         }
         if !timeout.is_zero() && !self.inbox.prepare_wait() {
@@ -191,13 +203,17 @@ impl EventLoop {
     /// Waits for the shards' threads until `deadline`, so that their output joins this iteration's
     /// packets. Returns the time spent waiting.
     fn run_shards(&mut self, now: MonotonicTime, deadline: MonotonicTime) -> Result<Duration> {
+        self.host.start_due_work();
         self.shards.start_iterations(&mut self.host, now);
         let wait_time = self.shards.collect_output(&mut self.host, deadline);
         if let Some(error) = self.host.get_fatal_error() {
             return Err(error.clone().into());
         }
         while let Some(notice) = self.host.pop_notice() {
-            tracing::info!("{notice}");
+            match notice {
+                Notice::Info(text) => tracing::info!("{text}"),
+                Notice::Error(text) => tracing::error!("{text}"),
+            }
         }
         self.connections.close_rejected(&mut self.host);
         self.submit_disk_work();
@@ -238,7 +254,10 @@ impl EventLoop {
                 results.into_iter().for_each(|result| self.host.handle_job_result(result));
             }
             Event::ShardStarted { led, shard, task } => {
-                self.host.handle_job_result(JobResult::ShardStarted(led.leadership));
+                self.host.handle_job_result(JobResult::ShardStarted {
+                    leadership: led.leadership,
+                    store: led.store.id,
+                });
                 self.shards.add_shard(led, shard, task)?;
             }
             Event::ShardReturned => {}
@@ -255,7 +274,13 @@ impl EventLoop {
                 self.disk_space = (free_bytes, total_bytes);
                 self.update_conditions();
             }
-            Event::ServerCount(server_count) => self.host.raise_host_count(server_count),
+            Event::Servers { host_count, first_leaders } => {
+                self.host.extend_cluster(host_count, first_leaders)
+            }
+            Event::Replication(request, reply) => {
+                let _ =
+                    reply.send(self.host.update_replicator(|it| it.handle_admin_request(&request)));
+            }
             Event::SetClosed(is_closed) => {
                 self.host.update_conditions(|conditions| conditions.is_closed = is_closed);
             }
@@ -272,7 +297,12 @@ impl EventLoop {
             Event::Call(leadership, call) => self.host.call_server(leadership, call),
             Event::Failed(error) => return Err(error),
             Event::Stop => {
-                self.drain_deadline.get_or_insert(read_monotonic_time() + DRAIN_TIMEOUT);
+                let is_replicated = self.host.get_replicator().is_active();
+                if is_replicated {
+                    self.host.update_replicator(|replicator| replicator.begin_shutdown());
+                }
+                let timeout = if is_replicated { HANDOVER_TIMEOUT } else { Duration::ZERO };
+                self.handover_deadline.get_or_insert(read_monotonic_time() + timeout);
             }
         }
         Ok(())

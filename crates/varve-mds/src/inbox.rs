@@ -40,8 +40,13 @@ pub(crate) enum Event {
         free_bytes: u64,
         total_bytes: u64,
     },
-    /// The count of metadata servers whose addresses are known.
-    ServerCount(usize),
+    /// The count of servers whose addresses are known, and the first leader of each shard.
+    Servers {
+        host_count: usize,
+        first_leaders: Vec<HostId>,
+    },
+    /// An encoded request of an operator, and its encoded response.
+    Replication(Vec<u8>, oneshot::Sender<Result<Vec<u8>, String>>),
     SetClosed(bool),
     /// The reply holds the running shards, and a report to which they are yet to be added.
     GetReport(oneshot::Sender<(Vec<LedShard>, Report)>),

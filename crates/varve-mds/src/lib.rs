@@ -1,12 +1,17 @@
-//! The runtime of a metadata server: it gives `varve-core`'s state machine a disk and a network.
+//! The runtime of a metadata server: it gives `varve-host`'s state machine a disk and a network.
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | `event-loop` | The state machine and all established peer and client sockets |
+//! | `event-loop` | The host, all established peer and client sockets, and shards with little input |
+//! | `shard-N` | The state machine of one shard, while the server leads several |
 //! | `write` | Encryption and sending of replies, while many clients have one |
 //! | `log` | Group commit of the update log; `log-prepare` pre-writes its segments |
-//! | `checkpoint`, `read`, `page` | Store writes, point reads and directory scans |
-//! | `release` | Frees evicted cache generations |
+//! | `checkpoint`, `follow` | Checkpoints of the shards that the server leads, and follows |
+//! | `read`, `page` | Point reads and directory scans |
+//! | `start` | Log replay, at a start or a takeover |
+//! | `copy-read`, `copy-write`, `delete` | Full copies of stores, and their removal |
+//! | `compaction` | RocksDB's background work |
+//! | `release` | Frees caches |
 //! | `control` | Peers' handshakes, reconnection, metrics and free space |
 //! | `handshake` | Clients' handshakes, and administration |
 //!
@@ -19,7 +24,6 @@ mod event_loop;
 mod inbox;
 mod log_thread;
 mod metrics;
-mod reclaim;
 mod recovery;
 mod report;
 mod server;
@@ -28,4 +32,4 @@ mod system;
 
 pub use command::{MdsArgs, run_server};
 pub use directory::{format_replacement, format_server, get_log_directory, read_server_id};
-pub use server::{ServerHandle, ServerOptions};
+pub use server::{ServerHandle, ServerOptions, ShardTask};

@@ -39,7 +39,11 @@ pub(crate) fn open_log(
         anyhow::Ok(restorer.add_batch(batch)?)
     })?;
     let restored = restorer.match_stores(database.list_stores(), |store| {
-        Ok(ServerState::read_from_store(&database.get_store(store))?.position)
+        let store = database.get_store(store);
+        if database.is_quarantined(&store) {
+            return Err(std::io::Error::other("an earlier read found damage").into());
+        }
+        Ok(ServerState::read_from_store(&store)?.position)
     });
     Ok((restored, log, start))
 }

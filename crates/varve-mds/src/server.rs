@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
-use varve_core::Settings;
+use varve_core::{Settings, StoreReader};
 use varve_host::{Host, HostConfig, HostSettings};
 use varve_net::{ClusterConfig, CpuClaim, avoid_claimable_cpus};
 use varve_proto::{HostId, ServerId};
@@ -16,12 +16,16 @@ use crate::event_loop::EventLoop;
 use crate::inbox::{Event, Inbox};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
-use crate::reclaim::ReclaimThread;
 use crate::recovery::open_log;
 use crate::store::{Database, ShardHook, StoreWorkers, Worker, start_compaction_threads};
-use crate::system::{read_monotonic_time, spawn_thread};
+use crate::system::{generate_random_number, read_monotonic_time, spawn_thread};
 
 pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
+
+/// Starts background work on the store of a shard that the server has begun to lead. The result is
+/// dropped when it stops leading.
+pub type ShardTask =
+    fn(&ClusterConfig, Arc<dyn StoreReader + Send + Sync>) -> Result<Box<dyn Send>>;
 
 /// What a server needs to start.
 #[derive(Debug, Clone)]
@@ -42,6 +46,7 @@ pub struct ServerOptions {
     pub pins_event_loop: bool,
     /// Whether administrators may send `AdminRequest::SetFaults`.
     pub is_fault_injection_enabled: bool,
+    pub shard_task: Option<ShardTask>,
 }
 
 impl ServerOptions {
@@ -60,6 +65,7 @@ impl ServerOptions {
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             pins_event_loop: false,
             is_fault_injection_enabled: false,
+            shard_task: None,
         }
     }
 }
@@ -135,7 +141,11 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
         open_log(host, &directory.log_directory, &database).with_context(describe_failure)?;
     let config = HostConfig {
         host,
+        incarnation: generate_random_number()?,
         host_count: options.config.metadata_servers.len(),
+        initial_host_count: options.config.initial_server_count,
+        first_leaders: options.config.list_first_leaders(),
+        replica_count: options.config.replica_count,
         settings: options.host_settings.clone(),
         shard_settings: Settings {
             root_squash: options.config.root_squash,
@@ -164,8 +174,12 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
 fn create_shard_hook(options: &ServerOptions, control: &ControlThreads) -> ShardHook {
     let list_absent_peers = control.watch_absent_peers(options.settings.start_timeout);
     let config = options.config.clone();
+    let shard_task = options.shard_task;
     Box::new(move |led, shard| {
-        shard.get_server_mut().set_absent_peers(list_absent_peers());
-        Ok(Some(Box::new(ReclaimThread::start(&config, led.store.clone())?)))
+        // Only without replicas does an absent server imply an absent shard.
+        if led.leadership.epoch == 0 {
+            shard.get_server_mut().set_absent_peers(list_absent_peers());
+        }
+        shard_task.map(|start_task| start_task(&config, led.store.clone())).transpose()
     })
 }

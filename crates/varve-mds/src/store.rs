@@ -8,7 +8,8 @@ mod memory;
 mod options;
 mod workers;
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ use varve_host::StoreId;
 
 pub(crate) use self::database::Database;
 use self::database::RocksDb;
-pub(crate) use self::jobs::{ShardHook, Worker};
+pub(crate) use self::jobs::{ShardHook, Worker, describe_failure};
 pub(crate) use self::options::start_compaction_threads;
 pub(crate) use self::workers::{StoreWorkers, complete_cached_reads};
 
@@ -31,7 +32,7 @@ const QUOTA_ERROR_TEXT: &str = "quota exceeded";
 /// The store of one replica.
 pub(crate) struct Store {
     database: Arc<Database>,
-    id: StoreId,
+    pub(crate) id: StoreId,
     family_name: String,
 }
 
@@ -71,6 +72,17 @@ impl Store {
             .map_err(convert_error)?;
         }
         writer.finish().map_err(convert_error)
+    }
+
+    /// `table` is the staging file of another server's checkpoint.
+    fn stage_table(&self, table: &[u8]) -> io::Result<()> {
+        remove_file_if_present(&self.get_staging_path())?;
+        let mut file = File::create_new(self.get_staging_path())?;
+        for chunk in table.chunks(options::SYNC_BYTES as usize) {
+            file.write_all(chunk)?;
+            file.sync_data()?;
+        }
+        Ok(())
     }
 
     /// After a failure, repeat only this step: the next start may need the same staging file.
@@ -220,7 +232,12 @@ fn remove_file_if_present(path: &Path) -> io::Result<()> {
 fn convert_error(error: rocksdb::Error) -> io::Error {
     let is_full =
         ["No space left", QUOTA_ERROR_TEXT].iter().any(|text| error.as_ref().contains(text));
-    io::Error::new(if is_full { io::ErrorKind::StorageFull } else { io::ErrorKind::Other }, error)
+    let kind = match error.kind() {
+        _ if is_full => io::ErrorKind::StorageFull,
+        rocksdb::ErrorKind::Corruption => io::ErrorKind::InvalidData,
+        _ => io::ErrorKind::Other,
+    };
+    io::Error::new(kind, error)
 }
 
 #[cfg(test)]

@@ -32,7 +32,7 @@ impl Batch {
     }
 
     /// Returns the part at and after `start`, which may be empty.
-    pub(crate) fn slice_from(&self, start: LogPosition) -> Self {
+    pub fn slice_from(&self, start: LogPosition) -> Self {
         let position = start.clamp(self.position, self.get_end().position);
         let bytes = self.bytes.slice((position.0 - self.position.0) as usize..);
         Self { epoch: self.epoch, position, bytes }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use varve_core::{Server, Settings};
 use varve_proto::{ServerId, ServerSet};
+use varve_replica::ReplicaRole;
 
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT};
-use crate::disk::Disk;
+use crate::disk::{Disk, MemoryStore};
 use crate::fault::Fault;
 use crate::online_fsck::run_fsck;
 use crate::scheduler::Machine;
@@ -17,6 +18,7 @@ impl Cluster {
     pub fn wait_until_connected(&mut self, servers: ServerSet) {
         self.wait_until(PROGRESS_TIMEOUT, |cluster| {
             servers.iter().try_for_each(|id| {
+                cluster.check_running(id)?;
                 let unreachable = cluster.get_unreachable_peers(id);
                 let is_serving = cluster.get_server(id).is_some_and(|server| server.is_serving());
                 match is_serving && (unreachable & servers).is_empty() {
@@ -48,6 +50,42 @@ impl Cluster {
         });
     }
 
+    /// With replicas, a shard has no state machine while its leader changes.
+    fn check_running(&self, id: ServerId) -> Result<(), String> {
+        self.find_leader(id).map(drop).ok_or_else(|| format!("shard {id} has no leader"))
+    }
+
+    /// Waits until each shard has all its replicas in sync, and is served by its preferred leader.
+    /// Returns at once in a cluster without replicas.
+    pub fn wait_until_replicated(&mut self) {
+        if self.get_config().replica_count > 1 {
+            self.wait_until(PROGRESS_TIMEOUT * 2, |cluster| {
+                cluster.get_all_servers().iter().try_for_each(|id| cluster.check_replicas(id))
+            });
+        }
+    }
+
+    fn check_replicas(&self, id: ServerId) -> Result<(), String> {
+        let host = self.get_host(id);
+        let host =
+            host.unwrap_or_else(|| panic!("server {id} stopped: {:?}", self.get_exit_cause(id)));
+        let status = host.get_replicator().get_status();
+        for (group, entry) in status.map.iterate_groups() {
+            let role = status.replicas.iter().find(|it| it.group == group).map(|it| it.role);
+            let is_correct = match entry.targets.iter().position(|&host| host == status.host) {
+                Some(0) => role == Some(ReplicaRole::Leader) && host.is_serving(),
+                Some(_) => role == Some(ReplicaRole::Follower),
+                None => !entry.has_member(status.host),
+            };
+            if !is_correct || entry.targets.len() != self.get_config().replica_count {
+                return Err(format!(
+                    "server {id} is {role:?} of shard {group}, which has {entry:?}"
+                ));
+            }
+        }
+        Ok(())
+    }
+
     fn get_unreachable_peers(&self, id: ServerId) -> ServerSet {
         self.get_status(id).unreachable_peers.into_iter().collect()
     }
@@ -77,7 +115,8 @@ impl Cluster {
 
     /// Waits until all servers have finished every request and forgotten every transaction.
     pub fn wait_until_settled(&mut self) {
-        let servers = self.get_all_servers();
+        let servers = self.get_all_shards();
+        self.wait_until_replicated();
         self.wait_until_connected(servers);
         self.wait_until(PROGRESS_TIMEOUT, |cluster| {
             servers.iter().try_for_each(|id| cluster.check_idle(id))
@@ -87,6 +126,7 @@ impl Cluster {
     }
 
     fn check_idle(&self, id: ServerId) -> Result<(), String> {
+        self.check_running(id)?;
         let status = self.get_status(id);
         let counts = [
             ("locked keys", status.locked_key_count as usize),
@@ -101,13 +141,15 @@ impl Cluster {
 
     /// Writes a checkpoint on each server of a settled cluster, and runs fsck on the stores.
     pub fn check_stores(&mut self) {
-        let servers = self.get_all_servers();
+        let servers = self.get_all_shards();
         // The first checkpoint that completes may have begun before the request.
         for _ in 0..2 {
             let count_checkpoints =
                 |cluster: &Self, id| cluster.get_status(id).counters.checkpoint_count;
             let counts: Vec<u64> = servers.iter().map(|id| count_checkpoints(self, id)).collect();
-            servers.iter().for_each(|id| self.apply_fault(Fault::RequestCheckpoint(id)));
+            self.get_all_servers()
+                .iter()
+                .for_each(|id| self.apply_fault(Fault::RequestCheckpoint(id)));
             self.wait_until(PROGRESS_TIMEOUT, |cluster| {
                 let is_late =
                     |id: &ServerId| count_checkpoints(cluster, *id) == counts[id.to_index()];
@@ -117,7 +159,17 @@ impl Cluster {
                     .map_or(Ok(()), |id| Err(format!("server {id} has no new checkpoint")))
             });
         }
-        run_fsck(servers.iter().map(|id| &self.get_disk(id).store));
+        run_fsck(Vec::from_iter(servers.iter().map(|id| self.copy_leader_store(id))).iter());
+    }
+
+    fn copy_leader_store(&self, shard: ServerId) -> MemoryStore {
+        let find_store = || {
+            let leader = self.find_leader(shard)?;
+            let (store, _) =
+                self.get_host(leader)?.iterate_stores().find(|(it, _)| it.shard == shard)?;
+            self.get_disk(leader).find_store(store)
+        };
+        find_store().expect("a leader has a store").without_damage()
     }
 
     /// Starts server `id` on `disk`, which lacks something that a connected peer has seen. It must

@@ -10,7 +10,8 @@ use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use varve_client::Client;
 use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
-use varve_proto::{ChannelHeader, MonotonicTime, SectionKind};
+use varve_proto::codec::decode_value;
+use varve_proto::{ChannelHeader, LeaderHint, MonotonicTime, SectionKind, ServerId};
 
 use crate::environment::Environment;
 use crate::network::{Packet, SocketId};
@@ -27,6 +28,8 @@ pub(crate) struct ClientMachine {
     client: Client,
     tasks: LocalPool,
     sockets: BTreeMap<SocketId, ConnectionId>,
+    /// By shard: the server to which the next connection goes.
+    routes: Vec<ServerId>,
     tick_time: SimulatedTime,
     pub(crate) is_paused: bool,
 }
@@ -37,6 +40,7 @@ impl ClientMachine {
         let seed = environment.scheduler.random.u64(..);
         let config = EngineConfig {
             options: environment.config.client_options[index].clone(),
+            server_count: environment.config.get_shard_count(),
             ..EngineConfig::new(environment.config.server_count, seed)
         };
         let shared_time = monotonic_time.clone();
@@ -50,6 +54,9 @@ impl ClientMachine {
             engine,
             tasks: LocalPool::new(),
             sockets: BTreeMap::new(),
+            routes: (0..environment.config.get_shard_count())
+                .map(|index| ServerId((index % environment.config.server_count) as u8))
+                .collect(),
             tick_time: SimulatedTime::NEVER,
             is_paused: false,
         }
@@ -113,24 +120,29 @@ impl ClientMachine {
                 Packet::Frame(frame) => {
                     let (header, body) =
                         ChannelHeader::split_frame(&frame).expect("a valid header");
-                    assert_ne!(header.kind, SectionKind::Close, "a server closed {connection:?}");
+                    if header.kind == SectionKind::Close {
+                        self.close_connection(socket, environment);
+                        let hint: Option<LeaderHint> = decode_value(body).expect("a valid hint");
+                        self.routes[header.shard.to_index()] =
+                            ServerId(hint.expect("a known shard").host.0);
+                    }
                     if header.kind == SectionKind::Data
                         && let Err(error) = self.engine.handle_frame(connection, body)
                     {
                         panic!("client {} rejected a frame of {connection:?}: {error}", self.index);
                     }
                 }
-                Packet::Close => {
-                    self.sockets.remove(&socket);
-                    environment.network.close_socket(socket, &mut environment.scheduler);
-                    self.engine.handle_disconnected(
-                        connection,
-                        Disconnection::Failed("connection reset".into()),
-                    );
-                }
+                Packet::Close => self.close_connection(socket, environment),
             }
         }
         self.run_process(environment);
+    }
+
+    fn close_connection(&mut self, socket: SocketId, environment: &mut Environment) {
+        let connection = self.sockets.remove(&socket).expect("the socket is open");
+        environment.network.close_socket(socket, &mut environment.scheduler);
+        self.engine
+            .handle_disconnected(connection, Disconnection::Failed("connection reset".into()));
     }
 
     /// Runs timers and tasks, and sends what they produce.
@@ -164,11 +176,16 @@ impl ClientMachine {
     }
 
     fn handle_driver_events(&mut self, environment: &mut Environment) {
-        let Environment { scheduler, network, .. } = environment;
+        let Environment { scheduler, network, config, .. } = environment;
         while let Some(event) = self.engine.pop_event() {
             match event {
                 DriverEvent::Connect(connection) => {
-                    let destination = Machine::Server(connection.server);
+                    let route = &mut self.routes[connection.server.to_index()];
+                    let destination = Machine::Server(*route);
+                    // Unless this server names the leader, the next attempt asks another.
+                    if config.replica_count > 1 {
+                        route.0 = (route.0 + 1) % config.server_count as u8;
+                    }
                     let socket =
                         network.connect(Machine::Client(self.index), destination, scheduler);
                     self.sockets.insert(socket, connection);

@@ -65,7 +65,8 @@ impl Cluster {
         for server in &mut cluster.servers {
             server.start_process(&mut cluster.environment);
         }
-        cluster.wait_until_connected(cluster.get_all_servers());
+        cluster.wait_until_replicated();
+        cluster.wait_until_connected(cluster.get_all_shards());
         cluster
     }
 
@@ -90,9 +91,28 @@ impl Cluster {
         ServerSet::from_count(self.servers.len())
     }
 
-    /// Returns `None` while the server has no process.
+    pub fn get_all_shards(&self) -> ServerSet {
+        ServerSet::from_count(self.get_config().get_shard_count())
+    }
+
+    /// Returns the server that runs the latest state machine of `shard`.
+    pub fn find_leader(&self, shard: ServerId) -> Option<ServerId> {
+        if self.get_config().replica_count == 1 {
+            return Some(shard);
+        }
+        let find_epoch =
+            |machine: &ServerMachine| Some((machine.find_server(shard)?.0, machine.host.id));
+        Some(self.servers.iter().filter_map(find_epoch).max()?.1)
+    }
+
+    /// Returns `None` while no process runs the shard.
     pub fn get_server(&self, id: ServerId) -> Option<&Server> {
-        self.servers[id.to_index()].get_server()
+        Some(self.servers[self.find_leader(id)?.to_index()].find_server(id)?.1)
+    }
+
+    /// Returns `None` while the server has no process.
+    pub fn get_host(&self, id: ServerId) -> Option<&varve_host::Host> {
+        self.servers[id.to_index()].get_host()
     }
 
     /// Calls `update` in an iteration of the server's event loop, unless it is down or paused.
@@ -101,7 +121,8 @@ impl Cluster {
         id: ServerId,
         update: impl FnOnce(&mut Server) -> T,
     ) -> Option<T> {
-        self.servers[id.to_index()].update_server(update, &mut self.environment)
+        let leader = self.find_leader(id)?;
+        self.servers[leader.to_index()].update_server(id, update, &mut self.environment)
     }
 
     /// The server must be running.
@@ -127,7 +148,7 @@ impl Cluster {
 
     /// Returns the previous disk. The server must have no process.
     pub fn replace_disk(&mut self, id: ServerId, disk: Disk) -> Disk {
-        assert!(self.get_server(id).is_none(), "server {id} is running");
+        assert!(self.get_host(id).is_none(), "server {id} is running");
         std::mem::replace(&mut self.servers[id.to_index()].host.disk, disk)
     }
 

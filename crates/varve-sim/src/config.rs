@@ -15,6 +15,8 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 pub struct ClusterConfig {
     pub seed: u64,
     pub server_count: usize,
+    pub shards_per_server: usize,
+    pub replica_count: usize,
     pub settings: Settings,
     pub host_settings: HostSettings,
     /// One for each client.
@@ -38,6 +40,8 @@ impl ClusterConfig {
         Self {
             seed,
             server_count,
+            shards_per_server: 1,
+            replica_count: 1,
             settings: Settings::default(),
             host_settings: HostSettings::default(),
             client_options: vec![ClientOptions::default(); 2],
@@ -49,6 +53,10 @@ impl ClusterConfig {
             is_auditing: true,
             is_tracing: false,
         }
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        self.server_count * self.shards_per_server
     }
 
     pub fn get_client_count(&self) -> usize {
@@ -86,9 +94,23 @@ impl ClusterConfig {
             config.host_settings = HostSettings {
                 client_queue_bytes: random.draw_from(&[300, 16 << 20]),
                 pinned_log_bytes: random.draw_from(&[4096, 64 << 20]),
+                ..HostSettings::default()
             };
         }
         config
+    }
+
+    /// Gives a configuration from [`Self::draw_config`] replicas, and perhaps several shards per server.
+    pub(crate) fn draw_replication(&mut self, random: &mut Rng) {
+        self.server_count = random.draw_from(&[4, 4, 4, 5, 6, 7]);
+        self.shards_per_server = random.draw_from(&[1, 1, 2]);
+        self.replica_count = random.draw_from(&[2, 3, 3, 3]);
+        let settings = &mut self.host_settings;
+        settings.chunk_bytes = random.draw_from(&[200, 1 << 18]);
+        settings.copy_write_bytes = random.draw_from(&[1, 1000, 1 << 20]);
+        settings.ships_tables = !random.draw_one_in(8);
+        settings.replication.retained_bytes = random.draw_from(&[10_000, 1 << 30]);
+        settings.replication.rebuild_delay = Duration::from_secs(random.draw_from(&[2, 600]));
     }
 }
 

@@ -9,6 +9,7 @@ use varve_core::{ScanVisitor, StoreReader, WriteBatch, create_initial_writes};
 use varve_host::StoreId;
 use varve_log::{LogHeader, LogStart, SimulatedStorage, format_log};
 use varve_proto::{LogPosition, ServerId, Timestamp};
+use varve_txn::coverage::record_mark;
 
 use crate::config::ClusterConfig;
 
@@ -16,12 +17,23 @@ pub(crate) const BLOCK_BYTES: u32 = 64;
 
 /// An ordered store whose writes are atomic and durable. A clone is a snapshot.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct MemoryStore(Rc<BTreeMap<Vec<u8>, Vec<u8>>>);
+pub struct MemoryStore {
+    values: Rc<BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// Reads of the keys with this first byte fail, as they do after a checksum mismatch.
+    damaged_prefix: Option<u8>,
+}
 
 impl MemoryStore {
     pub fn apply_writes(&mut self, writes: &WriteBatch) {
-        let values = Rc::make_mut(&mut self.0);
-        for (key, value) in writes.iter() {
+        self.apply_pairs(writes.iter());
+    }
+
+    pub(crate) fn apply_pairs<'a>(
+        &mut self,
+        pairs: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) {
+        let values = Rc::make_mut(&mut self.values);
+        for (key, value) in pairs {
             match value {
                 Some(value) => values.insert(key.to_vec(), value.to_vec()),
                 None => values.remove(key),
@@ -29,21 +41,43 @@ impl MemoryStore {
         }
     }
 
+    pub(crate) fn damage_keys(&mut self, prefix: u8) {
+        self.damaged_prefix = Some(prefix);
+    }
+
+    /// Returns a snapshot in which every key is readable.
+    pub(crate) fn without_damage(&self) -> Self {
+        Self { damaged_prefix: None, ..self.clone() }
+    }
+
+    fn check_key(&self, key: &[u8]) -> io::Result<()> {
+        if key.first() == self.damaged_prefix.as_ref() {
+            record_mark("store_damage_found");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "simulated checksum mismatch"));
+        }
+        Ok(())
+    }
+
     /// Returns the bytes of all keys and values.
     pub fn count_bytes(&self) -> usize {
-        self.0.iter().map(|(key, value)| key.len() + value.len()).sum()
+        self.values.iter().map(|(key, value)| key.len() + value.len()).sum()
     }
 }
 
 impl StoreReader for MemoryStore {
     fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.get(key).cloned())
+        self.check_key(key)?;
+        Ok(self.values.get(key).cloned())
     }
 
     fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> io::Result<()> {
-        let entries = self.0.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
-        let mut entries = entries.take_while(|(key, _)| key.as_slice() < end);
-        let _ = entries.try_for_each(|(key, value)| visit(key, value));
+        let entries = self.values.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+        for (key, value) in entries.take_while(|(key, _)| key.as_slice() < end) {
+            self.check_key(key)?;
+            if visit(key, value).is_break() {
+                break;
+            }
+        }
         Ok(())
     }
 }
@@ -61,9 +95,9 @@ pub enum DiskSpace {
 #[derive(Debug)]
 pub struct Disk {
     pub log: SimulatedStorage,
-    /// The store that the format created, and its ID.
+    /// The store that the format created, and its ID until it is deleted.
     pub store: MemoryStore,
-    pub store_id: StoreId,
+    pub store_id: Option<StoreId>,
     pub other_stores: BTreeMap<StoreId, MemoryStore>,
 }
 
@@ -78,10 +112,15 @@ impl Disk {
         };
         format_log(&log, &header, 1).expect("an empty simulated disk can be formatted");
         LogStart::create_file(&log, LogPosition(0)).expect("the disk has space");
-        let mut store = MemoryStore::default();
-        store.apply_writes(&create_initial_writes(server, config.server_count, time));
-        let store_id = StoreId { shard: server, generation: 0 };
-        Self { log, store, store_id, other_stores: BTreeMap::new() }
+        let create_store = |shard| {
+            let mut store = MemoryStore::default();
+            store.apply_writes(&create_initial_writes(shard, config.server_count, time));
+            (StoreId { shard, generation: 0 }, store)
+        };
+        let shards = (server.0..config.get_shard_count() as u8).step_by(config.server_count);
+        let other_stores = shards.skip(1).map(ServerId).map(create_store).collect();
+        let (store_id, store) = create_store(server);
+        Self { log, store, store_id: Some(store_id), other_stores }
     }
 
     /// Returns an independent copy, such as a backup.
@@ -95,14 +134,25 @@ impl Disk {
     }
 
     pub fn list_stores(&self) -> Vec<StoreId> {
-        self.other_stores.keys().copied().chain([self.store_id]).collect()
+        self.other_stores.keys().copied().chain(self.store_id).collect()
     }
 
     pub fn find_store(&self, id: StoreId) -> Option<&MemoryStore> {
-        if id == self.store_id { Some(&self.store) } else { self.other_stores.get(&id) }
+        if Some(id) == self.store_id { Some(&self.store) } else { self.other_stores.get(&id) }
+    }
+
+    pub(crate) fn delete_store(&mut self, id: StoreId) {
+        self.other_stores.remove(&id);
+        if self.store_id.take_if(|own| *own == id).is_some() {
+            self.store = MemoryStore::default();
+        }
     }
 
     pub(crate) fn find_store_mut(&mut self, id: StoreId) -> Option<&mut MemoryStore> {
-        if id == self.store_id { Some(&mut self.store) } else { self.other_stores.get_mut(&id) }
+        if Some(id) == self.store_id {
+            Some(&mut self.store)
+        } else {
+            self.other_stores.get_mut(&id)
+        }
     }
 }

@@ -1,11 +1,16 @@
 //! What surrounds the machines: the scheduler, the network and the observers of their output.
 
+use varve_core::LogRecord;
+use varve_host::{Host, Leadership, LogReplay};
+use varve_proto::codec::decode_next;
 use varve_proto::{ServerId, ServerSet};
 
 use crate::audit::LogAudit;
 use crate::config::ClusterConfig;
 use crate::description::{decode_log_batch, describe_frame, describe_records};
+use crate::disk::MemoryStore;
 use crate::network::{Network, Packet, SocketId};
+use crate::replica_audit::ReplicaAudit;
 use crate::scheduler::{Machine, Scheduler, trace};
 
 pub(crate) struct Environment {
@@ -13,6 +18,7 @@ pub(crate) struct Environment {
     pub(crate) scheduler: Scheduler,
     pub(crate) network: Network,
     pub(crate) audit: LogAudit,
+    replica_audit: ReplicaAudit,
     /// Servers whose process has stopped by itself since this set was last taken.
     pub(crate) exited_servers: ServerSet,
     /// The count of log writes started, and the server of the last. Faults follow this activity.
@@ -29,6 +35,7 @@ impl Environment {
                 config.network_latency,
             ),
             audit: LogAudit::default(),
+            replica_audit: ReplicaAudit::default(),
             exited_servers: ServerSet::EMPTY,
             last_log_write: Default::default(),
             config,
@@ -58,9 +65,48 @@ impl Environment {
         }
     }
 
-    pub(crate) fn observe_durable_records(&mut self, server: ServerId, records: &[u8]) {
-        if self.config.is_auditing {
+    /// With replicas, records on one disk are not durable yet: see [`Self::observe_replicas`].
+    fn observe_durable_records(&mut self, server: ServerId, records: &[u8]) {
+        if self.config.is_auditing && self.config.replica_count == 1 {
             self.audit.observe_records(server, records);
+        }
+    }
+
+    pub(crate) fn observe_replay(
+        &mut self,
+        leadership: Leadership,
+        store: &MemoryStore,
+        replay: &LogReplay,
+    ) {
+        if self.config.replica_count > 1 {
+            return self.replica_audit.check_replay(leadership.epoch, store, replay);
+        }
+        for records in &replay.batches {
+            self.observe_durable_records(leadership.shard, records);
+        }
+        self.audit.observe_start(leadership.shard);
+    }
+
+    /// Call before the shards of `host` learn of new durable positions.
+    pub(crate) fn observe_replicas(&mut self, server: ServerId, host: &Host) {
+        let last_acceptor = self.audit.last_acceptor.take();
+        for Leadership { shard, .. } in host.iterate_leaderships().filter(|it| it.epoch > 0) {
+            let mut records = self.replica_audit.take_new_records(shard, host.get_replicator());
+            while self.config.is_auditing && !records.is_empty() {
+                let start = records;
+                if let LogRecord::Started { .. } = decode_next(&mut records).expect("it is valid") {
+                    self.audit.observe_start(shard);
+                }
+                self.audit.observe_records(shard, &start[..start.len() - records.len()]);
+            }
+        }
+        // The audit names a shard, but faults apply to its server.
+        self.audit.last_acceptor = self.audit.last_acceptor.and(Some(server)).or(last_acceptor);
+    }
+
+    pub(crate) fn observe_checkpoint(&mut self, shard: ServerId, store: &MemoryStore) {
+        if self.config.replica_count > 1 {
+            self.replica_audit.check_checkpoint(shard, store);
         }
     }
 

@@ -1,5 +1,7 @@
 //! One seeded run: a workload under random faults, then two phases of recovery, then the checks.
 
+mod replicated;
+
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,6 +23,9 @@ use crate::online_fsck::OnlineFsck;
 use crate::probe::{Probe, use_live_directories};
 use crate::random::RandomExt;
 use crate::scheduler::trace;
+
+/// Seeds from this one on have clusters with replicas.
+pub const FIRST_REPLICATED_SEED: u64 = 1_000_000_000_000;
 
 /// Callers start beyond the concurrency after this long without progress, up to twice as many, so
 /// that work goes on while most of them wait for a faulty server.
@@ -63,7 +68,12 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
     let backup = run.cluster.get_disk(backup_server).copy_disk();
 
     run.run_workload(&mut injector);
-    run.run_with_dead_servers(&mut injector);
+    let is_replicated = seed >= FIRST_REPLICATED_SEED;
+    if is_replicated {
+        run.run_replicated_phases(&mut injector, backup_server, backup.copy_disk());
+    } else {
+        run.run_with_dead_servers(&mut injector);
+    }
     run.run_with_all_servers();
 
     let options =
@@ -72,7 +82,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
     narrow_history(&mut history, run.cluster.get_audit().iterate_successes());
     let report = check_history(&history, &options).unwrap_or_else(|error| panic!("{error}"));
     run.cluster.check_stores();
-    if run.random.draw_one_in(8) {
+    if !is_replicated && run.random.draw_one_in(8) {
         run.check_old_disk(backup_server, backup);
     }
     RunReport {
@@ -86,7 +96,10 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
 impl Run {
     fn start_run(seed: u64, is_tracing: bool) -> Self {
         let mut random = Rng::with_seed(seed);
-        let config = ClusterConfig { is_tracing, ..ClusterConfig::draw_config(&mut random) };
+        let mut config = ClusterConfig { is_tracing, ..ClusterConfig::draw_config(&mut random) };
+        if seed >= FIRST_REPLICATED_SEED {
+            config.draw_replication(&mut random);
+        }
         if is_tracing {
             println!("{config:#?}");
         }
@@ -158,7 +171,10 @@ impl Run {
             self.fsck.take_if(|fsck| fsck.advance_cluster_snapshot(&mut self.cluster, server))
         {
             fsck.end_cluster_snapshot(&mut self.cluster);
-        } else if self.fsck.is_none() && self.random.draw_one_in(200) {
+        } else if self.fsck.is_none()
+            && self.cluster.get_config().replica_count == 1
+            && self.random.draw_one_in(200)
+        {
             self.fsck = OnlineFsck::begin_cluster_snapshot(&mut self.cluster, self.random.u64(..));
         }
     }
@@ -249,22 +265,35 @@ impl Run {
         });
     }
 
+    /// These calls retry for longer than any wait, so only a final result ends them.
+    fn start_late_operations(&mut self) {
+        for _ in 0..LATE_OPERATION_COUNT {
+            self.start_operation(PROGRESS_TIMEOUT * 2);
+        }
+    }
+
+    /// Starts calls. They, and all earlier ones, must end within `timeout`.
+    fn run_late_operations(&mut self, timeout: Duration) {
+        self.start_late_operations();
+        let has_finished =
+            self.cluster.run_until(timeout, |_| self.tasks.iter().all(Task::is_finished));
+        assert!(has_finished, "a call has not ended after {timeout:?} without a new fault");
+    }
+
+    fn restart_servers(&mut self, servers: ServerSet) {
+        servers.iter().for_each(|id| self.cluster.apply_fault(Fault::CutPower(id)));
+        servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
+    }
+
     /// All servers return. Every call must end, and every transaction must settle.
     fn run_with_all_servers(&mut self) {
         trace!(self.cluster.environment.scheduler, "phase: all servers return");
         let servers = self.cluster.get_all_servers();
         servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
-        // These calls retry for longer than the wait, so only a final result ends them.
-        for _ in 0..LATE_OPERATION_COUNT {
-            self.start_operation(PROGRESS_TIMEOUT * 2);
-        }
-        let has_finished =
-            self.cluster.run_until(PROGRESS_TIMEOUT, |_| self.tasks.iter().all(Task::is_finished));
-        assert!(has_finished, "a call makes no progress in a healthy cluster");
+        self.run_late_operations(PROGRESS_TIMEOUT);
         if self.random.draw_one_in(4) {
             // Whatever was acknowledged must be on the disks.
-            servers.iter().for_each(|id| self.cluster.apply_fault(Fault::CutPower(id)));
-            servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
+            self.restart_servers(servers);
         }
         self.cluster.wait_until_settled();
         let workload = self.workload.clone();

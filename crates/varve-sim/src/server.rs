@@ -71,7 +71,16 @@ impl ServerMachine {
     }
 
     pub(crate) fn get_server(&self) -> Option<&Server> {
-        self.process.as_ref()?.find_server(self.host.id)
+        Some(self.find_server(self.host.id)?.1)
+    }
+
+    /// Returns the epoch and the state machine of `shard`, if this machine runs it.
+    pub(crate) fn find_server(&self, shard: ServerId) -> Option<(u64, &Server)> {
+        self.process.as_ref()?.find_server(shard)
+    }
+
+    pub(crate) fn get_host(&self) -> Option<&varve_host::Host> {
+        self.process.as_ref().map(Process::get_host)
     }
 
     pub(crate) fn get_log_bytes(&self) -> Option<u64> {
@@ -159,13 +168,14 @@ impl ServerMachine {
 
     pub(crate) fn update_server<T>(
         &mut self,
+        shard: ServerId,
         update: impl FnOnce(&mut Server) -> T,
         environment: &mut Environment,
     ) -> Option<T> {
         let mut output = None;
         if self.deferred_events.is_none() {
             self.run_process(environment, |process, host, environment| {
-                output = process.update_server(host.id, host.read_clocks(environment), update);
+                output = process.update_server(shard, host.read_clocks(environment), update);
                 Ok(())
             });
         }
@@ -195,8 +205,9 @@ impl ServerMachine {
         handle_input: impl FnOnce(&mut Process, &mut Host, &mut Environment) -> Result<(), ExitCause>,
     ) {
         let Some(process) = &mut self.process else { return };
+        process.set_time(self.host.read_clocks(environment).monotonic);
         let result = handle_input(process, &mut self.host, environment)
-            .and_then(|()| process.finish_iteration(&self.host, environment));
+            .and_then(|()| process.finish_iteration(&mut self.host, environment));
         if let Err(cause) = result {
             self.exit_process(cause, environment);
         }

@@ -20,7 +20,7 @@ const PAGE_INODE_COUNT: usize = 256;
 
 /// Audits each data server after each of its starts, forever. The data server records the damage
 /// that this finds, and reports it in its status.
-pub async fn audit_data_servers(client: &Client, store: &impl StoreReader) -> Infallible {
+pub async fn audit_data_servers(client: &Client, store: &(dyn StoreReader + Sync)) -> Infallible {
     let mut audits = BTreeMap::<u16, (u64, Instant)>::new();
     loop {
         let mut due_servers = BTreeSet::new();
@@ -45,7 +45,7 @@ pub async fn audit_data_servers(client: &Client, store: &impl StoreReader) -> In
 /// newest, and some of each age between.
 async fn audit_sample(
     client: &Client,
-    store: &impl StoreReader,
+    store: &(dyn StoreReader + Sync),
     servers: &BTreeSet<u16>,
 ) -> Result<()> {
     let mut unread_inodes = 0..u64::MAX;

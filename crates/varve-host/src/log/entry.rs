@@ -4,19 +4,18 @@ use serde::{Deserialize, Serialize};
 use varve_core::LogRecord;
 use varve_proto::codec::{DecodeError, append_encoded, decode_next};
 use varve_proto::{LogPosition, ServerId};
+use varve_replica::LogPoint;
 
 /// Precedes each entry. No `LogRecord` starts with it, so a batch of disk version 1, which holds
 /// bare records, is recognized by its absence.
 const ENTRY_MARKER: u8 = 0xff;
 
-/// Where the log of a replica begins: its store holds at least the records before `position`.
+/// Where the log of a replica begins: its store holds at least the records before `point`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaBase {
     /// Names the store. It is 0 after the format, and each full copy has a new one.
     pub generation: u64,
-    /// The epoch of the last record before `position`.
-    pub epoch: u64,
-    pub position: LogPosition,
+    pub point: LogPoint,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

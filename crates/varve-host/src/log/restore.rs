@@ -6,6 +6,7 @@ use bytes::Bytes;
 use varve_core::StartError;
 use varve_proto::codec::DecodeError;
 use varve_proto::{HostId, LogPosition, ServerId};
+use varve_replica::{Batch, LogPoint};
 
 use super::{BatchLocation, LogEntry, LogIndex, ReplicaBase, SharedLog};
 use crate::StoreId;
@@ -30,37 +31,20 @@ pub enum RestoreError {
     },
 }
 
-/// Encoded `LogRecord`s of one shard and one epoch.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct RecordBatch {
-    pub(crate) epoch: u64,
-    pub(crate) position: LogPosition,
-    pub(crate) records: Bytes,
-}
-
-impl RecordBatch {
-    pub(crate) fn get_end(&self) -> LogPosition {
-        LogPosition(self.position.0 + self.records.len() as u64)
-    }
-}
-
-#[derive(Debug, PartialEq, Eq)]
 pub(crate) struct RestoredReplica {
     /// Its position is that of the store's checkpoint.
     pub(crate) base: ReplicaBase,
-    /// Contiguous from `base.position`.
-    pub(crate) batches: Vec<RecordBatch>,
+    /// Contiguous from `base`, unless the replica is unusable.
+    pub(crate) batches: Result<Vec<Batch>, RestoreError>,
 }
 
 /// Everything that a server's disk holds besides the contents of its stores.
 pub struct RestoredLog {
     pub(crate) log: SharedLog,
     pub(crate) replicas: BTreeMap<ServerId, RestoredReplica>,
-    pub states: BTreeMap<u32, Vec<u8>>,
+    pub(crate) states: BTreeMap<u32, Bytes>,
     /// Stores of replicas that were removed or replaced, and of incomplete copies.
     pub(crate) obsolete_stores: Vec<StoreId>,
-    /// The replicas whose store cannot be used, which `replicas` lacks.
-    pub(crate) failures: Vec<(ServerId, RestoreError)>,
 }
 
 /// Reads the batches of the physical log in order.
@@ -69,8 +53,8 @@ pub struct LogRestorer {
     start: LogPosition,
     log: SharedLog,
     bases: BTreeMap<ServerId, Option<ReplicaBase>>,
-    batches: BTreeMap<ServerId, Vec<RecordBatch>>,
-    states: BTreeMap<u32, Vec<u8>>,
+    batches: BTreeMap<ServerId, Vec<Batch>>,
+    states: BTreeMap<u32, Bytes>,
 }
 
 impl LogRestorer {
@@ -82,6 +66,7 @@ impl LogRestorer {
             batch: Vec::new(),
             next_location: BatchLocation { position: start, padded_bytes: 0 },
             trim_position: start,
+            trim_location: BatchLocation::default(),
         };
         Self {
             home: ServerId(host.0),
@@ -99,8 +84,8 @@ impl LogRestorer {
             self.log.index.add_entry(&entry, location);
             match entry {
                 LogEntry::Records { shard, epoch, position, records } => {
-                    let records = Bytes::copy_from_slice(records);
-                    let batch = RecordBatch { epoch, position, records };
+                    let bytes = Bytes::copy_from_slice(records);
+                    let batch = Batch { epoch, position, bytes };
                     replace_suffix(self.batches.entry(shard).or_default(), batch);
                 }
                 LogEntry::Base { shard, base } => {
@@ -110,7 +95,7 @@ impl LogRestorer {
                     }
                 }
                 LogEntry::State { key, value } => {
-                    self.states.insert(key, value.to_vec());
+                    self.states.insert(key, Bytes::copy_from_slice(value));
                 }
             }
         }
@@ -128,7 +113,10 @@ impl LogRestorer {
         // A new or migrated disk has no `Base` entry yet. Its logs begin where the physical one does.
         for store in stores.iter().filter(|store| store.generation == 0) {
             self.bases.entry(store.shard).or_insert_with(|| {
-                let base = Some(ReplicaBase { position: self.start, ..ReplicaBase::default() });
+                let base = Some(ReplicaBase {
+                    generation: 0,
+                    point: LogPoint { epoch: 0, position: self.start },
+                });
                 self.log.append_entry(LogEntry::Base { shard: store.shard, base });
                 base
             });
@@ -138,10 +126,9 @@ impl LogRestorer {
             replicas: BTreeMap::new(),
             states: self.states,
             obsolete_stores: stores,
-            failures: Vec::new(),
         };
         for (shard, base) in self.bases {
-            let Some(base) = base else { continue };
+            let Some(mut base) = base else { continue };
             let store = StoreId { shard, generation: base.generation };
             let checkpoint = if restored.obsolete_stores.contains(&store) {
                 read_position(store).map_err(|cause| RestoreError::Checkpoint { store, cause })
@@ -150,39 +137,36 @@ impl LogRestorer {
             };
             restored.obsolete_stores.retain(|&other| other != store);
             let batches = self.batches.remove(&shard).unwrap_or_default();
-            match checkpoint.and_then(|checkpoint| skip_prefix(store, base, batches, checkpoint)) {
-                Ok(replica) => {
-                    restored.replicas.insert(shard, replica);
-                }
-                Err(error) => restored.failures.push((shard, error)),
-            }
+            let batches = checkpoint
+                .and_then(|checkpoint| skip_prefix(store, &mut base.point, batches, checkpoint));
+            restored.replicas.insert(shard, RestoredReplica { base, batches });
         }
         restored
     }
 }
 
-fn replace_suffix(batches: &mut Vec<RecordBatch>, batch: RecordBatch) {
+fn replace_suffix(batches: &mut Vec<Batch>, batch: Batch) {
     while batches.pop_if(|last| last.position >= batch.position).is_some() {}
     match batches.last_mut() {
-        Some(last) if last.get_end() < batch.position => batches.clear(),
-        Some(last) => last.records.truncate((batch.position.0 - last.position.0) as usize),
+        Some(last) if last.get_end().position < batch.position => batches.clear(),
+        Some(last) => last.bytes.truncate((batch.position.0 - last.position.0) as usize),
         None => {}
     }
-    if !batch.records.is_empty() {
+    if !batch.bytes.is_empty() {
         batches.push(batch);
     }
 }
 
-/// Removes the records below `checkpoint`, which may be later than the logged `base`.
+/// Advances the logged `base` to `checkpoint`, and returns the records from there on.
 fn skip_prefix(
     store: StoreId,
-    mut base: ReplicaBase,
-    mut batches: Vec<RecordBatch>,
+    base: &mut LogPoint,
+    mut batches: Vec<Batch>,
     checkpoint: LogPosition,
-) -> Result<RestoredReplica, RestoreError> {
-    batches.retain(|batch| batch.get_end() > base.position);
+) -> Result<Vec<Batch>, RestoreError> {
+    batches.retain(|batch| batch.get_end().position > base.position);
     let start = batches.first().map_or(base.position, |first| first.position.max(base.position));
-    let end = batches.last().map_or(base.position, RecordBatch::get_end);
+    let end = batches.last().map_or(base.position, |last| last.get_end().position);
     if !(start..=end).contains(&checkpoint) {
         return Err(RestoreError::MissingPosition { store, checkpoint, start, end });
     }
@@ -190,10 +174,9 @@ fn skip_prefix(
         base.epoch = last.epoch;
     }
     base.position = checkpoint;
-    batches.retain(|batch| batch.get_end() > checkpoint);
+    batches.retain(|batch| batch.get_end().position > checkpoint);
     if let Some(first) = batches.first_mut() {
-        first.records = first.records.slice((checkpoint.0 - first.position.0) as usize..);
-        first.position = checkpoint;
+        *first = first.slice_from(checkpoint);
     }
-    Ok(RestoredReplica { base, batches })
+    Ok(batches)
 }

@@ -20,6 +20,15 @@ pub(crate) struct LinkId {
     pub(crate) number: u64,
 }
 
+/// The time during which no other server can lead the shard.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct LeaderLease {
+    /// The state machine sends nothing from this time on.
+    pub(crate) output_end: MonotonicTime,
+    /// No client's lease lasts beyond this time.
+    pub(crate) grant_end: MonotonicTime,
+}
+
 /// Runs on a shard's thread, so it must be short.
 pub type ServerCall = Box<dyn FnOnce(&mut Server) + Send>;
 
@@ -48,13 +57,13 @@ pub(crate) enum Input {
     DisconnectPeer(ServerId),
     /// The log is on every in-sync replica up to this position.
     LogDurable(LogPosition),
-    /// The end of the leader lease.
-    SetLease(MonotonicTime),
+    SetLease(LeaderLease),
     StoreResult(StoreResult),
     Call(ServerCall),
 }
 
 pub(crate) enum Output {
+    ChannelOpened(ChannelId),
     ClientFrame(ChannelId),
     /// The shard sends nothing more on the channel until [`Input::ResumeChannel`].
     WindowFull(ChannelId),

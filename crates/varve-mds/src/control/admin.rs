@@ -114,7 +114,13 @@ impl Control {
                 *maintenance = Some(self.start_maintenance(shard).await?);
                 Ok(AdminResponse::Done)
             }
-            AdminRequest::Replication(_) => anyhow::bail!("the cluster is not replicated"),
+            AdminRequest::Replication(request) => {
+                let reply =
+                    self.inbox.request_reply(|reply| Event::Replication(request.into_vec(), reply));
+                let response =
+                    reply.await.context(STOPPING_MESSAGE)?.map_err(anyhow::Error::msg)?;
+                Ok(AdminResponse::Replication(response.into()))
+            }
             AdminRequest::WriteCheckpoint => {
                 for shard in self.list_shards().await?.0 {
                     shard.write_checkpoint().await?;

@@ -58,8 +58,12 @@ impl Control {
         let mut config = self.servers.watch_config();
         let mut started_count = 0;
         loop {
-            let server_count = config.borrow_and_update().metadata_servers.len();
-            self.inbox.push_event(Event::ServerCount(server_count));
+            let latest = config.borrow_and_update().clone();
+            let server_count = latest.metadata_servers.len();
+            self.inbox.push_event(Event::Servers {
+                host_count: server_count,
+                first_leaders: latest.list_first_leaders(),
+            });
             for peer in (started_count..server_count).map(|index| ServerId(index as u8)) {
                 if peer < self.server {
                     tokio::spawn(self.clone().maintain_connection(peer));

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,15 +12,20 @@ use rocksdb::{
     DBWithThreadMode, DEFAULT_COLUMN_FAMILY_NAME, MultiThreaded, Options, ReadOptions, ReadTier,
 };
 use rustix::fs::{FallocateFlags, fallocate};
+use varve_core::StoreReader;
 use varve_host::StoreId;
+use varve_log::server_directory::sync_directory;
 use varve_proto::{HostId, ServerId};
 
-use super::{Store, convert_error, options, remove_file_if_present};
+use super::{Snapshot, Store, convert_error, options, remove_file_if_present};
 
 /// Ends the name of the file that a checkpoint is written to. RocksDB ignores such files.
 const STAGING_EXTENSION: &str = "staging";
 /// Exists once the store in the default column family, which cannot be dropped, is deleted.
 const DELETED_DEFAULT_FILE_NAME: &str = "default.deleted";
+/// Ends the name of an empty file that marks a damaged column family. It is not compacted, because
+/// a compaction that meets damage stops the writes of the whole database.
+const QUARANTINE_EXTENSION: &str = "damaged";
 /// Holds the space that RocksDB needs to open, so that a server can restart on a full disk.
 const RESERVE_FILE_NAME: &str = "reserved-space";
 const RESERVE_STEP_BYTES: u64 = 256 << 10;
@@ -69,7 +75,8 @@ impl Database {
         let families = names.iter().map(|name| {
             let mut options = options.clone();
             options.set_disable_auto_compactions(
-                is_default_deleted && name == DEFAULT_COLUMN_FAMILY_NAME,
+                is_default_deleted && name == DEFAULT_COLUMN_FAMILY_NAME
+                    || get_quarantine_path(directory, name).exists(),
             );
             (name, options)
         });
@@ -113,6 +120,49 @@ impl Database {
         Ok(store)
     }
 
+    pub(crate) fn delete_store(&self, store: &Store) -> io::Result<()> {
+        let Ok(family) = store.get_family() else { return Ok(()) };
+        self.stores.lock().retain(|&id| id != store.id);
+        if store.id == self.default_store {
+            self.stop_compaction(store, &self.rocksdb.path().join(DELETED_DEFAULT_FILE_NAME))?;
+            // The few files of level 0 remain.
+            self.rocksdb.delete_file_in_range_cf(&family, [0], [u8::MAX]).map_err(convert_error)?;
+        } else {
+            self.rocksdb.drop_cf(&store.family_name).map_err(convert_error)?;
+        }
+        remove_file_if_present(&store.get_staging_path())?;
+        remove_file_if_present(&get_quarantine_path(self.rocksdb.path(), &store.family_name))
+    }
+
+    pub(super) fn quarantine_store(&self, store: &Store) -> io::Result<()> {
+        self.stop_compaction(store, &get_quarantine_path(self.rocksdb.path(), &store.family_name))
+    }
+
+    pub(crate) fn is_quarantined(&self, store: &Store) -> bool {
+        get_quarantine_path(self.rocksdb.path(), &store.family_name).exists()
+    }
+
+    /// Creates the file `marker_path`, which has the same effect at later starts.
+    fn stop_compaction(&self, store: &Store, marker_path: &Path) -> io::Result<()> {
+        let family = store.get_family()?;
+        File::create(marker_path)?;
+        sync_directory(self.rocksdb.path())?;
+        let options = [("disable_auto_compactions", "true")];
+        self.rocksdb.set_options_cf(&family, &options).map_err(convert_error)
+    }
+
+    /// Reads all stores, and returns the first that is damaged and not yet quarantined.
+    pub(super) fn find_damage(self: &Arc<Self>) -> Option<(StoreId, io::Error)> {
+        let stores = self.list_stores().into_iter().map(|id| Arc::new(self.get_store(id)));
+        stores.filter(|store| !self.is_quarantined(store)).find_map(|store| {
+            let snapshot = Snapshot::new(store.clone()).without_caching();
+            let result =
+                snapshot.scan_range(&[], &[u8::MAX], &mut |_, _| ControlFlow::Continue(()));
+            let error = result.err().filter(|error| error.kind() == io::ErrorKind::InvalidData)?;
+            Some((store.id, error))
+        })
+    }
+
     /// Returns the sum of `measure_store` over all stores.
     pub(crate) fn sum_stores(self: &Arc<Self>, measure_store: fn(&Store) -> u64) -> u64 {
         self.list_stores().into_iter().map(|id| measure_store(&self.get_store(id))).sum()
@@ -123,6 +173,10 @@ impl Database {
             if family_name == DEFAULT_COLUMN_FAMILY_NAME { "checkpoint" } else { family_name };
         self.rocksdb.path().join(stem).with_extension(STAGING_EXTENSION)
     }
+}
+
+fn get_quarantine_path(directory: &Path, family_name: &str) -> PathBuf {
+    directory.join(family_name).with_extension(QUARANTINE_EXTENSION)
 }
 
 fn parse_family_name(name: &str) -> Option<StoreId> {

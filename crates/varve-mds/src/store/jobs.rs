@@ -1,14 +1,18 @@
 //! The execution of the host's jobs, on the threads of [`StoreWorkers`](super::StoreWorkers).
 
 use std::io;
+use std::io::ErrorKind::{InvalidData, QuotaExceeded, StorageFull};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use varve_core::{KeyRead, PageRead};
-use varve_host::{CheckpointSource, JobResult, Leadership, LogReplay, Shard};
+use anyhow::{Result, bail};
+use varve_core::{KeyRead, PageRead, StartError};
+use varve_host::{
+    CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay, Shard,
+    StoreId,
+};
 
 use super::{Database, Snapshot, Store};
 use crate::inbox::{Event, Inbox, LedShard};
@@ -22,6 +26,8 @@ const MAX_UNMERGED_FILE_COUNT: u64 = 24;
 /// Bounds that wait, so that a compaction error surfaces as the checkpoint's error.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Time for the host to quarantine a store before the server stops.
+const QUARANTINE_DELAY: Duration = Duration::from_secs(1);
 
 /// Prepares a replayed shard. Its result is dropped when the shard stops.
 pub(crate) type ShardHook =
@@ -46,20 +52,20 @@ impl Worker {
     }
 
     /// Passes the event that `run_job` returns, or its error, to the event loop.
-    fn report_job(&self, action: &str, store: &Store, run_job: impl FnOnce() -> Result<Event>) {
-        let result = run_job().with_context(|| format!("cannot {action} {}", store.id));
-        self.inbox.push_event(result.unwrap_or_else(Event::Failed));
+    fn report_job(&self, action: &str, store: StoreId, run_job: impl FnOnce() -> Result<Event>) {
+        self.inbox
+            .push_event(run_job().unwrap_or_else(|error| describe_failure(action, store, error)));
     }
 
     pub(super) fn start_shard(&self, leadership: Leadership, store: Arc<Store>, log: &LogReplay) {
-        self.report_job("replay the update log on", &store, || {
+        self.report_job("replay the update log on", store.id, || {
             let start_time = Instant::now();
             let replay = replay_log(log, &store)?;
             let incarnation = generate_random_number()?;
             let mut shard = LogReplay::start_shard(replay, read_clocks(), incarnation, &*store)?;
             tracing::info!(
                 shard = %leadership.shard,
-                replayed_bytes = log.batches.iter().map(|batch| batch.len()).sum::<usize>(),
+                replayed_bytes = log.count_bytes(),
                 in_doubt_count = shard.get_server().get_status().counters.in_doubt_at_start_count,
                 milliseconds = start_time.elapsed().as_millis(),
                 "replayed the update log"
@@ -71,7 +77,7 @@ impl Worker {
     }
 
     pub(super) fn read_keys(&self, leadership: Leadership, store: &Store, reads: Vec<KeyRead>) {
-        self.report_job("read", store, || {
+        self.report_job("read", store.id, || {
             let values = store.get_values(reads.iter().map(KeyRead::get_key))?;
             let results = reads.into_iter().zip(values).map(|(read, value)| {
                 Ok(JobResult::Read(leadership, read.complete(value.as_deref())?))
@@ -81,27 +87,90 @@ impl Worker {
     }
 
     pub(super) fn read_page(&self, leadership: Leadership, page: PageRead, snapshot: &Snapshot) {
-        self.report_job("scan", snapshot.get_store(), || {
+        self.report_job("scan", snapshot.get_store().id, || {
             Ok(JobResult::Read(leadership, page.execute(snapshot)?).into())
         });
     }
 
     pub(super) fn write_checkpoint(&self, store: &Store, source: CheckpointSource) {
-        self.report_job("write a checkpoint to", store, || {
+        self.report_job("write a checkpoint to", store.id, || {
             let start_time = Instant::now();
             while store.get_unmerged_file_count() > MAX_UNMERGED_FILE_COUNT
                 && start_time.elapsed() < COMPACTION_TIMEOUT
                 && self.wait_unless_stopping()
             {}
-            let CheckpointSource::Leader { checkpoint } = source;
-            let writes = checkpoint.encode_writes();
-            self.retry_while_full(|| store.stage_writes(writes.iter()))?;
-            self.retry_while_full(|| store.ingest_staged_writes())?;
+            let mut result = None;
+            let mut table = None;
+            let staged = match source {
+                CheckpointSource::Leader { checkpoint, is_shipped } => {
+                    let writes = checkpoint.encode_writes();
+                    self.retry_while_full(|| store.stage_writes(writes.iter()))?;
+                    if is_shipped {
+                        table = Some(std::fs::read(store.get_staging_path())?.into());
+                    }
+                    result = Some(checkpoint.complete());
+                    Ok(())
+                }
+                CheckpointSource::Table(table) => store.stage_table(&table),
+                CheckpointSource::Replay(log) => {
+                    let checkpoint = replay_log(&log, store)?.into_checkpoint(store)?;
+                    store.stage_writes(checkpoint.encode_writes().iter())
+                }
+            };
+            if !self.ingest_table(store, staged)? {
+                return Ok(JobResult::DiskFull(store.id).into());
+            }
             self.metrics.checkpoint_seconds.observe(start_time.elapsed().as_secs_f64());
             self.database.delete_obsolete_files()?;
-            let result = Some(checkpoint.complete());
-            Ok(JobResult::CheckpointWritten { store: store.id, result }.into())
+            Ok(JobResult::CheckpointWritten { store: store.id, result, table }.into())
         });
+    }
+
+    pub(super) fn read_copy(&self, copy: CopyId, read: &ChunkRead, snapshot: &Snapshot) {
+        self.report_job("copy", snapshot.get_store().id, || {
+            Ok(JobResult::CopyRead { copy, chunk: read.execute(snapshot)? }.into())
+        });
+    }
+
+    pub(super) fn write_copy(&self, id: StoreId, writes: &CopyWrites) {
+        self.report_job("write a copy of", id, || {
+            let pairs = writes.decode_pairs()?.into_iter().map(|[key, value]| (key, Some(value)));
+            let staged = self.database.create_store(id).and_then(|store| store.stage_writes(pairs));
+            let is_written = self.ingest_table(&self.database.get_store(id), staged)?;
+            Ok(if is_written { JobResult::CopyWritten(id) } else { JobResult::DiskFull(id) }.into())
+        });
+    }
+
+    /// Ingests the staging file whose writing had the result `staged`. Returns false if the disk
+    /// had no space for that file.
+    fn ingest_table(&self, store: &Store, staged: io::Result<()>) -> Result<bool> {
+        match staged {
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => return Ok(false),
+            result => result?,
+        }
+        match self.retry_while_full(|| store.ingest_staged_writes()) {
+            // A compaction has met damage, in any store. RocksDB refuses writes until it is reopened.
+            Err(error) if error.kind() == InvalidData => {
+                if let Some((store, error)) = self.database.find_damage() {
+                    self.inbox.push_event(describe_failure("compact", store, error.into()));
+                    std::thread::sleep(QUARANTINE_DELAY);
+                }
+                bail!("the database must be reopened: {error}")
+            }
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    pub(super) fn quarantine_store(&self, store: &Store) {
+        if let Err(error) = self.database.quarantine_store(store) {
+            tracing::error!(%error, "cannot stop the compaction of {}", store.id);
+        }
+    }
+
+    pub(super) fn delete_store(&self, store: &Store) {
+        if let Err(error) = self.database.delete_store(store) {
+            tracing::error!(%error, "cannot delete {}; the next start tries again", store.id);
+        }
     }
 
     fn wait_unless_stopping(&self) -> bool {
@@ -115,7 +184,7 @@ impl Worker {
     ) -> io::Result<()> {
         let mut is_full = false;
         while let Err(error) = attempt_write() {
-            if error.kind() != io::ErrorKind::StorageFull || !self.wait_unless_stopping() {
+            if error.kind() != StorageFull || !self.wait_unless_stopping() {
                 return Err(error);
             }
             if !std::mem::replace(&mut is_full, true) {
@@ -124,4 +193,17 @@ impl Worker {
         }
         Ok(())
     }
+}
+
+/// Returns the event for a failure to `action` `store`.
+pub(crate) fn describe_failure(action: &str, store: StoreId, error: anyhow::Error) -> Event {
+    let is_damage = error.chain().any(|cause| {
+        cause.downcast_ref().is_some_and(|error: &io::Error| error.kind() == InvalidData)
+            || matches!(
+                cause.downcast_ref(),
+                Some(StartError::Malformed(_) | StartError::MissingCheckpoint)
+            )
+    });
+    let cause = format!("cannot {action} {store}: {error:#}");
+    JobResult::Failed { store, is_damage, cause }.into()
 }

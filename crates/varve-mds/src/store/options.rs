@@ -5,6 +5,8 @@ use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, Env, LogLevel, Option
 
 use crate::system::spawn_thread;
 
+/// A table file is synced in steps, because one large fsync would delay the update log's.
+pub(super) const SYNC_BYTES: u64 = 1 << 20;
 const COMPACTION_THREAD_COUNT: i32 = 2;
 /// Compaction yields to request processing, but keeps a share of a saturated CPU.
 const COMPACTION_NICE_VALUE: i32 = 5;
@@ -32,8 +34,7 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     options.set_max_background_jobs(COMPACTION_THREAD_COUNT + 1);
     // A run of tombstones slows the listing of a purged directory until compaction removes it.
     options.add_compact_on_deletion_collector_factory(32 << 10, 24 << 10, 0.0);
-    // Without it, the final fsync of a table file would delay the update log's on the same disk.
-    options.set_bytes_per_sync(1 << 20);
+    options.set_bytes_per_sync(SYNC_BYTES);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_skip_stats_update_on_db_open(true);
     // Opening the store reads the whole manifest, to which each checkpoint appends.

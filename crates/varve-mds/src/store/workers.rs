@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use flume::{Sender, unbounded};
 use rustc_hash::FxHashMap;
 use varve_core::{KeyRead, SnapshotId, StoreRequest, StoreResult};
-use varve_host::{Job, Leadership, StoreId};
+use varve_host::{CheckpointSource, CopyId, Job, Leadership, StoreId};
 
 use super::{Snapshot, Store, Worker};
 use crate::system::{ThreadGroup, request_short_time_slice};
@@ -16,6 +16,7 @@ use crate::system::{ThreadGroup, request_short_time_slice};
 const READ_THREAD_COUNT: usize = 8;
 const PAGE_THREAD_COUNT: usize = 4;
 const CHECKPOINT_THREAD_COUNT: usize = 3;
+const COPY_THREAD_COUNT: usize = 2;
 /// A dead server's shards are spread over the others, so few start on one server at once.
 const START_THREAD_COUNT: usize = 4;
 /// Keys per hand-over. A reader fetches their blocks one after another.
@@ -61,12 +62,19 @@ pub(crate) struct StoreWorkers {
     worker: Arc<Worker>,
     stores: FxHashMap<StoreId, Arc<Store>>,
     snapshots: FxHashMap<(Leadership, SnapshotId), Arc<Snapshot>>,
+    copy_snapshots: FxHashMap<CopyId, Arc<Snapshot>>,
     /// Point reads that have not been handed over, with the shard and the store of all of them.
     pending_reads: Option<(Leadership, StoreId, Vec<KeyRead>)>,
     reads: ThreadPool,
     pages: ThreadPool,
     starts: ThreadPool,
     checkpoints: ThreadPool,
+    /// Leaders' checkpoints must not wait behind those of followers.
+    follower_checkpoints: ThreadPool,
+    copy_reads: ThreadPool,
+    copy_writes: ThreadPool,
+    /// One thread, so that a store is never quarantined after its deletion.
+    deletions: ThreadPool,
     releases: ThreadPool,
 }
 
@@ -78,11 +86,16 @@ impl StoreWorkers {
         Ok(Self {
             stores: FxHashMap::default(),
             snapshots: FxHashMap::default(),
+            copy_snapshots: FxHashMap::default(),
             pending_reads: None,
             reads: ThreadPool::start(&worker, "read", READ_THREAD_COUNT, request_short_time_slice)?,
             pages: ThreadPool::start(&worker, "page", PAGE_THREAD_COUNT, || ())?,
             starts: ThreadPool::start(&worker, "start", START_THREAD_COUNT, || ())?,
             checkpoints: start_background_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
+            follower_checkpoints: start_background_pool("follow", CHECKPOINT_THREAD_COUNT)?,
+            copy_reads: start_background_pool("copy-read", COPY_THREAD_COUNT)?,
+            copy_writes: start_background_pool("copy-write", COPY_THREAD_COUNT)?,
+            deletions: start_background_pool("delete", 1)?,
             releases: start_background_pool("release", 1)?,
             worker,
         })
@@ -109,7 +122,33 @@ impl StoreWorkers {
             }
             Job::WriteCheckpoint { store, source } => {
                 let store = self.open_store(store);
-                self.checkpoints.submit_task(move |worker| worker.write_checkpoint(&store, source));
+                let pool = match source {
+                    CheckpointSource::Leader { .. } => &self.checkpoints,
+                    _ => &self.follower_checkpoints,
+                };
+                pool.submit_task(move |worker| worker.write_checkpoint(&store, source));
+            }
+            Job::ReadCopy { copy, store, read } => {
+                let store = self.open_store(store);
+                let open_snapshot = || Arc::new(Snapshot::new(store).without_caching());
+                let snapshot =
+                    self.copy_snapshots.entry(copy).or_insert_with(open_snapshot).clone();
+                self.copy_reads.submit_task(move |worker| worker.read_copy(copy, &read, &snapshot));
+            }
+            Job::CloseCopy(copy) => {
+                self.copy_snapshots.remove(&copy);
+            }
+            Job::WriteCopy { store, writes } => {
+                self.copy_writes.submit_task(move |worker| worker.write_copy(store, &writes));
+            }
+            Job::QuarantineStore(store) => {
+                let store = self.open_store(store);
+                self.deletions.submit_task(move |worker| worker.quarantine_store(&store));
+            }
+            Job::DeleteStore(id) => {
+                let store = self.open_store(id);
+                self.stores.remove(&id);
+                self.deletions.submit_task(move |worker| worker.delete_store(&store));
             }
         }
     }

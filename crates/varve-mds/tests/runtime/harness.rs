@@ -93,11 +93,16 @@ impl Cluster {
     }
 
     pub(crate) async fn connect_client(&self, index: u8) -> Client {
-        let connection = self.connect(index, Role::Client, Purpose::Client).await.unwrap();
-        let mut connection = Channel { socket: connection, shard: ServerId(index) };
-        connection.write_section(SectionKind::Open, &[]).await.unwrap();
-        assert_eq!(connection.read_section().await.unwrap().0, SectionKind::Opened);
-        Client { connection, last_id: None }
+        self.open_channel(index, index).await.unwrap()
+    }
+
+    /// Returns `None` unless server `index` serves `shard`.
+    pub(crate) async fn open_channel(&self, index: u8, shard: u8) -> Option<Client> {
+        let socket = self.connect(index, Role::Client, Purpose::Client).await.ok()?;
+        let mut connection = Channel { socket, shard: ServerId(shard) };
+        connection.write_section(SectionKind::Open, &[]).await.ok()?;
+        let is_open = connection.read_section().await.ok()?.0 == SectionKind::Opened;
+        is_open.then_some(Client { connection, last_id: None })
     }
 
     pub(crate) async fn connect_admin(&self, index: u8) -> AdminConnection {
@@ -185,8 +190,11 @@ impl Channel {
 
     pub(crate) async fn read_required_frame(&mut self) -> io::Result<&[u8]> {
         let (kind, body) = self.read_section().await?;
-        assert_eq!(kind, SectionKind::Data);
-        Ok(body)
+        if kind == SectionKind::Data {
+            Ok(body)
+        } else {
+            Err(io::ErrorKind::ConnectionReset.into())
+        }
     }
 }
 
@@ -204,27 +212,32 @@ impl Client {
         Some(decode_next(&mut frame.unwrap().ok()?).unwrap())
     }
 
-    pub(crate) async fn run_query(&mut self, query: Query) -> Result<QueryOutput, Errno> {
-        match self.exchange_frames(&encode_query(query)).await {
-            Some(ServerMessage::Answered { result, .. }) => result,
-            response => panic!("unexpected response {response:?}"),
-        }
-    }
-
     pub(crate) async fn look_up(
         &mut self,
         parent: DirectoryHandle,
         name: &str,
     ) -> Result<Node, Errno> {
+        self.try_look_up(parent, name).await.expect("the channel is open")
+    }
+
+    /// Returns `None` if the channel ends.
+    pub(crate) async fn try_look_up(
+        &mut self,
+        parent: DirectoryHandle,
+        name: &str,
+    ) -> Option<Result<Node, Errno>> {
         let query = Query::Lookup {
             parent,
             name: create_name(name),
             requests_lease: false,
             stats_file: false,
         };
-        match self.run_query(query).await? {
-            QueryOutput::Entry { node, .. } => Ok(node),
-            output => panic!("unexpected output {output:?}"),
+        match self.exchange_frames(&encode_query(query)).await? {
+            ServerMessage::Answered { result: Ok(QueryOutput::Entry { node, .. }), .. } => {
+                Some(Ok(node))
+            }
+            ServerMessage::Answered { result: Err(errno), .. } => Some(Err(errno)),
+            response => panic!("unexpected response {response:?}"),
         }
     }
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use varve_core::{SnapshotId, StartError, StoreReader, StoreRequest};
-use varve_host::{CheckpointSource, Job, JobResult, Leadership, LogReplay, Shard};
+use varve_host::{CheckpointSource, CopyId, Job, JobResult, Leadership, LogReplay, Shard, StoreId};
+use varve_proto::codec::{decode_value, encode_value};
 
 use super::Host;
-use crate::disk::MemoryStore;
+use crate::disk::{DiskSpace, MemoryStore};
 use crate::environment::Environment;
 use crate::scheduler::trace;
 
@@ -17,18 +18,19 @@ pub(crate) struct PendingJob {
 }
 
 pub(crate) enum Completion {
-    Started(Leadership, Box<Shard>),
+    Started(Leadership, StoreId, Box<Shard>),
     Other(JobResult),
 }
 
 #[derive(Default)]
 pub(super) struct JobRunner {
     snapshots: BTreeMap<(Leadership, SnapshotId), MemoryStore>,
+    copy_snapshots: BTreeMap<CopyId, MemoryStore>,
 }
 
 impl JobRunner {
     /// Does the part of `job` that must precede the next job, and returns the rest.
-    pub(super) fn prepare_job(&mut self, job: Job, host: &Host) -> Option<PendingJob> {
+    pub(super) fn prepare_job(&mut self, job: Job, host: &mut Host) -> Option<PendingJob> {
         let mut snapshot = None;
         match job {
             Job::StopShard(leadership) => {
@@ -48,6 +50,21 @@ impl JobRunner {
             Job::Request { leadership, request: StoreRequest::ReadPage(ref page), .. } => {
                 snapshot = Some(self.snapshots[&(leadership, page.get_snapshot())].clone());
             }
+            Job::ReadCopy { copy, store, .. } => {
+                let open_snapshot =
+                    || host.disk.find_store(store).expect("the store is current").clone();
+                snapshot =
+                    Some(self.copy_snapshots.entry(copy).or_insert_with(open_snapshot).clone());
+            }
+            Job::CloseCopy(copy) => {
+                self.copy_snapshots.remove(&copy).expect("only an open copy is closed");
+                return None;
+            }
+            Job::DeleteStore(store) => {
+                host.disk.delete_store(store);
+                return None;
+            }
+            Job::QuarantineStore(_) => return None,
             _ => {}
         }
         Some(PendingJob { job, snapshot })
@@ -55,42 +72,93 @@ impl JobRunner {
 }
 
 impl PendingJob {
-    pub(super) fn execute(
+    pub(super) fn execute(self, host: &mut Host, environment: &mut Environment) -> Completion {
+        let (Job::StartShard { store, .. }
+        | Job::Request { store, .. }
+        | Job::WriteCheckpoint { store, .. }
+        | Job::ReadCopy { store, .. }
+        | Job::WriteCopy { store, .. }) = self.job
+        else {
+            unreachable!("prepare_job has done it");
+        };
+        if let Job::WriteCopy { .. } = self.job {
+            host.disk.other_stores.entry(store).or_default();
+        }
+        self.execute_on_store(store, host, environment).unwrap_or_else(|error| {
+            Completion::Other(JobResult::Failed {
+                store,
+                is_damage: true,
+                cause: error.to_string(),
+            })
+        })
+    }
+
+    fn execute_on_store(
         self,
+        id: StoreId,
         host: &mut Host,
         environment: &mut Environment,
     ) -> Result<Completion, StartError> {
+        let now = host.read_clocks(environment);
+        let is_full = host.disk_space == DiskSpace::Exhausted;
+        let store = host.disk.find_store_mut(id).ok_or(StartError::MissingCheckpoint)?;
         let result = match self.job {
-            Job::StartShard { leadership, store, replay } => {
-                let store = host.disk.find_store(store).expect("a leader has a store");
-                for records in &replay.batches {
-                    environment.observe_durable_records(leadership.shard, records);
-                }
-                environment.audit.observe_start(leadership.shard);
+            Job::StartShard { leadership, replay, .. } => {
+                environment.observe_replay(leadership, store, &replay);
                 let incarnation = environment.scheduler.random.u64(..);
-                let now = host.read_clocks(environment);
                 let shard =
                     LogReplay::start_shard(replay.apply_batches(store)?, now, incarnation, store)?;
-                return Ok(Completion::Started(leadership, shard.into()));
+                return Ok(Completion::Started(leadership, id, shard.into()));
             }
-            Job::Request { leadership, store, request: StoreRequest::Read(read) } => {
-                let store = host.disk.find_store(store).expect("a leader has a store");
+            Job::Request { leadership, request: StoreRequest::Read(read), .. } => {
                 let value = store.get_value(read.get_key())?;
                 JobResult::Read(leadership, read.complete(value.as_deref())?)
             }
             Job::Request { leadership, request: StoreRequest::ReadPage(page), .. } => {
-                let snapshot = self.snapshot.expect("prepare_job found the snapshot");
-                JobResult::Read(leadership, page.execute(&snapshot)?)
+                JobResult::Read(leadership, page.execute(&self.snapshot.expect("it has one"))?)
             }
-            Job::WriteCheckpoint { store, source: CheckpointSource::Leader { checkpoint } } => {
+            Job::WriteCheckpoint {
+                source: CheckpointSource::Leader { checkpoint, is_shipped },
+                ..
+            } => {
                 let position = checkpoint.get_position().0;
-                trace!(environment.scheduler, "server {} writes {store} at {position}", host.id);
-                let contents = host.disk.find_store_mut(store).expect("a leader has a store");
-                contents.apply_writes(&checkpoint.encode_writes());
-                JobResult::CheckpointWritten { store, result: Some(checkpoint.complete()) }
+                trace!(environment.scheduler, "server {} writes {id} at {position}", host.id);
+                let writes = checkpoint.encode_writes();
+                store.apply_writes(&writes);
+                let table = is_shipped.then(|| encode_value(&Vec::from_iter(writes.iter())).into());
+                JobResult::CheckpointWritten {
+                    store: id,
+                    result: Some(checkpoint.complete()),
+                    table,
+                }
             }
-            Job::StopShard(_) | Job::Request { .. } => unreachable!("prepare_job has done it"),
+            Job::WriteCheckpoint { .. } | Job::WriteCopy { .. } if is_full => {
+                JobResult::DiskFull(id)
+            }
+            Job::WriteCheckpoint { source: CheckpointSource::Table(table), .. } => {
+                store.apply_pairs(decode_value::<Vec<_>>(&table)?);
+                JobResult::CheckpointWritten { store: id, result: None, table: None }
+            }
+            Job::WriteCheckpoint { source: CheckpointSource::Replay(replay), .. } => {
+                let checkpoint = replay.apply_batches(store)?.into_checkpoint(store)?;
+                store.apply_writes(&checkpoint.encode_writes());
+                JobResult::CheckpointWritten { store: id, result: None, table: None }
+            }
+            Job::ReadCopy { copy, read, .. } => JobResult::CopyRead {
+                copy,
+                chunk: read.execute(&self.snapshot.expect("it has one"))?,
+            },
+            Job::WriteCopy { writes, .. } => {
+                store.apply_pairs(
+                    writes.decode_pairs()?.into_iter().map(|[key, value]| (key, Some(value))),
+                );
+                JobResult::CopyWritten(id)
+            }
+            _ => unreachable!("prepare_job has done it"),
         };
+        if let JobResult::CheckpointWritten { .. } = result {
+            environment.observe_checkpoint(id.shard, store);
+        }
         Ok(Completion::Other(result))
     }
 }

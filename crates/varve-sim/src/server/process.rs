@@ -10,7 +10,9 @@ use varve_host::{
     HostConfig, Job, JobResult, Leadership, LogRestorer, Shard, ShardInput, ShardOutput,
 };
 use varve_log::{LogError, LogStart, LogWriter, SimulatedStorage};
+use varve_proto::codec::encode_value;
 use varve_proto::{HostId, LogPosition, MonotonicTime, ServerId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::connections::Connections;
 use super::jobs::{Completion, JobRunner, PendingJob};
@@ -67,7 +69,17 @@ impl Process {
     ) -> Result<Self, Box<dyn Error>> {
         let config = HostConfig {
             host: HostId(host.id.0),
+            incarnation: xxh3_64(&encode_value(&(
+                environment.config.seed,
+                host.id,
+                host.generation,
+            ))),
             host_count: environment.config.server_count,
+            initial_host_count: environment.config.server_count,
+            first_leaders: (0..environment.config.get_shard_count())
+                .map(|index| HostId((index % environment.config.server_count) as u8))
+                .collect(),
+            replica_count: environment.config.replica_count,
             settings: environment.config.host_settings.clone(),
             shard_settings: environment.config.settings.clone(),
         };
@@ -105,16 +117,23 @@ impl Process {
         // As in the real runtime, the start includes the replay of the shards that need no takeover.
         while let Some(job) = process.server.pop_job() {
             if let Some(job) = process.jobs.prepare_job(job, host) {
-                process.complete_job(job.execute(host, environment)?);
+                process.complete_job(job.execute(host, environment));
             }
+        }
+        if let Some(error) = process.server.get_fatal_error() {
+            return Err(error.clone().into());
         }
         Ok(process)
     }
 
-    /// Returns the state machine of `shard`, if this process runs it.
-    pub(super) fn find_server(&self, shard: ServerId) -> Option<&Server> {
+    pub(super) fn get_host(&self) -> &varve_host::Host {
+        &self.server
+    }
+
+    /// Returns the epoch and the state machine of `shard`, if this process runs it.
+    pub(super) fn find_server(&self, shard: ServerId) -> Option<(u64, &Server)> {
         let running = self.shards.iter().rfind(|(leadership, _)| leadership.shard == shard);
-        running.map(|(_, running)| running.shard.get_server())
+        running.map(|(leadership, running)| (leadership.epoch, running.shard.get_server()))
     }
 
     /// Calls `update` in an iteration of `shard`, if this process runs it.
@@ -131,6 +150,10 @@ impl Process {
         // Input causes the iteration that takes the output of `update`.
         self.server.call_server(leadership, Box::new(|_| ()));
         Some(update(server))
+    }
+
+    pub(super) fn set_time(&mut self, now: MonotonicTime) {
+        self.server.set_time(now);
     }
 
     pub(super) fn get_log_bytes(&self) -> u64 {
@@ -183,8 +206,6 @@ impl Process {
             ServerEvent::LogWritten => self.finish_log_write(host, environment)?,
             ServerEvent::ExecuteJob(job) => {
                 let completion = job.execute(host, environment);
-                let completion =
-                    completion.map_err(|error| ExitCause::StartFailed(error.to_string()))?;
                 host.schedule_store_event(ServerEvent::CompleteJob(completion.into()), environment);
             }
             ServerEvent::CompleteJob(completion) => self.complete_job(*completion),
@@ -200,9 +221,9 @@ impl Process {
 
     fn complete_job(&mut self, completion: Completion) {
         let result = match completion {
-            Completion::Started(leadership, shard) => {
+            Completion::Started(leadership, store, shard) => {
                 self.shards.insert(leadership, RunningShard { shard, output: Default::default() });
-                JobResult::ShardStarted(leadership)
+                JobResult::ShardStarted { leadership, store }
             }
             Completion::Other(result) => result,
         };
@@ -240,15 +261,15 @@ impl Process {
     /// Runs due timers and shards, and starts the output that the iteration's input caused.
     pub(super) fn finish_iteration(
         &mut self,
-        host: &Host,
+        host: &mut Host,
         environment: &mut Environment,
     ) -> Result<(), ExitCause> {
         let pacing_delay = environment.config.pacing_delay;
-        self.run_shards(host.read_clocks(environment));
+        self.run_shards(host, environment);
         if pacing_delay.is_zero() {
             self.send_output(host, environment)?;
             // One shard's output may be another's input.
-            while self.run_shards(host.read_clocks(environment)) {
+            while self.run_shards(host, environment) {
                 self.send_output(host, environment)?;
             }
         } else if !self.is_output_scheduled && self.has_output() {
@@ -263,7 +284,10 @@ impl Process {
     }
 
     /// Runs the shards that have input or a due deadline. Returns whether any had input.
-    fn run_shards(&mut self, now: varve_core::Now) -> bool {
+    fn run_shards(&mut self, host: &Host, environment: &mut Environment) -> bool {
+        let now = host.read_clocks(environment);
+        self.server.start_due_work();
+        environment.observe_replicas(host.id, &self.server);
         let mut has_any_input = false;
         for (&leadership, RunningShard { shard, output }) in &mut self.shards {
             let has_input = self.server.take_shard_input(leadership, &mut self.shard_input);
@@ -286,7 +310,9 @@ impl Process {
         const TIMER_SLACK: Duration = Duration::from_micros(20);
         let now = environment.scheduler.get_time();
         let deadlines = self.shards.values().map(|running| running.shard.get_next_deadline());
-        let deadline = host.clock.convert_deadline(deadlines.min().unwrap_or(MonotonicTime::NEVER));
+        let deadline = host
+            .clock
+            .convert_deadline(deadlines.fold(self.server.get_next_deadline(), MonotonicTime::min));
         let tick_time = deadline.max(now) + TIMER_SLACK;
         if tick_time < self.tick_time {
             self.tick_time = tick_time;
@@ -309,7 +335,7 @@ impl Process {
             panic!("server {} rejected a frame of {sender:?}: {error}", host.id);
         }
         while let Some(notice) = self.server.pop_notice() {
-            trace!(environment.scheduler, "server {}: {notice}", host.id);
+            trace!(environment.scheduler, "server {}: {notice:?}", host.id);
         }
         self.connections.send_frames(&mut self.server, environment);
         if self.is_log_batch_ready() {
@@ -320,7 +346,7 @@ impl Process {
         Ok(())
     }
 
-    fn submit_jobs(&mut self, host: &Host, environment: &mut Environment) {
+    fn submit_jobs(&mut self, host: &mut Host, environment: &mut Environment) {
         while let Some(job) = self.server.pop_job() {
             if let Job::StopShard(leadership) = job {
                 self.shards.remove(&leadership).expect("only a running shard is stopped");

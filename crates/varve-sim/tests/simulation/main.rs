@@ -10,6 +10,7 @@ mod links;
 mod lost_disk;
 mod races;
 mod regressions;
+mod replication;
 mod requests;
 mod seeds;
 mod support;

@@ -1,0 +1,197 @@
+//! The logical log of each shard on this server, above the physical log that they share.
+//!
+//! In a cluster that has never had more than one replica, the replicator is inactive, and a log is
+//! durable once it is on this server's disk. Such a server needs no peer to start.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use varve_proto::{LogPosition, MonotonicTime, ServerId};
+use varve_replica::{Batch, GroupId, LogPoint, Replicator};
+
+use crate::log::SharedLog;
+use crate::shard::LeaderLease;
+use crate::{Leadership, LogEntry, ReplicaBase};
+
+/// Rewriting logs to release old segments adds at most this fraction to the bytes written.
+const REWRITE_COST_DIVISOR: u64 = 8;
+
+pub(crate) fn to_group(shard: ServerId) -> GroupId {
+    GroupId(shard.0.into())
+}
+
+pub(crate) fn to_shard(group: GroupId) -> ServerId {
+    ServerId(group.0.try_into().expect("each group is a shard"))
+}
+
+struct UnreplicatedLog {
+    /// They cover the log from the store's checkpoint on.
+    batches: VecDeque<Batch>,
+    end: LogPosition,
+    synced_position: LogPosition,
+    /// The physical and the logical end of each batch that is not durable.
+    unsynced: VecDeque<(LogPosition, LogPosition)>,
+}
+
+pub(crate) struct ShardLogs {
+    pub(crate) replicator: Replicator,
+    pub(crate) physical: SharedLog,
+    /// The logs that the replicator does not manage.
+    unreplicated: BTreeMap<ServerId, UnreplicatedLog>,
+    /// The physical end of each write of the replicator that is not durable.
+    unsynced_writes: VecDeque<LogPosition>,
+}
+
+impl ShardLogs {
+    pub(crate) fn new(replicator: Replicator, physical: SharedLog) -> Self {
+        Self {
+            replicator,
+            physical,
+            unreplicated: BTreeMap::new(),
+            unsynced_writes: VecDeque::new(),
+        }
+    }
+
+    /// Adds a durable log, which is unreplicated until [`Self::start_replication`].
+    pub(crate) fn restore_log(&mut self, shard: ServerId, base: LogPosition, batches: Vec<Batch>) {
+        let end = batches.last().map_or(base, |batch| batch.get_end().position);
+        let log = UnreplicatedLog {
+            batches: batches.into(),
+            end,
+            synced_position: end,
+            unsynced: VecDeque::new(),
+        };
+        self.unreplicated.insert(shard, log);
+    }
+
+    /// Returns the shards whose logs await [`Self::start_replication`].
+    pub(crate) fn list_unreplicated(&self) -> Vec<ServerId> {
+        self.unreplicated.keys().copied().filter(|_| self.replicator.is_active()).collect()
+    }
+
+    /// Passes the log of `shard` to the replicator, unless some of it is not durable yet.
+    pub(crate) fn start_replication(&mut self, shard: ServerId, base: LogPoint) {
+        if self.unreplicated[&shard].unsynced.is_empty() {
+            let batches = self.get_batches(shard, base.position);
+            self.unreplicated.remove(&shard);
+            self.replicator.restore_replica(to_group(shard), base, batches);
+        }
+    }
+
+    /// Empties the log of `shard`, which continues at `base`.
+    pub(crate) fn install_copy(&mut self, shard: ServerId, base: LogPoint) {
+        self.unreplicated.remove(&shard);
+        self.replicator.install_copy(to_group(shard), base);
+    }
+
+    pub(crate) fn append_records(&mut self, leadership: Leadership, records: &[u8]) {
+        let Leadership { shard, epoch } = leadership;
+        let bytes = Bytes::copy_from_slice(records);
+        let Some(log) = self.unreplicated.get_mut(&shard) else {
+            return self.replicator.append_batch(to_group(shard), epoch, bytes);
+        };
+        self.physical.append_entry(LogEntry::Records { shard, epoch, position: log.end, records });
+        log.batches.push_back(Batch { epoch, position: log.end, bytes });
+        log.end.0 += records.len() as u64;
+        log.unsynced.push_back((self.physical.get_end_position(), log.end));
+    }
+
+    pub(crate) fn write_batch(&mut self, shard: ServerId, batch: &Batch) {
+        let Batch { epoch, position, ref bytes } = *batch;
+        self.physical.append_entry(LogEntry::Records { shard, epoch, position, records: bytes });
+    }
+
+    /// Ends the entries that carry out one write of the replicator.
+    pub(crate) fn finish_write(&mut self) {
+        self.unsynced_writes.push_back(self.physical.get_end_position());
+    }
+
+    pub(crate) fn handle_log_durable(&mut self, position: LogPosition) {
+        for log in self.unreplicated.values_mut() {
+            while let Some((_, end)) = log.unsynced.pop_front_if(|(end, _)| *end <= position) {
+                log.synced_position = end;
+            }
+        }
+        let write_count = self.unsynced_writes.partition_point(|&end| end <= position);
+        if write_count > 0 {
+            self.unsynced_writes.drain(..write_count);
+            self.replicator.handle_writes_durable(write_count);
+        }
+    }
+
+    pub(crate) fn get_durable_position(&self, shard: ServerId) -> LogPosition {
+        match self.unreplicated.get(&shard) {
+            Some(log) => log.synced_position,
+            None => self.replicator.get_durable_position(to_group(shard)),
+        }
+    }
+
+    pub(crate) fn get_lease(&self, shard: ServerId) -> LeaderLease {
+        if self.unreplicated.contains_key(&shard) {
+            return LeaderLease {
+                output_end: MonotonicTime::NEVER,
+                grant_end: MonotonicTime::NEVER,
+            };
+        }
+        LeaderLease {
+            output_end: self.replicator.get_lease_deadline(to_group(shard)),
+            grant_end: self.replicator.get_grant_deadline(to_group(shard)),
+        }
+    }
+
+    /// Returns `None` if this server has no log of `shard`.
+    pub(crate) fn get_end(&self, shard: ServerId) -> Option<LogPosition> {
+        match self.unreplicated.get(&shard) {
+            Some(log) => Some(log.end),
+            None => self.replicator.get_log_end(to_group(shard)).map(|end| end.position),
+        }
+    }
+
+    /// Returns `position` with its epoch, if the log in memory contains it.
+    pub(crate) fn find_point(&self, shard: ServerId, position: LogPosition) -> Option<LogPoint> {
+        match self.unreplicated.get(&shard) {
+            Some(_) => Some(LogPoint { epoch: 0, position }),
+            None => self.replicator.get_log_point(to_group(shard), position),
+        }
+    }
+
+    /// Returns the log from `start` on, which must not be below the store's checkpoint.
+    pub(crate) fn get_batches(&self, shard: ServerId, start: LogPosition) -> Vec<Batch> {
+        let Some(log) = self.unreplicated.get(&shard) else {
+            return self.replicator.get_batches(to_group(shard), start);
+        };
+        log.batches.iter().map(|batch| batch.slice_from(start)).collect()
+    }
+
+    /// Records that the store of `shard` durably holds the log below `base`.
+    pub(crate) fn trim_log(&mut self, shard: ServerId, base: ReplicaBase) {
+        let position = base.point.position;
+        match self.unreplicated.get_mut(&shard) {
+            Some(log) => log.batches.retain(|batch| batch.get_end().position > position),
+            None => self.replicator.trim_log(to_group(shard), position),
+        }
+        self.physical.append_entry(LogEntry::Base { shard, base: Some(base) });
+        self.physical.advance_trim_position();
+    }
+
+    /// Writes each short log again that keeps `pinned_bytes` of segments from being reused. Unlike
+    /// a checkpoint, that is possible for a shard without a leader too. `bases` holds the position
+    /// of each store's checkpoint.
+    pub(crate) fn release_segments(
+        &mut self,
+        bases: &[(ServerId, LogPosition)],
+        pinned_bytes: u64,
+    ) {
+        for &(shard, start) in bases {
+            let Some(end) = self.get_end(shard) else { continue };
+            let cost = (end.0 - start.0) * bases.len() as u64 * REWRITE_COST_DIVISOR;
+            if self.physical.get_pinned_bytes(shard) >= pinned_bytes.max(cost) {
+                self.physical.forget_records(shard);
+                for batch in self.get_batches(shard, start) {
+                    self.write_batch(shard, &batch);
+                }
+            }
+        }
+        self.physical.advance_trim_position();
+    }
+}

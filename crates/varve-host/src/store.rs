@@ -1,0 +1,302 @@
+//! The store of one replica, and its checkpoints.
+//!
+//! A follower ingests the table file of its leader's checkpoint if its store is at that table's
+//! base. Otherwise, as after a change of leader, it replays its own log up to the same position, so
+//! that the next table fits again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use varve_core::{Checkpoint, Config};
+use varve_proto::{HostId, LogPosition, MonotonicTime, ServerId};
+use varve_replica::LogPoint;
+use varve_txn::coverage::record_mark;
+
+use crate::context::Context;
+use crate::{CheckpointSource, Job, Leadership, LogReplay, ReplicaBase, StoreId, TransferMessage};
+
+/// A follower checkpoints by itself once its log holds this many of a leader's largest intervals.
+const BACKLOG_FACTOR: u64 = 2;
+/// A follower may lag by this many checkpoints and still get their tables.
+const TABLE_COUNT: usize = 3;
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Names the table file that turns the checkpoint at `base` into the one at `end`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableId {
+    base: LogPoint,
+    end: LogPoint,
+}
+
+/// A checkpoint that a leader has announced.
+struct RemoteTable {
+    source: HostId,
+    id: TableId,
+    download: Download,
+}
+
+enum Download {
+    NotStarted,
+    Running(Vec<u8>),
+    Complete(Bytes),
+    Failed,
+}
+
+/// The job that uses the store. A replay needs a store that does not change.
+#[derive(Clone, Copy)]
+enum Activity {
+    Starting,
+    /// `owner` is the shard that made the checkpoint, if this server led it.
+    Checkpointing {
+        end: LogPoint,
+        owner: Option<Leadership>,
+    },
+}
+
+pub(crate) struct Store {
+    shard: ServerId,
+    base: ReplicaBase,
+    activity: Option<Activity>,
+    /// A takeover that waits for `activity`.
+    pending_start: Option<Leadership>,
+    /// The latest tables that this server has made as the leader, oldest first.
+    own_tables: VecDeque<(TableId, Bytes)>,
+    /// Oldest first. Only the first is downloaded.
+    remote_tables: VecDeque<RemoteTable>,
+    /// A follower starts no checkpoint before this time.
+    retry_time: MonotonicTime,
+}
+
+impl Store {
+    pub(crate) fn new(shard: ServerId, base: ReplicaBase) -> Self {
+        Self {
+            shard,
+            base,
+            activity: None,
+            pending_start: None,
+            own_tables: VecDeque::new(),
+            remote_tables: VecDeque::new(),
+            retry_time: MonotonicTime::default(),
+        }
+    }
+
+    pub(crate) fn get_id(&self) -> StoreId {
+        StoreId { shard: self.shard, generation: self.base.generation }
+    }
+
+    /// Returns the position of the latest durable checkpoint.
+    pub(crate) fn get_point(&self) -> LogPoint {
+        self.base.point
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.activity.is_none()
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.retry_time == MonotonicTime::NEVER
+    }
+
+    /// The store gets no further checkpoint.
+    pub(crate) fn mark_damaged(&mut self) {
+        self.retry_time = MonotonicTime::NEVER;
+    }
+
+    /// Sets or cancels the takeover for which [`Self::start_next_job`] replays the log.
+    pub(crate) fn set_pending_start(&mut self, leadership: Option<Leadership>) {
+        self.pending_start = leadership;
+        self.remote_tables.clear();
+    }
+
+    pub(crate) fn finish_start(&mut self) {
+        self.activity = None;
+    }
+
+    /// Ends a follower's checkpoint for which the disk had no space.
+    pub(crate) fn postpone_checkpoint(&mut self, now: MonotonicTime) {
+        self.activity = None;
+        self.retry_time = self.retry_time.max(now + FULL_DISK_RETRY_INTERVAL);
+    }
+
+    pub(crate) fn write_leader_checkpoint(
+        &mut self,
+        owner: Leadership,
+        checkpoint: Checkpoint,
+        context: &mut Context,
+    ) {
+        let position = checkpoint.get_position();
+        let is_shipped =
+            context.config.settings.ships_tables && context.has_other_member(self.shard);
+        let source = CheckpointSource::Leader { checkpoint, is_shipped };
+        self.write_checkpoint(position, Some(owner), source, context);
+    }
+
+    fn write_checkpoint(
+        &mut self,
+        position: LogPosition,
+        owner: Option<Leadership>,
+        source: CheckpointSource,
+        context: &mut Context,
+    ) {
+        let store = self.get_id();
+        assert!(self.is_idle(), "{store} has two jobs");
+        let durable = context.logs.get_durable_position(self.shard);
+        assert!(position <= durable, "{store} would reach {position:?}, beyond {durable:?}");
+        let end = context.logs.find_point(self.shard, position).expect("the log covers the store");
+        self.activity = Some(Activity::Checkpointing { end, owner });
+        context.jobs.push_back(Job::WriteCheckpoint { store, source });
+    }
+
+    /// Returns the shard that made the checkpoint, if this server led it.
+    pub(crate) fn finish_checkpoint(
+        &mut self,
+        table: Option<Bytes>,
+        context: &mut Context,
+    ) -> Option<Leadership> {
+        let Some(Activity::Checkpointing { end, owner }) = self.activity.take() else {
+            panic!("{} has no checkpoint in progress", self.get_id());
+        };
+        let id = TableId { base: std::mem::replace(&mut self.base.point, end), end };
+        context.logs.trim_log(self.shard, self.base);
+        match table {
+            Some(table) => push_table(&mut self.own_tables, (id, table)),
+            None => self.own_tables.clear(),
+        }
+        let entry = context.find_entry(self.shard).filter(|_| owner.is_some());
+        for host in Vec::from_iter(entry.into_iter().flat_map(|entry| entry.iterate_hosts())) {
+            context.send_message(host, TransferMessage::TableWritten { shard: self.shard, id });
+        }
+        owner
+    }
+
+    /// Starts the replay for a takeover or, unless this server `is_leading`, a due checkpoint.
+    pub(crate) fn start_next_job(&mut self, is_leading: bool, context: &mut Context) {
+        if !self.is_idle() {
+            return;
+        }
+        if let Some(leadership) = self.pending_start.take() {
+            self.activity = Some(Activity::Starting);
+            let replay = self.create_replay(LogPosition(u64::MAX), u64::MAX, context);
+            context.jobs.push_back(Job::StartShard { leadership, store: self.get_id(), replay });
+        } else if !is_leading && context.now >= self.retry_time {
+            self.start_follower_checkpoint(context);
+        }
+    }
+
+    fn start_follower_checkpoint(&mut self, context: &mut Context) {
+        let shard = self.shard;
+        let base = self.base.point;
+        let durable = context.logs.get_durable_position(shard);
+        let backlog_limit =
+            context.config.shard_settings.checkpoint_log_bytes.saturating_mul(BACKLOG_FACTOR);
+        self.remote_tables.retain(|table| table.id.end.position > base.position);
+        if let Some(RemoteTable { source, id, download: download @ Download::NotStarted }) =
+            self.remote_tables.front_mut()
+            && id.base == base
+        {
+            *download = Download::Running(Vec::new());
+            context
+                .send_message(*source, TransferMessage::TableRequest { shard, id: *id, offset: 0 });
+        }
+        let end = match self.remote_tables.front() {
+            Some(RemoteTable { id, download, .. }) if id.end.position <= durable => {
+                let fits = id.base == base
+                    && context.logs.find_point(shard, id.end.position) == Some(id.end);
+                match download {
+                    Download::Running(_) => return,
+                    Download::Complete(bytes) if fits => {
+                        record_mark("follower_ingested_table");
+                        let source = CheckpointSource::Table(bytes.clone());
+                        return self.write_checkpoint(id.end.position, None, source, context);
+                    }
+                    _ => id.end.position,
+                }
+            }
+            _ if durable.0.saturating_sub(base.position.0) >= backlog_limit => durable,
+            _ => return,
+        };
+        record_mark("follower_replayed_log");
+        let replay = self.create_replay(end, backlog_limit, context);
+        let position = LogPosition(base.position.0 + replay.count_bytes());
+        self.write_checkpoint(position, None, CheckpointSource::Replay(replay), context);
+    }
+
+    /// Returns the log from the checkpoint to `end`, or to the first batch end after `max_bytes`.
+    fn create_replay(&self, end: LogPosition, max_bytes: u64, context: &Context) -> Box<LogReplay> {
+        let start = self.base.point.position;
+        let batches = (context.logs.get_batches(self.shard, start).into_iter())
+            .take_while(|batch| batch.position < end && batch.position.0 - start.0 < max_bytes)
+            .map(|mut batch| {
+                batch.bytes.truncate((end.0 - batch.position.0) as usize);
+                batch.bytes
+            });
+        let config = Config {
+            server: self.shard,
+            server_count: context.conditions.shard_count,
+            settings: context.config.shard_settings.clone(),
+        };
+        Box::new(LogReplay { config, batches: batches.collect() })
+    }
+
+    pub(crate) fn handle_table_written(&mut self, source: HostId, id: TableId) {
+        // An earlier leader may never answer.
+        self.remote_tables.retain(|table| table.source == source);
+        push_table(
+            &mut self.remote_tables,
+            RemoteTable { source, id, download: Download::NotStarted },
+        );
+    }
+
+    /// Returns up to `max_bytes` of a table from `offset` on, and whether they are its last.
+    pub(crate) fn read_table(
+        &self,
+        id: TableId,
+        offset: usize,
+        max_bytes: usize,
+    ) -> Option<(Bytes, bool)> {
+        let (_, table) = self.own_tables.iter().find(|(own, _)| *own == id)?;
+        let byte_count = table.len().checked_sub(offset)?.min(max_bytes);
+        Some((table.slice(offset..offset + byte_count), offset + byte_count == table.len()))
+    }
+
+    /// `chunk` is from the source's [`Self::read_table`].
+    pub(crate) fn handle_table_chunk(
+        &mut self,
+        source: HostId,
+        id: TableId,
+        offset: usize,
+        chunk: Option<(Bytes, bool)>,
+        context: &mut Context,
+    ) {
+        let table = self.remote_tables.front_mut().filter(|it| it.source == source && it.id == id);
+        let Some(RemoteTable { download, .. }) = table else { return };
+        let Download::Running(bytes) = download else { return };
+        let Some((chunk, is_last)) = chunk.filter(|_| offset == bytes.len()) else {
+            *download = Download::Failed;
+            return;
+        };
+        bytes.extend_from_slice(&chunk);
+        if is_last {
+            *download = Download::Complete(std::mem::take(bytes).into());
+        } else {
+            let request =
+                TransferMessage::TableRequest { shard: self.shard, id, offset: bytes.len() };
+            context.send_message(source, request);
+        }
+    }
+
+    pub(crate) fn handle_disconnection(&mut self, peer: HostId) {
+        for table in self.remote_tables.iter_mut().filter(|table| table.source == peer) {
+            table.download = Download::Failed;
+        }
+    }
+}
+
+fn push_table<T>(tables: &mut VecDeque<T>, table: T) {
+    if tables.len() == TABLE_COUNT {
+        tables.pop_front();
+    }
+    tables.push_back(table);
+}

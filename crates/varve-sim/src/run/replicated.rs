@@ -1,0 +1,92 @@
+//! The phases of a run with replicas that follow the random faults.
+
+use std::time::Duration;
+
+use varve_proto::{ServerId, ServerSet};
+use varve_txn::coverage::record_mark;
+
+use super::Run;
+use crate::cluster::PROGRESS_TIMEOUT;
+use crate::disk::Disk;
+use crate::fault::Fault;
+use crate::injector::Injector;
+use crate::random::RandomExt;
+use crate::scheduler::trace;
+
+/// A call may be refused for a lock, and its client may notice a power loss only after 4 s.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(15);
+/// The least count of servers whose voters outlast two deaths.
+const SIX_VOTER_SERVER_COUNT: usize = 6;
+
+impl Run {
+    pub(super) fn run_replicated_phases(
+        &mut self,
+        injector: &mut Injector,
+        id: ServerId,
+        backup: Disk,
+    ) {
+        injector.repair_faults(&mut self.cluster, ServerSet::EMPTY);
+        self.run_late_operations(PROGRESS_TIMEOUT);
+        self.cluster.wait_until_replicated();
+        if self.random.bool() {
+            self.run_failover();
+        } else {
+            self.run_with_bad_disk(id, backup);
+        }
+    }
+
+    /// Starts calls, and returns while some of them are in progress.
+    fn start_interrupted_operations(&mut self) {
+        self.start_late_operations();
+        let config = self.cluster.get_config();
+        let max_delay = (config.disk_latency + config.network_latency) * 32;
+        self.cluster.run_for(self.random.draw_duration(max_delay / 32, max_delay));
+    }
+
+    /// Servers stay dead, and every call must still end.
+    fn run_failover(&mut self) {
+        let config = self.cluster.get_config();
+        let has_three_replicas = config.replica_count >= 3;
+        let tolerates_two = has_three_replicas && config.server_count >= SIX_VOTER_SERVER_COUNT;
+        let dead_count = if tolerates_two && self.random.bool() { 2 } else { 1 };
+        let dead_servers: ServerSet = (0..dead_count).map(|_| self.draw_server()).collect();
+        trace!(self.cluster.environment.scheduler, "phase: servers {dead_servers:?} stay dead");
+        self.start_interrupted_operations();
+        for id in dead_servers.iter() {
+            let faults = [Fault::KillServer(id), Fault::CutPower(id), Fault::PauseServer(id)];
+            self.cluster.apply_fault(self.random.draw_from(&faults));
+        }
+        if dead_count == 1 && has_three_replicas && self.random.draw_one_in(3) {
+            record_mark("restarted_without_one_server");
+            self.restart_servers(self.cluster.get_all_servers() - dead_servers);
+        }
+        self.run_late_operations(FAILOVER_TIMEOUT);
+        dead_servers.iter().for_each(|id| self.cluster.apply_fault(Fault::ResumeServer(id)));
+    }
+
+    /// Server `id` restarts on an old, an empty or a damaged disk, alone or with all others.
+    fn run_with_bad_disk(&mut self, id: ServerId, backup: Disk) {
+        trace!(self.cluster.environment.scheduler, "phase: server {id} gets a bad disk");
+        let recent_backup = self.cluster.get_disk(id).copy_disk();
+        self.run_late_operations(PROGRESS_TIMEOUT);
+        self.start_interrupted_operations();
+        self.cluster.apply_fault(Fault::CutPower(id));
+        let disk = match self.random.u32(..4) {
+            0 => backup,
+            1 => recent_backup,
+            2 => Disk::format_disk(id, self.cluster.get_config(), Default::default()),
+            _ => {
+                let mut disk = self.cluster.get_disk(id).copy_disk();
+                let store = self.random.draw_from(&disk.list_stores());
+                let key_prefix = self.random.draw_from(b"isz");
+                disk.find_store_mut(store).expect("the store was listed").damage_keys(key_prefix);
+                disk
+            }
+        };
+        self.cluster.replace_disk(id, disk);
+        let servers = if self.random.bool() { self.cluster.get_all_servers() } else { id.into() };
+        self.restart_servers(servers);
+        self.run_late_operations(PROGRESS_TIMEOUT);
+        self.cluster.wait_until_replicated();
+    }
+}
