@@ -234,6 +234,7 @@ fn outcome_that_one_participant_reports_reaches_all_while_the_coordinator_is_dea
 fn participants_stop_deferring_to_a_proposer_that_dies() {
     let mut cluster = start_cluster(5);
     let parent = cluster.create_directory("/parent", &[4]);
+    cluster.wait_until_settled();
     // The coordinator misses one vote, and server 0 hears no promise for its ballot.
     cluster.set_blocked(get_machine(0), get_machine(4), true);
     cluster.spawn_change(build_mkdir(parent, "striped", &[0, 1, 2, 3]));
