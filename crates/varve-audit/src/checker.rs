@@ -83,6 +83,10 @@ impl Checker {
                 data::check_locks(sections)
             }
             History::Isolation(calls) => self.check_isolation(calls),
+            History::CachedReadCount(count) => {
+                self.add_count("cached reads", *count);
+                Ok(())
+            }
             History::End => Ok(()),
         }
     }

@@ -16,6 +16,8 @@ pub enum History {
     Edits(EditHistory),
     Locks(Vec<CriticalSection>),
     Isolation(Vec<IsolatedCall>),
+    /// How many reads of the namespace histories a library client answered from its cache.
+    CachedReadCount(usize),
     /// The last line of a complete record.
     End,
 }

@@ -13,7 +13,7 @@ mod system_calls;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -71,6 +71,7 @@ struct Recorder<'a> {
     clock_origin: Instant,
     load_end: std::sync::OnceLock<Instant>,
     last_id: AtomicU32,
+    cached_read_count: AtomicUsize,
 }
 
 /// Fails if the cluster does not serve again after the load, or refuses a call that cannot fail.
@@ -101,6 +102,10 @@ pub fn record_histories(options: &RecorderOptions) -> anyhow::Result<()> {
         }
     }
     result?;
+    write_history(
+        &mut output,
+        &History::CachedReadCount(recorder.cached_read_count.load(Relaxed)),
+    )?;
     write_history(&mut output, &History::End)?;
     recorder.clients.iter().for_each(|client| runtime.block_on(client.close()));
     Ok(output.flush()?)
@@ -156,6 +161,7 @@ impl<'a> Recorder<'a> {
             clock_origin: Instant::now(),
             load_end: Default::default(),
             last_id: AtomicU32::new(0),
+            cached_read_count: AtomicUsize::new(0),
         })
     }
 

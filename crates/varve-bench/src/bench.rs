@@ -17,10 +17,12 @@ use crate::measurements::Measurements;
 use crate::names::{generate_random_key, generate_seed};
 use crate::operation::Layout;
 use crate::report::{BenchReport, print_report};
+use crate::server_counts::ServerCounts;
 use crate::threads::choose_thread_count;
 use crate::workloads::{
     Climate, Insertion, InsertionKind, JobStart, Populate, Population, Readdir, Removal,
-    RemovalKind, STAT_STORM_NAME, Stat, find_populations, get_files_per_process,
+    RemovalKind, SHARED_JOB_CLIENT_COUNT, STAT_STORM_NAME, Stat, find_populations,
+    get_files_per_process,
 };
 
 const DEFAULT_PROCESS_COUNT: usize = 2048;
@@ -50,6 +52,9 @@ enum BenchCommand {
         /// per server, at most 16]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(i16).range(1..))]
         project_stripe_count: Option<i16>,
+        /// Run each job on six clients: four write its files, one reads and one purges them
+        #[arg(long)]
+        shared_jobs: bool,
     },
     /// Make directories that are striped over all servers, at most 16
     StripedMkdir,
@@ -146,7 +151,7 @@ pub fn run_bench(BenchArgs { command, options }: BenchArgs) -> anyhow::Result<()
                 reports.iter().map(|path| load_report(path)).collect();
             Measurements::merge_runs(&runs?)?
         }
-        _ => start_workload(&command, &options)?.collect_measurements()?,
+        _ => run_workload(&command, &options)?,
     };
     print_report(&BenchReport::new(&measurements), options.json)?;
     measurements.mismatches.check_empty()?;
@@ -172,6 +177,19 @@ fn load_report(path: &Path) -> anyhow::Result<Measurements> {
     Ok(report.measurements)
 }
 
+fn run_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<Measurements> {
+    let cluster = &options.cluster;
+    let connector = cluster.has_cluster_file().then(|| cluster.load_connector()).transpose()?;
+    let mut run = start_workload(command, options)?;
+    let server_counts = match connector {
+        Some(connector) if options.faulty_servers.is_empty() => {
+            ServerCounts::measure_run(&mut run, &connector)?
+        }
+        _ => None,
+    };
+    Ok(Measurements { server_counts, ..run.collect_measurements()? })
+}
+
 fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<LoadRun> {
     let plan = create_plan(command, options)?;
     let (process_count, files) = (plan.process_count, options.files);
@@ -183,13 +201,14 @@ fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Resu
     };
     ensure!(files != Some(0), "--files must be at least 1");
     match *command {
-        BenchCommand::Climate { old_reads_per_update, project_stripe_count } => {
+        BenchCommand::Climate { old_reads_per_update, project_stripe_count, shared_jobs } => {
             let has_old_reads = old_reads_per_update > 0.0;
             let populations = if has_old_reads { find_populations(&plan.target)? } else { vec![] };
             let mut climate =
                 Climate::new(options.reads_per_update, old_reads_per_update, populations);
             // Set-up ends with its longest job; 1,000 results take a minute on a slow network.
             climate.max_set_up_result_count = 100;
+            climate.has_shared_jobs = shared_jobs;
             if let Some(stripe_count) = project_stripe_count {
                 let server_count = plan.target.get_server_count();
                 ensure!(
@@ -241,6 +260,13 @@ fn create_plan(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<
         if let StatStorm { storm_processes } = command { *storm_processes } else { 0 };
     let process_count = paced_process_count + storm_process_count;
     let client_count = client_count.min(process_count);
+    let has_shared_jobs = matches!(command, Climate { shared_jobs: true, .. });
+    // A job's library clients run on one thread.
+    let job_client_count = if has_shared_jobs { SHARED_JOB_CLIENT_COUNT } else { 1 };
+    ensure!(
+        client_count >= job_client_count,
+        "--shared-jobs needs {job_client_count} clients or mounts, but there are {client_count}"
+    );
     let is_finite = matches!(command, BenchCommand::Populate { .. } | JobStart);
     ensure!(
         options.faulty_servers.is_empty()
@@ -257,7 +283,7 @@ fn create_plan(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<
         thread_count: if is_mounted {
             process_count
         } else {
-            choose_thread_count(options.threads, client_count)
+            choose_thread_count(options.threads, client_count / job_client_count)
         },
         warm_up: if is_finite { Duration::ZERO } else { options.warm_up },
         duration: (!is_finite).then_some(options.duration),

@@ -15,6 +15,7 @@ mod progress;
 mod recorder;
 mod replay;
 mod report;
+mod server_counts;
 mod testbed;
 mod threads;
 mod workloads;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::{MILLISECOND, Nanoseconds, to_seconds};
 use crate::latency::Latencies;
 use crate::operation::OperationKind;
+use crate::server_counts::ServerCounts;
 
 /// Length of one [`Interval`].
 pub(crate) const INTERVAL: Nanoseconds = 100 * MILLISECOND;
@@ -29,6 +30,7 @@ pub(crate) struct Measurements {
     pub(crate) is_mounted: bool,
     pub(crate) faulty_servers: Vec<u8>,
     pub(crate) counts: Counts,
+    pub(crate) server_counts: Option<ServerCounts>,
     pub(crate) mismatches: Mismatches,
     pub(crate) timeline: Vec<Interval>,
 }
@@ -174,6 +176,8 @@ impl Measurements {
             start_unix_seconds: start,
             offered_rate: runs.iter().map(|run| run.offered_rate).sum(),
             faulty_servers: runs[0].faulty_servers.clone(),
+            // Each generator has counted the load of all.
+            server_counts: runs.iter().find_map(|run| run.server_counts),
             ..Self::default()
         };
         for run in runs {

@@ -8,8 +8,10 @@ use indicatif::HumanCount;
 use serde::Serialize;
 
 use crate::clock::to_seconds;
+use crate::latency::Latencies;
 use crate::measurements::{Counts, INTERVAL, Interval, Measurements, OperationCounts};
 use crate::operation::OperationKind;
+use crate::server_counts::ServerCounts;
 use crate::workloads::STAT_STORM_NAME;
 
 /// Writes `report` to stdout, as one JSON object or as text.
@@ -37,6 +39,8 @@ pub(crate) struct Throughput {
     /// `None` on a mount, where participants are unknown.
     cross_server_ops_per_second: Option<f64>,
     cross_server_p99_ms: Option<f64>,
+    /// Of all operations that change something.
+    change_p99_ms: f64,
     total_ops_per_second: f64,
     by_participant_count: BTreeMap<usize, u64>,
     operations: BTreeMap<OperationKind, OperationSummary>,
@@ -64,11 +68,16 @@ impl Throughput {
         let cross_server = (!is_mounted).then_some(&counts.cross_server);
         let by_participant_count = counts.by_participant_count.iter().copied().enumerate();
         let operations = counts.operations.iter();
+        let mut change_latencies: Latencies = Latencies::default();
+        for (_, counts) in operations.clone().filter(|(kind, _)| kind.is_change()) {
+            change_latencies.merge_from(&counts.latencies);
+        }
         Self {
             duration_seconds,
             cross_server_ops_per_second: cross_server
                 .map(|counts| compute_ratio(counts.count, duration_seconds)),
             cross_server_p99_ms: cross_server.map(|counts| counts.latencies.get_quantile_ms(0.99)),
+            change_p99_ms: change_latencies.get_quantile_ms(0.99),
             total_ops_per_second: compute_ratio(counts.get_operation_count(), duration_seconds),
             by_participant_count: by_participant_count.filter(|(_, count)| *count > 0).collect(),
             operations: operations
@@ -166,6 +175,54 @@ impl fmt::Display for IsolationSummary {
     }
 }
 
+/// What the metadata servers received.
+#[derive(Debug, Serialize)]
+struct ServerSummary {
+    requests_per_second: f64,
+    changes_per_second: f64,
+    /// Reads that no client's cache answered.
+    queries_per_second: f64,
+    cross_server_ops_per_second: f64,
+    revocations_per_second: f64,
+    requests_per_cross_server_op: f64,
+}
+
+impl ServerSummary {
+    fn new(counts: ServerCounts) -> Self {
+        let compute_rate = |count| compute_ratio(count, counts.duration_seconds);
+        Self {
+            requests_per_second: compute_rate(counts.request_count),
+            changes_per_second: compute_rate(counts.change_count),
+            queries_per_second: compute_rate(counts.query_count),
+            cross_server_ops_per_second: compute_rate(counts.cross_server_count),
+            revocations_per_second: compute_rate(counts.revocation_count),
+            requests_per_cross_server_op: compute_ratio(
+                counts.request_count,
+                counts.cross_server_count as f64,
+            ),
+        }
+    }
+}
+
+impl fmt::Display for ServerSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [requests, changes, queries] =
+            [self.requests_per_second, self.changes_per_second, self.queries_per_second]
+                .map(format_rate);
+        let text = format!("{requests}, with {changes} changes and {queries} queries");
+        write_figure(formatter, "Requests to servers per second", text)?;
+        if self.requests_per_cross_server_op > 0.0 {
+            let text = format!("{:.2}", self.requests_per_cross_server_op);
+            write_figure(formatter, "Requests per cross-server operation", text)?;
+        }
+        write_figure(
+            formatter,
+            "Lease revocations per second",
+            format_rate(self.revocations_per_second),
+        )
+    }
+}
+
 /// The writers' rate in the two halves of `stat-storm`.
 #[derive(Debug, Serialize)]
 struct StormSummary {
@@ -235,6 +292,8 @@ pub(crate) struct BenchReport<'a> {
     mismatch_count: u64,
     unsent_count: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
+    servers: Option<ServerSummary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     isolated: Option<IsolationSummary>,
     #[serde(skip_serializing_if = "Option::is_none")]
     stat_storm: Option<StormSummary>,
@@ -255,6 +314,7 @@ impl<'a> BenchReport<'a> {
             jobs_per_second: compute_ratio(counts.job_count, *duration_seconds),
             mismatch_count: measurements.mismatches.count,
             unsent_count: counts.unsent_count,
+            servers: measurements.server_counts.map(ServerSummary::new),
             isolated: (!measurements.faulty_servers.is_empty())
                 .then(|| IsolationSummary::new(measurements, 0.0, *duration_seconds)),
             stat_storm: (measurements.workload == STAT_STORM_NAME)
@@ -283,6 +343,9 @@ impl fmt::Display for BenchReport<'_> {
         self.throughput.fmt(formatter)?;
         if self.jobs_per_second > 0.0 {
             write_figure(formatter, "Jobs per second", format_rate(self.jobs_per_second))?;
+        }
+        if let Some(servers) = &self.servers {
+            servers.fmt(formatter)?;
         }
         if self.unsent_count > 0 {
             write_figure(formatter, "Operations due but unsent", HumanCount(self.unsent_count))?;

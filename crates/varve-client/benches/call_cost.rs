@@ -19,14 +19,14 @@ const CALLS_PER_CALLER: usize = 1000;
 const RUN_COUNT: usize = 9;
 const PERMISSIONS: Permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
 
-fn answer_query(query: Query) -> QueryOutput {
+fn answer_query(query: &Query) -> QueryOutput {
     let time = Timestamp(1 << 60);
     match query {
         Query::Lookup { name, .. } => {
             let (inode, servers) =
                 (InodeId(name.get_hash() >> 20), ServerSet::from_count(SERVER_COUNT));
             let node = Node::Directory(DirectoryHandle { inode, servers, initial_rank: time.0 });
-            QueryOutput::Entry { node, lease: Some(PERMISSIONS) }
+            QueryOutput::Entry { node, lease: None }
         }
         _ => QueryOutput::Attributes(Attributes {
             node: Node::File(FileHandle { inode: InodeId(1 << 40), kind: FileKind::Regular }),
@@ -43,7 +43,19 @@ fn answer_query(query: Query) -> QueryOutput {
     }
 }
 
-fn answer_frame(mut frame: &[u8], output: &mut Vec<u8>) {
+fn answer_frame(shard: ServerId, sequence: u64, mut frame: &[u8], output: &mut Vec<u8>) {
+    let attachment = Attachment { epoch: 1, connection: 1 };
+    let create_update = |tag, grants| ServerMessage::Leased {
+        tag: Some(tag),
+        update: LeaseUpdate {
+            shard,
+            attachment,
+            sequence,
+            last_revocation: 0,
+            term_milliseconds: 1000,
+            grants,
+        },
+    };
     while !frame.is_empty() {
         let reply = match decode_next(&mut frame).unwrap() {
             ClientMessage::Change { tag, .. } => {
@@ -51,12 +63,34 @@ fn answer_frame(mut frame: &[u8], output: &mut Vec<u8>) {
                 ServerMessage::Changed { tag, reply }
             }
             ClientMessage::Query { tag, query, .. } => {
-                ServerMessage::Answered { tag, result: Ok(answer_query(query)) }
+                let result = answer_query(&query);
+                if let (Query::Lookup { parent, name, .. }, QueryOutput::Entry { node, .. }) =
+                    (&*query, &result)
+                {
+                    let grants = vec![
+                        Grant::Entry {
+                            directory: parent.inode,
+                            name: name.clone(),
+                            node: Some(*node),
+                        },
+                        Grant::Directory {
+                            inode: parent.inode,
+                            permissions: PERMISSIONS,
+                            xattrs: None,
+                        },
+                    ];
+                    append_encoded(&create_update(tag, grants), output);
+                }
+                ServerMessage::Answered { tag, result: Ok(result) }
             }
             ClientMessage::OpenSession { tag } => {
                 ServerMessage::SessionOpened { tag, session: SessionId(1) }
             }
-            ClientMessage::RenewLease { tag } => ServerMessage::LeaseRenewed { tag },
+            ClientMessage::RenewLease { tag } => {
+                append_encoded(&create_update(tag, Vec::new()), output);
+                ServerMessage::LeaseRenewed { tag }
+            }
+            ClientMessage::Attach { .. } => ServerMessage::Attached(attachment),
             _ => continue,
         };
         append_encoded(&reply, output);
@@ -79,6 +113,7 @@ fn measure_calls(call: &impl AsyncFn(&Client, &str, &str)) -> Duration {
     let mut connections = Vec::<ConnectionId>::new();
     let (mut request, mut reply) = (Vec::new(), Vec::new());
     let (start, mut server_time) = (Instant::now(), Duration::ZERO);
+    let mut frame_count = 0;
     while !callers.is_empty() {
         let mut context = Context::from_waker(Waker::noop());
         callers.retain_mut(|caller| caller.as_mut().poll(&mut context).is_pending());
@@ -89,7 +124,8 @@ fn measure_calls(call: &impl AsyncFn(&Client, &str, &str)) -> Duration {
         for &connection in &connections {
             while engine.take_frame(connection, &mut request) {
                 let server_start = Instant::now();
-                answer_frame(&request, &mut reply);
+                frame_count += 1;
+                answer_frame(connection.server, frame_count, &request, &mut reply);
                 server_time += server_start.elapsed();
                 engine.handle_frame(connection, &reply).unwrap();
                 request.clear();

@@ -5,13 +5,14 @@ use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::Either;
 use varve_proto::{
-    Change, ChangeOutput, Credentials, DirectoryHandle, FileHandle, MonotonicTime, Node,
-    Permissions, Query, QueryOutput, ServerSet, Timestamp,
+    Change, ChangeOutput, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, MonotonicTime,
+    Node, Permissions, Query, QueryOutput, ServerSet, Timestamp,
 };
 
-use crate::Error;
-use crate::engine::{Answer, ClientCounters, Engine, PendingCall, Work};
+use crate::engine::{CallRequest, CallResponse, ClientCounters, Engine, PendingCall};
+use crate::{EntryRevocationListener, Error};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -27,7 +28,7 @@ pub struct ClientOptions {
     /// How long a connection attempt, or a probe of a silent server, may go unanswered before the
     /// connection is replaced. A handshake continues while the server's machine responds.
     pub silence_timeout: Duration,
-    /// Maximum count of cached directory entries. 0 disables the cache and leases.
+    /// Maximum count of cached entries, inodes and stripes. 0 disables the cache and leases.
     pub cache_capacity: usize,
     /// How long a call may wait for others to share its frame while its server has many requests
     /// from this client in progress. It waits over 2 ms only if all replies of that server are
@@ -157,6 +158,11 @@ impl Client {
         self.get_engine().get_root()
     }
 
+    /// Returns the ID by which all servers know this client.
+    pub fn get_client_id(&self) -> ClientId {
+        self.get_engine().get_config().get_client_id()
+    }
+
     /// Returns the count of metadata servers that this client knows of.
     pub fn get_server_count(&self) -> usize {
         self.get_engine().get_server_count()
@@ -176,9 +182,21 @@ impl Client {
         self.change_until(change, self.compute_deadline()).await
     }
 
-    /// Performs the linearizable read `query`, retrying until the timeout.
+    /// Performs the linearizable read `query`: from the cache, or else retrying until the timeout.
     pub async fn query(&self, query: Query) -> Result<QueryOutput, Error> {
         self.query_until(query, self.compute_deadline()).await
+    }
+
+    /// Returns the result of `query` if valid leases determine it. It never sends the query.
+    #[inline]
+    pub fn query_cache(&self, query: &Query) -> Option<Result<QueryOutput, Errno>> {
+        let caller = self.get_effective_credentials();
+        self.get_engine().read_cache(|cache| cache.answer_query(caller, query))
+    }
+
+    /// Sets the function that is called when a server revokes a cached entry or stripe.
+    pub fn set_entry_revocation_listener(&self, listener: EntryRevocationListener) {
+        self.get_engine().set_entry_revocation_listener(listener);
     }
 
     /// Flushes the buffered writes of all files, for at most this handle's timeout, or 30 s if it
@@ -188,7 +206,7 @@ impl Client {
     /// unacknowledged [`crate::Request`], for which it waits at most half a second.
     ///
     /// Call it before the process exits. Otherwise, the writes of a dropped file may be lost, and
-    /// other clients' changes to directories that this client has cached wait up to one lease term.
+    /// other clients' changes to what this client has cached wait up to one lease term.
     pub async fn close(&self) {
         if let Some(service) = self.shared.data_service.get() {
             service.flush_files(&self.with_timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await;
@@ -212,15 +230,15 @@ impl Client {
         self.timeout.map_or(MonotonicTime::NEVER, |timeout| start + timeout)
     }
 
-    /// Starts the call now. The future holds no copy of `work`, which keeps callers' futures small.
+    /// Starts the call now. The future holds no copy of `request`, which keeps callers' futures small.
     #[inline]
     pub(crate) fn run_call<T>(
         &self,
-        work: Work,
+        request: CallRequest,
         deadline: MonotonicTime,
-        convert: impl FnOnce(Answer) -> Result<T, Error>,
+        convert: impl FnOnce(CallResponse) -> Result<T, Error>,
     ) -> impl Future<Output = Result<T, Error>> {
-        let call = PendingCall::start_call(self.get_engine(), work, &self.credentials, deadline);
+        let call = PendingCall::start_call(self.get_engine(), request, &self.credentials, deadline);
         async move { convert(call?.await?) }
     }
 
@@ -230,7 +248,11 @@ impl Client {
         change: Change,
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Changed, Error>> {
-        self.run_call(Work::Change { change, id: None }, deadline, Answer::into_changed)
+        self.run_call(
+            CallRequest::Change { change, id: None },
+            deadline,
+            CallResponse::into_changed,
+        )
     }
 
     #[inline]
@@ -239,11 +261,22 @@ impl Client {
         query: Query,
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<QueryOutput, Error>> {
-        self.run_call(Work::Query(query), deadline, Answer::into_output)
+        match self.query_cache(&query) {
+            Some(result) => Either::Left(async move {
+                // A loop of hits must let the task run that confirms revocations.
+                tokio::task::coop::consume_budget().await;
+                result.map_err(Error::Errno)
+            }),
+            None => Either::Right(self.run_call(
+                CallRequest::Query(query),
+                deadline,
+                CallResponse::into_output,
+            )),
+        }
     }
 }
 
-impl Answer {
+impl CallResponse {
     #[inline]
     pub(crate) fn into_changed(self) -> Result<Changed, Error> {
         let Self::Changed(reply) = self else { unreachable!("the engine checks reply types") };

@@ -2,11 +2,11 @@
 
 use varve_proto::{
     ACCESS_EXECUTE, AttributeChanges, Attributes, Change, Credentials, DirectoryHandle, Errno,
-    FileHandle, LayoutRequest, MonotonicTime, Name, NewFile, Node, Permissions, Query, QueryOutput,
-    XattrChange,
+    FileHandle, InodeId, LayoutRequest, MonotonicTime, Name, NewFile, Node, Permissions, Query,
+    QueryOutput, XattrChange,
 };
 
-use crate::{Changed, Client, Created, Error};
+use crate::{Changed, Client, Created, Error, InodeLease};
 
 static NOBODY: Credentials = Credentials::NOBODY;
 
@@ -38,12 +38,8 @@ pub(crate) fn extract_xattr_names(output: QueryOutput) -> Result<Vec<Vec<u8>>, E
 }
 
 impl Client {
-    /// Returns what `name` names in `parent`. A cached directory needs no message.
+    /// Returns what `name` names in `parent`.
     pub async fn lookup_at(&self, parent: DirectoryHandle, name: Name) -> Result<Node, Error> {
-        if let Some((directory, permissions)) = self.find_cached_directory(parent, &name) {
-            self.check_search_permission(permissions)?;
-            return Ok(Node::Directory(directory));
-        }
         self.fetch_entry(parent, name, self.compute_deadline()).await
     }
 
@@ -54,12 +50,10 @@ impl Client {
         parent: DirectoryHandle,
         name: Name,
     ) -> Result<(Node, Option<Attributes>), Error> {
-        if let Some((directory, permissions)) = self.find_cached_directory(parent, &name) {
-            self.check_search_permission(permissions)?;
-            return Ok((Node::Directory(directory), None));
-        }
-        let requests_lease = self.get_engine().get_config().options.cache_capacity > 0;
-        match self.query(Query::Lookup { parent, name, requests_lease, stats_file: true }).await? {
+        match self
+            .query(Query::Lookup { parent, name, requests_lease: true, stats_file: true })
+            .await?
+        {
             QueryOutput::Entry { node, .. } => Ok((node, None)),
             output => extract_attributes(output).map(|found| (found.node, Some(found))),
         }
@@ -72,7 +66,30 @@ impl Client {
         parent: DirectoryHandle,
         name: &Name,
     ) -> Option<(DirectoryHandle, Permissions)> {
-        self.get_engine().read_cache(|cache| cache.find_directory(parent.inode, name.as_bytes()))
+        match self.find_cached_entry(parent, name)? {
+            (Some(Node::Directory(directory)), permissions) => Some((directory, permissions)),
+            _ => None,
+        }
+    }
+
+    /// Returns what `name` names, if anything, and the permissions of `parent`, if valid leases
+    /// cover both. Checks no permission.
+    pub fn find_cached_entry(
+        &self,
+        parent: DirectoryHandle,
+        name: &Name,
+    ) -> Option<(Option<Node>, Permissions)> {
+        self.get_engine().read_cache(|cache| cache.find_entry(&parent, name.as_bytes()))
+    }
+
+    /// Returns the owner and mode of `node`, if a valid lease covers them.
+    pub fn find_cached_permissions(&self, node: Node) -> Option<Permissions> {
+        self.get_engine().read_cache(|cache| cache.find_permissions(node))
+    }
+
+    /// Returns the lease on a file's inode, if it is valid now.
+    pub fn find_inode_lease(&self, inode: InodeId) -> Option<InodeLease> {
+        self.get_engine().read_cache(|cache| cache.find_inode_lease(inode))
     }
 
     /// Reads an entry and its inode at one instant.
@@ -85,7 +102,7 @@ impl Client {
         extract_attributes(self.query(Query::GetAttributes { node }).await?)
     }
 
-    /// Reads owner and mode, from one server even for a striped directory.
+    /// Reads owner and mode, from any one stripe of a directory.
     pub async fn get_permissions_of(&self, node: Node) -> Result<Permissions, Error> {
         extract_permissions(self.query(Query::GetPermissions { node }).await?)
     }
@@ -170,7 +187,6 @@ impl Client {
         self.change(Change::ChangeXattr { node, name: name.into(), change }).await
     }
 
-    /// Looks `name` up on its server, and caches it if it is a directory.
     #[inline]
     pub(crate) fn fetch_entry(
         &self,
@@ -178,14 +194,14 @@ impl Client {
         name: Name,
         deadline: MonotonicTime,
     ) -> impl Future<Output = Result<Node, Error>> {
-        let requests_lease = self.get_engine().get_config().options.cache_capacity > 0;
-        let query = Query::Lookup { parent, name, requests_lease, stats_file: false };
-        self.run_call(crate::engine::Work::Query(query), deadline, |answer| {
-            match answer.into_output()? {
+        let query = Query::Lookup { parent, name, requests_lease: true, stats_file: false };
+        let lookup = self.query_until(query, deadline);
+        async move {
+            match lookup.await? {
                 QueryOutput::Entry { node, .. } => Ok(node),
                 output => Err(Error::from_unexpected_reply(output)),
             }
-        })
+        }
     }
 
     /// Returns the identity that servers check permissions against.

@@ -24,6 +24,7 @@
 //! All protocol logic is in [`engine`], which has no I/O and no clock of its own. [`Connector`]
 //! drives it with tokio and TLS; a simulator can drive the same code deterministically.
 
+mod cache;
 mod client;
 pub mod engine;
 mod error;
@@ -37,6 +38,7 @@ mod status;
 mod transport;
 mod walk;
 
+pub use cache::{EntryRevocationListener, InodeLease};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 pub use file::{DataSpace, File, OpenOptions};

@@ -12,7 +12,7 @@ use varve_proto::{
     Name, Node, Query, QueryOutput,
 };
 
-use crate::engine::{Engine, PendingCall, Work};
+use crate::engine::{CallRequest, Engine, PendingCall};
 use crate::{Client, Error};
 
 /// The snapshot of one large stripe.
@@ -56,11 +56,13 @@ impl Client {
 impl Stripe {
     fn request_page(&mut self, client: &Client) -> Result<(), Error> {
         if let (None, Some(cursor)) = (&self.next_page, &self.next_cursor) {
-            let work =
-                Work::Query(Query::ReadListing { listing: self.listing, cursor: cursor.clone() });
+            let request = CallRequest::Query(Query::ReadListing {
+                listing: self.listing,
+                cursor: cursor.clone(),
+            });
             let (engine, deadline) = (client.shared.engine.clone(), client.compute_deadline());
             self.next_page =
-                Some(PendingCall::start_call(engine, work, &client.credentials, deadline)?);
+                Some(PendingCall::start_call(engine, request, &client.credentials, deadline)?);
         }
         Ok(())
     }

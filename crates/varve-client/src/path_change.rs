@@ -215,6 +215,7 @@ impl<'a> Resolver<'a> {
                 if let LastComponent::Name(name) = &last
                     && !walk.has_trailing_slash()
                     && walk.directory.get_layout_kind() == LayoutKind::Single
+                    && self.client.find_cached_entry(walk.directory, name).is_none()
                 {
                     return self.resolve_entry_link(walk.directory, name.clone(), target).await;
                 }

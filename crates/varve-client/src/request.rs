@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use varve_proto::{Change, Credentials, RequestId};
 
-use crate::engine::{Answer, Work};
+use crate::engine::{CallRequest, CallResponse};
 use crate::{Changed, Client, Error};
 
 /// A change with its request ID. Any process can submit it any number of times: it is applied at
@@ -35,8 +35,9 @@ pub struct Request {
 impl Client {
     /// Reserves a request ID for `change` on its coordinator. Does not send the change.
     pub async fn prepare_request(&self, change: Change) -> Result<Request, Error> {
-        let work = Work::Prepare(change.get_coordinator());
-        let Answer::Prepared(id) = self.run_call(work, self.compute_deadline(), Ok).await? else {
+        let call = CallRequest::Prepare(change.get_coordinator());
+        let CallResponse::Prepared(id) = self.run_call(call, self.compute_deadline(), Ok).await?
+        else {
             unreachable!("the engine checks reply types")
         };
         let cluster_id = self.get_engine().get_config().cluster_id;
@@ -47,16 +48,17 @@ impl Client {
     /// server had applied no submission when it refused this one.
     pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
         self.check_cluster(request)?;
-        let work = Work::Submit { change: request.change.clone(), id: request.id };
+        let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
         let client = self.with_credentials(request.credentials.clone());
-        client.run_call(work, self.compute_deadline(), Answer::into_changed).await
+        client.run_call(call, self.compute_deadline(), CallResponse::into_changed).await
     }
 
     /// Lets the server discard the stored result. Later submissions give [`Error::Expired`].
     pub async fn acknowledge_request(&self, request: &Request) -> Result<(), Error> {
         self.check_cluster(request)?;
-        let work = Work::Acknowledge { server: request.change.get_coordinator(), id: request.id };
-        self.run_call(work, self.compute_deadline(), |_| Ok(())).await
+        let call =
+            CallRequest::Acknowledge { server: request.change.get_coordinator(), id: request.id };
+        self.run_call(call, self.compute_deadline(), |_| Ok(())).await
     }
 
     fn check_cluster(&self, request: &Request) -> Result<(), Error> {

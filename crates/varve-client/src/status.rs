@@ -7,7 +7,7 @@ use varve_proto::{
     Activity, DirectoryHandle, InodeId, Query, QueryOutput, ServerId, ServerSet, ServerStatus,
 };
 
-use crate::engine::Work;
+use crate::engine::CallRequest;
 use crate::{Client, Error};
 
 /// Bound on the wait for one silent server when all are asked.
@@ -65,7 +65,7 @@ impl Client {
         let probe_server = |server| {
             let now = self.get_engine().get_time();
             let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
-            self.run_call(Work::Probe(server), deadline, |answer| {
+            self.run_call(CallRequest::Probe(server), deadline, |answer| {
                 extract_status(answer.into_output()?)
             })
         };

@@ -114,13 +114,7 @@ impl<'a> Walk<'a> {
                 LastComponent::Name(name) => name,
                 last => return Ok(Node::Directory(self.select_directory(&last))),
             };
-            let node = match self.client.find_cached_directory(self.directory, &name) {
-                Some((directory, permissions)) => {
-                    self.client.check_search_permission(permissions)?;
-                    Node::Directory(directory)
-                }
-                None => self.client.fetch_entry(self.directory, name, self.get_deadline()).await?,
-            };
+            let node = self.client.fetch_entry(self.directory, name, self.get_deadline()).await?;
             match self.find_link_to_follow(node, symlinks)? {
                 Some(link) => Box::pin(self.follow_symlink(link)).await?,
                 None => return Ok(node),
@@ -162,7 +156,8 @@ impl<'a> Walk<'a> {
                     return Ok(true);
                 }
                 let name = &self.path[self.component.clone()];
-                let Some((found, permissions)) = cache.find_directory(self.directory.inode, name)
+                let Some((Some(Node::Directory(found)), permissions)) =
+                    cache.find_entry(&self.directory, name)
                 else {
                     return Ok(false);
                 };

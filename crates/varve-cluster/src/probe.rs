@@ -35,7 +35,7 @@ pub(crate) async fn probe_server(
         }
         let shard = ServerId(server.index as u8);
         let query = Query::GetStatus { server: shard };
-        let message = ClientMessage::Query { tag: 0, credentials: Credentials::default(), query };
+        let message = ClientMessage::from_query(0, Credentials::default(), query);
         for (kind, body) in
             [(SectionKind::Open, Vec::new()), (SectionKind::Data, encode_value(&message))]
         {

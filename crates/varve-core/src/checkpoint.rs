@@ -128,6 +128,9 @@ impl Checkpoint {
             }
         }
         engine.export_records(|record| append_encoded(&LogRecord::Engine(record), &mut records));
+        for record in context.leases.registry.export_records() {
+            append_encoded(&record, &mut records);
+        }
         let state = Box::new(ServerState {
             disk_version: DISK_VERSION,
             position: context.outbox.get_end_position(),

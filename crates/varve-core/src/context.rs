@@ -65,7 +65,13 @@ impl Context {
     /// Revokes the leases that `record` invalidates. Returns `None` once none is left.
     #[inline]
     pub(crate) fn revoke_leases(&mut self, record: &TransactionRecord) -> Option<RevocationWait> {
-        self.leases.revoke_for_record(record, self.id, self.now.monotonic, &mut self.outbox)
+        self.leases.revoke_for_record(record, self.now.monotonic, &mut self.outbox)
+    }
+
+    /// Suspends `task` until the revocation of `wait` may be complete.
+    pub(crate) fn wait_for_revocation(&mut self, task: Task, wait: &RevocationWait) {
+        let waiter = self.tasks.suspend_task(task, wait.deadline);
+        self.leases.add_waiter(wait, waiter);
     }
 
     /// Returns an upper estimate of how long a transaction without faults holds its locks.

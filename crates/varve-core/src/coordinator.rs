@@ -9,8 +9,8 @@ use varve_namespace::{
     ValidationContext, plan_change,
 };
 use varve_proto::{
-    ChangeBody, ChangeOutput, ChangeReply, Errno, MonotonicTime, Node, Permissions, Refusal,
-    RequestId, ServerId, ServerMessage, ServerSet, Timestamp, TransactionId,
+    ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseUpdate, MonotonicTime,
+    Refusal, RequestId, ServerId, ServerMessage, ServerSet, Timestamp, TransactionId,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Decision, Header, LockSet, Outcome, SendPolicy};
@@ -18,12 +18,13 @@ use varve_txn::{Decision, Header, LockSet, Outcome, SendPolicy};
 use crate::context::Context;
 use crate::database::Prepared;
 use crate::latency::RequestTimer;
-use crate::message::AbortReason;
+use crate::lease::GrantBuilder;
+use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::placement::Placer;
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
 use crate::task::Task;
-use crate::{ConnectionId, RequestRecord, TransactionRecord};
+use crate::{ConnectionId, PeerMessage, RequestRecord, TransactionRecord};
 
 /// Bound on `RunningRequest::reply_targets`. Beyond it, the oldest target is dropped.
 const MAX_REPLY_TARGET_COUNT: usize = 1024;
@@ -40,6 +41,8 @@ pub(crate) struct ChangeTask {
     pub(crate) retry_count: u32,
     /// The participant that aborted the last attempt, and its reason.
     abort_vote: Option<(ServerId, AbortReason)>,
+    /// What the participants of the current attempt have granted.
+    lease_updates: Vec<LeaseUpdate>,
 }
 
 impl ChangeTask {
@@ -69,7 +72,7 @@ pub(crate) struct ChangeRequest {
     pub(crate) id: RequestId,
     pub(crate) digest: u64,
     pub(crate) body: ChangeBody,
-    pub(crate) requests_lease: bool,
+    pub(crate) lease: Option<LeaseRequest>,
 }
 
 /// A request that has no reply yet.
@@ -77,8 +80,8 @@ struct RunningRequest {
     /// A duplicate arrived after the ID expired. It gets `Expired` only once the attempt has ended,
     /// because that reply guarantees that the request has no later effect.
     is_expired: bool,
-    /// The request has arrived once, as `ChangeWithLease`.
-    requests_lease: bool,
+    /// `None` once a duplicate has arrived: a renewal may be older than that.
+    lease: Option<LeaseRequest>,
     digest: u64,
     /// The connection and tag of the request and of each duplicate.
     reply_targets: SmallVec<[(ConnectionId, u64); 1]>,
@@ -120,7 +123,7 @@ impl Coordinator {
     pub(crate) fn restore_running_request(&mut self, request: &RequestRecord) {
         let running = RunningRequest {
             is_expired: false,
-            requests_lease: false,
+            lease: None,
             digest: request.digest,
             reply_targets: SmallVec::new(),
             timer: None,
@@ -130,10 +133,7 @@ impl Coordinator {
 
     #[inline]
     pub(crate) fn receive_change(&mut self, context: &mut Context, request: ChangeRequest) {
-        let ChangeRequest { connection, tag, id, digest, body, requests_lease } = request;
-        if let Some((directory, name)) = body.change.get_released_entry() {
-            context.leases.release_entry(connection, directory.inode, name.get_hash());
-        }
+        let ChangeRequest { connection, tag, id, digest, body, lease } = request;
         let result = match self.running_requests.get_mut(&id) {
             Some(running) if running.digest == digest => {
                 record_mark("duplicate_joined_running_request");
@@ -144,7 +144,7 @@ impl Coordinator {
                     running.reply_targets.remove(0);
                 }
                 running.reply_targets.push((connection, tag));
-                running.requests_lease = false;
+                running.lease = None;
                 running.is_expired = self.sessions.find_result(id, digest, context.now.monotonic)
                     == Some(Err(Refusal::Expired));
                 return;
@@ -170,7 +170,7 @@ impl Coordinator {
             id,
             RunningRequest {
                 is_expired: false,
-                requests_lease,
+                lease,
                 digest,
                 reply_targets: [(connection, tag)].into(),
                 timer,
@@ -187,43 +187,65 @@ impl Coordinator {
                 deadline: context.now.monotonic + context.settings.request_timeout,
                 retry_count: 0,
                 abort_vote: None,
+                lease_updates: Vec::new(),
             }),
         );
     }
 
-    /// Sends `result` to every reply target of the running request `id`.
+    /// Grants the keys that `record` writes on this server. Returns them with the reply target.
     #[inline]
-    fn complete_request(
-        &mut self,
-        context: &mut Context,
-        id: RequestId,
-        result: ChangeResult,
-        policy: SendPolicy,
-    ) {
-        self.send_replies(context, id, result, policy, None);
+    fn collect_grants<'a>(
+        &self,
+        context: &'a mut Context,
+        record: &TransactionRecord,
+    ) -> Option<(GrantBuilder<'a>, ConnectionId, u64)> {
+        let running = self.running_requests.get(&record.request.as_ref()?.id)?;
+        let lease = running.lease.as_ref()?;
+        let (connection, tag) = running.reply_targets[0];
+        let mut builder = GrantBuilder::new(context, connection, lease.scope)?;
+        builder.add_record(record, &lease.released_grants);
+        Some((builder, connection, tag))
     }
 
     #[inline]
     fn commit_local(&mut self, context: &mut Context, record: &TransactionRecord, locks: &LockSet) {
+        let grants =
+            self.collect_grants(context, record).and_then(|(mut builder, connection, tag)| {
+                Some((
+                    connection,
+                    ServerMessage::Leased { tag: Some(tag), update: builder.take_update()? },
+                ))
+            });
         context.database.commit_local(record, locks, &mut context.outbox);
+        if let Some((connection, message)) = grants {
+            context.outbox.send_to_client(connection, &message, SendPolicy::AfterSync);
+        }
         self.complete_commit(context, record, SendPolicy::AfterSync);
     }
 
-    /// Continues the change whose transaction `decision` has just unlocked.
+    /// Applies a commit, or plans again after an abort. The transaction has just been unlocked.
     #[inline]
     pub(crate) fn handle_decision(
         &mut self,
         context: &mut Context,
         decision: Decision<Box<Prepared>>,
     ) {
-        let Decision { outcome, payload: prepared } = decision;
-        match outcome {
-            // The commit point has passed: the record is durable on every participant.
-            Outcome::Commit => {
-                self.complete_commit(context, &prepared.record, SendPolicy::Immediate)
-            }
-            Outcome::Abort => self.handle_abort(context, *prepared),
+        let Decision { outcome, payload: mut prepared } = decision;
+        if outcome == Outcome::Abort {
+            return self.handle_abort(context, *prepared);
         }
+        // The commit point has passed: the record is durable on every participant.
+        let mut policy = SendPolicy::Immediate;
+        if let Some((builder, connection, tag)) = self.collect_grants(context, &prepared.record) {
+            policy = builder.send_before_reply(tag);
+            for update in prepared.task.iter_mut().flat_map(|task| task.lease_updates.drain(..)) {
+                record_mark("lease_update_relayed");
+                let message = ServerMessage::Leased { tag: Some(tag), update };
+                context.outbox.send_to_client(connection, &message, policy);
+            }
+        }
+        context.database.apply_commit(&prepared);
+        self.complete_commit(context, &prepared.record, policy);
     }
 
     /// Stores and sends the reply of `record`. No other task has run since `record` was applied.
@@ -236,18 +258,18 @@ impl Coordinator {
     ) {
         if let Some((request, reply)) = record.get_reply() {
             self.sessions.store_reply(request.id, Some((request.digest, reply)));
-            self.send_replies(context, request.id, Ok(reply), policy, Some(record));
+            self.complete_request(context, request.id, Ok(reply), policy);
         }
     }
 
+    /// Sends `result` to every reply target of the running request `id`.
     #[inline]
-    fn send_replies(
+    fn complete_request(
         &mut self,
         context: &mut Context,
         id: RequestId,
         result: ChangeResult,
         policy: SendPolicy,
-        applied_record: Option<&TransactionRecord>,
     ) {
         if let Ok(reply) = result {
             context.counters.change_count += 1;
@@ -264,14 +286,7 @@ impl Coordinator {
             (result, policy)
         };
         for (connection, tag) in running.reply_targets {
-            let response = if running.requests_lease
-                && let (Ok(reply), Some(record)) = (result, applied_record)
-                && let Some(parent_permissions) = grant_new_entry(context, connection, record)
-            {
-                ServerMessage::ChangedWithLease { tag, reply, parent_permissions }
-            } else {
-                create_response(tag, result)
-            };
+            let response = create_response(tag, result);
             context.outbox.send_to_client(connection, &response, policy);
         }
     }
@@ -350,15 +365,34 @@ impl Coordinator {
             if context.now.monotonic >= task.deadline {
                 return self.refuse_change(context, &task, context.id);
             }
-            let waiter = context.tasks.suspend_task(Task::Change(task), wait.deadline);
-            return context.leases.add_waiter(&wait, waiter);
+            return context.wait_for_revocation(Task::Change(task), &wait);
         }
         if record.is_local() {
             self.commit_local(context, &record, &locks);
         } else {
-            context.outbox.append_transaction(&record);
+            self.ship_transaction(context, task.id, &record);
             context.database.add_prepared(record, locks, Some(task), &mut context.outbox);
         }
+    }
+
+    /// Appends and ships `record`, with each participant's part of the lease request.
+    #[inline]
+    fn ship_transaction(&self, context: &mut Context, id: RequestId, record: &TransactionRecord) {
+        let lease = self.running_requests.get(&id).and_then(|running| {
+            Some((running.lease.as_ref()?, context.leases.find_client(running.reply_targets[0].0)?))
+        });
+        let messages = record.header.get_voters().iter().filter_map(|peer| {
+            let (LeaseRequest { scope, released_grants }, client) = lease?;
+            let peer_grants = released_grants.iter().filter(|grant| grant.shard == peer);
+            let request =
+                LeaseRequest { scope: *scope, released_grants: peer_grants.copied().collect() };
+            let sequence = record.header.id.sequence;
+            Some((
+                peer,
+                PeerMessage::LeaseRequest(ForwardedLeaseRequest { sequence, client, request }),
+            ))
+        });
+        context.outbox.ship_transaction(record, messages);
     }
 
     /// Ends a change with `errno`, which is logged like a success so that a retry gets it too.
@@ -387,6 +421,7 @@ impl Coordinator {
             }
             return;
         };
+        task.lease_updates.clear();
         let (peer, step_index, failure) = match task.abort_vote.take() {
             Some((peer, AbortReason::PreconditionFailure { step_index, failure }))
                 if step_index < record.steps.len() =>
@@ -450,30 +485,13 @@ impl Coordinator {
     }
 }
 
-/// Grants the entry that `record` has made, if it is a mkdir. Returns the parent's permissions.
-///
-/// Nothing has run since `record` was applied, so no other transaction holds the entry or the
-/// parent's permissions. A stored reply has no such guarantee, and never carries a grant.
-fn grant_new_entry(
-    context: &mut Context,
-    connection: ConnectionId,
-    record: &TransactionRecord,
-) -> Option<Permissions> {
-    let mut updates = record.iterate_updates(context.id);
-    let Some(Action::SetEntry {
-        directory, name, old: None, new: Some(Node::Directory(_)), ..
-    }) = updates.next()
-    else {
-        return None;
-    };
-    let permissions = context.database.namespace.get_stripe(directory).ok()?.permissions;
-    let is_granted = context.leases.grant_entry(
-        connection,
-        directory.inode,
-        name.get_hash(),
-        context.now.monotonic,
-    );
-    is_granted.then_some(permissions).inspect(|_| record_mark("granted_with_mkdir"))
+/// Keeps a participant's `update` until the outcome of transaction `id`.
+#[inline]
+pub(crate) fn handle_lease_update(context: &mut Context, id: TransactionId, update: LeaseUpdate) {
+    let prepared = context.database.engine.get_prepared(id);
+    if let Some(task) = prepared.and_then(|prepared| prepared.task.as_mut()) {
+        task.lease_updates.push(update);
+    }
 }
 
 /// Aborts transaction `id`, on which `peer` has voted to abort.

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use varve_namespace::{Action, InodeCounts, Namespace, Step};
 use varve_proto::{Credentials, LogPosition, MonotonicTime, ServerId, Timestamp};
-use varve_txn::{
-    Decision, Engine, EngineSettings, Header, LockHolder, LockSet, LockTable, Outcome, WaiterId,
-};
+use varve_txn::{Engine, EngineSettings, Header, LockHolder, LockSet, LockTable, WaiterId};
 
 use crate::TransactionRecord;
 use crate::coordinator::ChangeTask;
@@ -159,20 +157,18 @@ impl Database {
         }
     }
 
-    /// Unlocks a transaction whose outcome was just appended, and applies it if it has committed.
+    /// Unlocks a transaction whose outcome was just appended. If that is a commit, the caller calls
+    /// `apply_commit` before any other task runs.
     #[inline]
-    pub(crate) fn apply_decision(
-        &mut self,
-        decision: &Decision<Box<Prepared>>,
-        woken: &mut VecDeque<WaiterId>,
-    ) {
-        let prepared = &decision.payload;
+    pub(crate) fn unlock_prepared(&mut self, prepared: &Prepared, woken: &mut VecDeque<WaiterId>) {
         self.locks.release_locks(&prepared.locks, prepared.record.header.id, woken);
         self.sample_lock_time(self.now - prepared.since);
-        if decision.outcome == Outcome::Commit {
-            self.apply_updates(&prepared.record);
-            self.watches.record_write(&prepared.locks);
-        }
+    }
+
+    #[inline]
+    pub(crate) fn apply_commit(&mut self, prepared: &Prepared) {
+        self.apply_updates(&prepared.record);
+        self.watches.record_write(&prepared.locks);
     }
 
     /// Moves `median_lock_time` by 1/32 of itself toward `lock_time`.

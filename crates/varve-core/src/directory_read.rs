@@ -8,10 +8,9 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use varve_namespace::merge_summaries;
 use varve_proto::{
     ACCESS_READ, DirectoryHandle, Errno, InodeId, Listing, MonotonicTime, Permissions, Query,
-    QueryOutput, ServerId, ServerSet,
+    QueryOutput, ServerId, ServerSet, merge_stripes,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockMode, SendPolicy, WaiterId};
@@ -135,7 +134,7 @@ impl DirectoryReads {
             if directory.inode == InodeId::ROOT { context.id.into() } else { directory.servers };
         if servers.len() == 1 && get_pending_age(context, directory.inode).is_none() {
             let contents =
-                collect_stripe(context, listings, directory, u32::from(reader.is_listing()), true);
+                collect_stripe(context, listings, directory, u32::from(reader.is_listing()));
             let policy =
                 context.get_read_policy(&get_stripe_locks(directory.inode, LockMode::Shared));
             return send_directory_replies(context, vec![reader], vec![contents], policy);
@@ -219,6 +218,12 @@ impl DirectoryReads {
         let (directory, responses) = (read.directory, std::mem::take(&mut read.responses));
         read.served_readers = std::mem::take(&mut read.waiting_readers);
         let listing_count = count_listings(&read.served_readers);
+        let clients: Vec<_> = read
+            .served_readers
+            .iter()
+            .filter_map(|reader| reader.origin.find_lease_client(context))
+            .collect();
+        let peers = read.servers - context.id.into();
         let phase = Phase::Collect { is_frozen: read.phase == Phase::Freeze };
         let tag = self.begin_round(context, read, phase, context.settings.request_timeout);
         for (server, _, response) in responses {
@@ -234,6 +239,10 @@ impl DirectoryReads {
                 &PeerMessage::StripeRequest { tag, request },
                 SendPolicy::Immediate,
             );
+        }
+        if !clients.is_empty() {
+            let message = PeerMessage::GrantStripe { directory, clients };
+            context.outbox.send_to_peers(peers, &message, SendPolicy::Immediate);
         }
     }
 
@@ -390,12 +399,8 @@ fn send_directory_replies(
     stripes: Vec<StripeContents>,
     policy: SendPolicy,
 ) {
-    let mut attributes =
-        stripes.iter().find_map(|stripe| stripe.attributes).expect("the home has a stripe");
-    merge_summaries(
-        &mut attributes,
-        &stripes.iter().map(|stripe| stripe.summary).collect::<Vec<_>>(),
-    );
+    let headers: Vec<_> = stripes.iter().map(|stripe| stripe.header).collect();
+    let attributes = merge_stripes(&headers);
     let listings = stripes.iter().filter_map(|stripe| stripe.listing).collect();
     let mut entries: Vec<_> = stripes.into_iter().flat_map(|stripe| stripe.entries).collect();
     entries.sort_unstable_by(|left, right| left.name.cmp(&right.name));
@@ -411,6 +416,6 @@ fn send_directory_replies(
             _ => QueryOutput::Attributes(attributes),
         };
         let result = reader.check_directory_access(&attributes.permissions).map(|()| output);
-        reader.origin.send_response(context, result.map_err(ReadFailure::Errno), policy);
+        reader.send_result(context, result.map_err(ReadFailure::Errno), policy);
     }
 }

@@ -1,291 +1,386 @@
-//! Leases on entries that name directories.
+//! Leases on entries, inodes and stripes.
 //!
-//! A client may use a cached entry only while its lease on this server is valid. Renewals and
-//! revocations travel in order on one connection, so a renewal that follows a revocation takes
-//! effect only after it. A revocation is therefore complete when the client confirms it, or when
-//! the lease that the client had at that moment has run out.
+//! A client uses a grant only while its timer for this shard runs. A renewal of that timer counts
+//! only once the client has applied all earlier revocations. A revocation is therefore complete
+//! when the client confirms it, or when the timer that the client had at that moment has run out.
+
+mod contention;
+mod grant;
+mod holder;
+mod registry;
+mod table;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
-use varve_proto::limits::{GRANT_LIFETIME, LEASE_TERM};
-use varve_proto::{InodeId, MonotonicTime, ServerId, ServerMessage};
+use varve_namespace::Action;
+use varve_proto::limits::{LEASE_TERM, add_drift_margin};
+use varve_proto::{
+    Attachment, ClientId, Grant, GrantId, LeaseKey, LeaseUpdate, MonotonicTime, Revocation,
+    ServerId, ServerMessage,
+};
 use varve_txn::coverage::record_mark;
 use varve_txn::{SendPolicy, WaiterId};
 
+use self::contention::{Contention, MIN_BACKOFF, PendingRevocation};
+pub(crate) use self::grant::GrantBuilder;
+use self::holder::{Holder, HolderIndex, Holders};
+use self::registry::HolderRegistry;
+use self::table::GrantTable;
 use crate::outbox::Outbox;
-use crate::{ConnectionId, TransactionRecord};
+use crate::{ConnectionId, ProtocolError, TransactionRecord};
 
-/// How long grants stay suspended for a change that is retried. It exceeds the retry interval.
-const SUSPENSION_TIME: Duration = Duration::from_millis(250);
+/// A reply without grants carries a renewal if the last one is this old.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a change checks whether the clients of an earlier epoch have attached.
+const ATTACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Evicted keys are revoked in batches of this fraction of the capacity, so that a client gets
+/// few messages.
+const EVICTION_BATCH_DIVISOR: usize = 16;
 
-/// Returns how long the server waits for a client's `term`. Clock rates may differ by 5%.
-fn add_drift_margin(term: Duration) -> Duration {
-    term + term / 10
-}
-
-/// One name's hash, or all names of a directory.
-type Scope = Option<u64>;
-
-fn is_overlapping(left: Scope, right: Scope) -> bool {
-    left.is_none() || right.is_none() || left == right
-}
-
-#[derive(Default)]
-struct Holder {
-    expiry: MonotonicTime,
-    sent_count: u64,
-    confirmed_count: u64,
-    /// The client caches nothing more from this connection.
-    has_released: bool,
-    is_disconnected: bool,
-    waiters: Vec<WaiterId>,
-}
-
-#[derive(Default)]
-struct Grant {
-    /// Sorted.
-    holders: SmallVec<[ConnectionId; 2]>,
-    expiry: MonotonicTime,
-}
-
-struct Revocation {
-    scope: Scope,
-    connection: ConnectionId,
-    /// The holder's `confirmed_count` once it has confirmed this revocation.
-    number: u64,
-    expiry: MonotonicTime,
-}
-
-#[derive(Default)]
-struct DirectoryLeases {
-    grants: FxHashMap<u64, Grant>,
-    revocations: Vec<Revocation>,
-    /// Scopes in which nothing is granted, and until when.
-    suspensions: Vec<(Scope, MonotonicTime)>,
-}
-
-impl DirectoryLeases {
-    fn remove_completed(&mut self, holders: &FxHashMap<ConnectionId, Holder>, now: MonotonicTime) {
-        self.suspensions.retain(|&(_, end)| now < end);
-        self.revocations.retain(|revocation| {
-            let holder = holders.get(&revocation.connection);
-            now < revocation.expiry
-                && holder.is_some_and(|holder| {
-                    !holder.has_released && holder.confirmed_count < revocation.number
-                })
-        });
-    }
-
-    fn is_empty(&self) -> bool {
-        self.grants.is_empty() && self.revocations.is_empty() && self.suspensions.is_empty()
-    }
-}
-
-/// When to check a revocation again: at `deadline`, or when `connection` confirms one.
+/// When to check a revocation again: at `deadline`, or when `holder` confirms one.
 pub(crate) struct RevocationWait {
     pub(crate) deadline: MonotonicTime,
-    connection: Option<ConnectionId>,
+    /// `None` while the shard waits for the leases of an earlier epoch.
+    pub(crate) send_time: Option<MonotonicTime>,
+    holder: Option<HolderIndex>,
 }
 
-#[derive(Default)]
 pub(crate) struct Leases {
-    directories: FxHashMap<InodeId, DirectoryLeases>,
-    holders: FxHashMap<ConnectionId, Holder>,
-    grant_count: usize,
-    max_grant_count: usize,
-    /// Until then, clients may hold leases that an earlier incarnation granted.
-    earlier_leases_end: MonotonicTime,
-    pub(crate) revocation_count: u64,
+    shard: ServerId,
+    epoch: u64,
+    /// The number of the latest grant or revocation.
+    last_sequence: u64,
+    holders: Holders,
+    table: GrantTable,
+    contention: Contention,
+    /// Evicted keys that are not revoked yet, counted once for each holder.
+    eviction_batch_size: usize,
+    pub(crate) registry: HolderRegistry,
+    /// No client's timer may run beyond this time.
+    leader_lease_end: MonotonicTime,
+    revocation_count: u64,
+}
+
+impl Holder {
+    /// Returns whether the holder may use a key whose latest grant is `last_sequence`.
+    fn may_hold_grant(&self, last_sequence: u64) -> bool {
+        !self.has_released && self.first_sequence <= last_sequence
+    }
+
+    fn release_all(&mut self, woken: &mut VecDeque<WaiterId>) {
+        self.has_released = true;
+        woken.extend(self.waiters.drain(..));
+    }
+
+    fn send_revocation(&mut self, revocation: Revocation, outbox: &mut Outbox) {
+        self.last_revocation = revocation.sequence;
+        outbox.send_to_client(
+            self.connection,
+            &ServerMessage::Revoke(revocation),
+            SendPolicy::Immediate,
+        );
+    }
 }
 
 impl Leases {
-    pub(crate) fn new(max_grant_count: usize) -> Self {
-        Self { max_grant_count, ..Self::default() }
+    /// `capacity` is the count of granted keys above which some are evicted.
+    pub(crate) fn new(capacity: usize) -> Self {
+        Self {
+            shard: ServerId::default(),
+            epoch: 0,
+            last_sequence: 0,
+            holders: Holders::default(),
+            table: GrantTable::new(capacity),
+            contention: Contention::default(),
+            eviction_batch_size: 0,
+            registry: HolderRegistry::default(),
+            leader_lease_end: MonotonicTime::NEVER,
+            revocation_count: 0,
+        }
     }
 
+    pub(crate) fn start_epoch(&mut self, shard: ServerId, epoch: u64) {
+        assert_eq!(self.last_sequence, 0, "a client has attached in the previous epoch");
+        self.shard = shard;
+        self.epoch = epoch;
+    }
+
+    /// Makes changes wait for the timers that an earlier epoch may have renewed until `now`.
     pub(crate) fn wait_for_earlier_leases(&mut self, now: MonotonicTime) {
-        self.earlier_leases_end = now + add_drift_margin(LEASE_TERM);
+        self.registry.set_earlier_leases_end(now + add_drift_margin(LEASE_TERM));
     }
 
-    pub(crate) fn add_holder(&mut self, connection: ConnectionId) {
-        self.holders.insert(connection, Holder::default());
+    pub(crate) fn set_leader_lease(&mut self, deadline: MonotonicTime) {
+        self.leader_lease_end = deadline;
     }
 
-    pub(crate) fn renew_lease(&mut self, connection: ConnectionId, now: MonotonicTime) {
-        if let Some(holder) = self.holders.get_mut(&connection) {
-            holder.expiry = now + add_drift_margin(LEASE_TERM);
-        }
+    pub(crate) fn get_revocation_count(&self) -> u64 {
+        self.revocation_count
     }
 
-    /// Returns whether the client may cache the entry.
-    pub(crate) fn grant_entry(
+    pub(crate) fn get_key_count(&self) -> usize {
+        self.table.get_key_count()
+    }
+
+    pub(crate) fn attach_client(
         &mut self,
         connection: ConnectionId,
-        directory: InodeId,
-        name_hash: u64,
-        now: MonotonicTime,
-    ) -> bool {
-        let leases = self.directories.entry(directory).or_default();
-        let is_suspended = leases
-            .suspensions
-            .iter()
-            .any(|&(scope, end)| now < end && is_overlapping(scope, Some(name_hash)));
-        let is_new = !leases.grants.contains_key(&name_hash);
-        if is_suspended || (is_new && self.grant_count >= self.max_grant_count) {
-            return false;
+        client: ClientId,
+        generation: u64,
+        outbox: &mut Outbox,
+    ) -> Result<(), ProtocolError> {
+        if self.find_holder(connection).is_some() {
+            return Err(ProtocolError::Invalid("a connection sent Attach twice"));
         }
-        self.grant_count += usize::from(is_new);
-        let grant = leases.grants.entry(name_hash).or_default();
-        grant.expiry = now + add_drift_margin(GRANT_LIFETIME);
-        if let Err(index) = grant.holders.binary_search(&connection) {
-            grant.holders.insert(index, connection);
-        }
-        true
+        self.registry.mark_attached(client);
+        let first_sequence = self.allocate_sequence();
+        self.holders.add_holder(connection, client, generation, first_sequence);
+        let attachment = Attachment { epoch: self.epoch, connection: connection.0 };
+        outbox.send_to_client(
+            connection,
+            &ServerMessage::Attached(attachment),
+            SendPolicy::Immediate,
+        );
+        Ok(())
     }
 
-    /// Forgets a grant that its holder has dropped.
-    #[inline]
-    pub(crate) fn release_entry(
+    /// Ends the leases of an attachment that its client has replaced.
+    pub(crate) fn release_attachment(
         &mut self,
-        connection: ConnectionId,
-        directory: InodeId,
-        name_hash: u64,
+        attachment: Attachment,
+        woken: &mut VecDeque<WaiterId>,
     ) {
-        let grant = self
-            .directories
-            .get_mut(&directory)
-            .and_then(|leases| leases.grants.get_mut(&name_hash));
-        if let Some(grant) = grant
-            && let Ok(index) = grant.holders.binary_search(&connection)
+        let connection = ConnectionId(attachment.connection);
+        if attachment.epoch == self.epoch
+            && let Some(holder) =
+                self.holders.iterate_mut().find(|holder| holder.connection == connection)
         {
-            grant.holders.remove(index);
+            holder.release_all(woken);
+        }
+    }
+
+    pub(crate) fn mark_disconnected(&mut self, connection: ConnectionId) {
+        self.holders.mark_disconnected(connection);
+    }
+
+    /// Returns `None` if `connection` has ended or has not attached.
+    #[inline]
+    fn find_holder(&self, connection: ConnectionId) -> Option<HolderIndex> {
+        self.holders.find_by_connection(connection)
+    }
+
+    /// Returns the latest connection of `client`, unless it has ended.
+    #[inline]
+    pub(crate) fn find_connection(&self, client: ClientId) -> Option<ConnectionId> {
+        Some(self.holders.get_holder(self.holders.find_by_client(client)?)?.connection)
+    }
+
+    #[inline]
+    pub(crate) fn find_client(&self, connection: ConnectionId) -> Option<ClientId> {
+        Some(self.holders.get_holder(self.find_holder(connection)?)?.client)
+    }
+
+    fn allocate_sequence(&mut self) -> u64 {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    /// Answers `ClientMessage::RenewLease`.
+    pub(crate) fn renew_lease(
+        &mut self,
+        connection: ConnectionId,
+        tag: u64,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(holder) = self.find_holder(connection) {
+            // The request is also a probe, so its reply does not wait for the log.
+            if let (update, SendPolicy::Immediate) =
+                self.create_update(holder, Vec::new(), LEASE_TERM, now, outbox)
+            {
+                let message = ServerMessage::Leased { tag: Some(tag), update };
+                outbox.send_to_client(connection, &message, SendPolicy::Immediate);
+            }
+        }
+        outbox.send_to_client(
+            connection,
+            &ServerMessage::LeaseRenewed { tag },
+            SendPolicy::Immediate,
+        );
+    }
+
+    #[inline]
+    fn is_renewal_due(&self, index: HolderIndex, now: MonotonicTime) -> bool {
+        self.holders.get_holder(index).is_some_and(|holder| now >= holder.renewal_time)
+    }
+
+    /// Records `grants`, and renews the holder's timer for at most `term`. Also returns when the
+    /// update may be sent, as far as the registry is concerned.
+    fn create_update(
+        &mut self,
+        index: HolderIndex,
+        grants: Vec<Grant>,
+        term: Duration,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) -> (LeaseUpdate, SendPolicy) {
+        let sequence = self.allocate_sequence();
+        for grant in &grants {
+            self.table.add_grant(grant.get_key(), index, sequence);
+        }
+        let holder = self.holders.get_holder_mut(index).expect("the holder is connected");
+        let term = term.min(self.leader_lease_end - now);
+        holder.expiry = holder.expiry.max(now + add_drift_margin(term));
+        if !grants.is_empty() || holder.renewal_time != MonotonicTime::NEVER {
+            holder.renewal_time = now + RENEWAL_INTERVAL.min(term);
+        }
+        holder.has_file_leases |= !grants.iter().all(Grant::is_for_path_walks);
+        let mut policy = SendPolicy::Immediate;
+        if holder.has_file_leases {
+            let position = self.registry.register_client(holder.client, holder.expiry, outbox);
+            policy = outbox.get_send_policy(position);
+        }
+        let update = LeaseUpdate {
+            shard: self.shard,
+            attachment: Attachment { epoch: self.epoch, connection: holder.connection.0 },
+            sequence,
+            last_revocation: holder.last_revocation,
+            term_milliseconds: term.as_millis() as u16,
+            grants,
+        };
+        (update, policy)
+    }
+
+    /// Forgets those of `grants` that this shard has made in its current epoch.
+    #[inline]
+    pub(crate) fn release_grants(&mut self, grants: &[GrantId]) {
+        for grant in grants {
+            if grant.shard == self.shard && grant.epoch == self.epoch {
+                self.table.release_grant(grant.key, grant.sequence);
+            }
         }
     }
 
     pub(crate) fn confirm_revocation(
         &mut self,
         connection: ConnectionId,
+        sequence: u64,
         woken: &mut VecDeque<WaiterId>,
     ) {
-        if let Some(holder) = self.holders.get_mut(&connection) {
-            holder.confirmed_count = holder.sent_count.min(holder.confirmed_count + 1);
+        if let Some(holder) = self.find_holder_mut(connection) {
+            holder.confirmed_revocation = sequence.min(holder.last_revocation);
             woken.extend(holder.waiters.drain(..));
         }
     }
 
     pub(crate) fn release_all(&mut self, connection: ConnectionId, woken: &mut VecDeque<WaiterId>) {
-        if let Some(holder) = self.holders.get_mut(&connection) {
-            holder.has_released = true;
-            woken.extend(holder.waiters.drain(..));
+        if let Some(holder) = self.find_holder_mut(connection) {
+            holder.release_all(woken);
         }
     }
 
-    /// The client may not know that the connection has ended, so its lease runs on.
-    pub(crate) fn mark_disconnected(&mut self, connection: ConnectionId) {
-        if let Some(holder) = self.holders.get_mut(&connection) {
-            holder.is_disconnected = true;
-        }
+    fn find_holder_mut(&mut self, connection: ConnectionId) -> Option<&mut Holder> {
+        self.holders.get_holder_mut(self.find_holder(connection)?)
     }
 
     pub(crate) fn add_waiter(&mut self, wait: &RevocationWait, waiter: WaiterId) {
-        if let Some(holder) =
-            wait.connection.and_then(|connection| self.holders.get_mut(&connection))
-        {
+        if let Some(holder) = wait.holder.and_then(|index| self.holders.get_holder_mut(index)) {
             holder.waiters.push(waiter);
         }
     }
 
-    /// Revokes the leases that `record` invalidates on `server`. Returns `None` when none is left.
+    /// Revokes the leases that `record` invalidates on this shard. Returns `None` when none is left.
     #[inline]
     pub(crate) fn revoke_for_record(
         &mut self,
         record: &TransactionRecord,
-        server: ServerId,
         now: MonotonicTime,
         outbox: &mut Outbox,
     ) -> Option<RevocationWait> {
         let mut wait = None;
-        for (directory, scope) in
-            record.iterate_updates(server).filter_map(|action| action.get_revoked_leases())
-        {
-            wait = self.revoke_scope(directory, scope, now, outbox).or(wait);
-            if now < self.earlier_leases_end {
+        let actions = record.iterate_updates(self.shard);
+        let affects_path_walks = record.iterate_updates(self.shard).any(Action::affects_path_walks);
+        for key in actions.flat_map(|action| action.get_revoked_leases()).flatten() {
+            if let Some(deadline) = self.registry.get_wait_deadline(affects_path_walks, now) {
                 record_mark("waited_for_earlier_leases");
-                wait = wait.or(Some(RevocationWait {
-                    deadline: self.earlier_leases_end,
-                    connection: None,
-                }));
+                let deadline = deadline.min(now + ATTACH_POLL_INTERVAL);
+                return Some(RevocationWait { deadline, send_time: None, holder: None });
+            }
+            self.revoke_key(key, now, outbox);
+            if let Some(pending) = self.contention.record_change(key, &self.holders, now) {
+                wait = Some(RevocationWait {
+                    // Each attempt prolongs the backoff.
+                    deadline: pending.expiry.min(now + MIN_BACKOFF / 2),
+                    send_time: Some(pending.send_time),
+                    holder: Some(pending.holder),
+                });
             }
         }
         wait
     }
 
-    fn revoke_scope(
-        &mut self,
-        directory: InodeId,
-        scope: Scope,
-        now: MonotonicTime,
-        outbox: &mut Outbox,
-    ) -> Option<RevocationWait> {
-        let leases = self.directories.get_mut(&directory)?;
-        let grants: SmallVec<[Grant; 1]> = match scope {
-            Some(name_hash) => leases.grants.remove(&name_hash).into_iter().collect(),
-            None => leases.grants.drain().map(|(_, grant)| grant).collect(),
-        };
-        self.grant_count -= grants.len();
-        let mut connections: Vec<_> = grants.into_iter().flat_map(|grant| grant.holders).collect();
-        connections.sort_unstable();
-        connections.dedup();
-        // A client whose lease has run out is told too, because it may renew the lease.
-        for connection in connections {
-            let Some(holder) = self.holders.get_mut(&connection) else { continue };
-            holder.sent_count += 1;
+    #[inline]
+    fn revoke_key(&mut self, key: LeaseKey, now: MonotonicTime, outbox: &mut Outbox) {
+        let Some(granted) = self.table.remove_key(key) else { return };
+        let sequence = self.allocate_sequence();
+        let mut pending = Vec::new();
+        for index in granted.holders.iter() {
+            let Some(holder) = self.holders.get_holder_mut(index) else { continue };
+            if !holder.may_hold_grant(granted.last_sequence) {
+                continue;
+            }
+            // A client whose timer has run out is told too, because it may renew the timer.
+            let expiry = holder.expiry;
+            let needs_confirmation = now < expiry;
+            let revocation =
+                Revocation { epoch: self.epoch, sequence, keys: vec![key], needs_confirmation };
+            holder.send_revocation(revocation, outbox);
             self.revocation_count += 1;
-            leases.revocations.push(Revocation {
-                scope,
-                connection,
-                number: holder.sent_count,
-                expiry: holder.expiry,
-            });
-            outbox.send_to_client(
-                connection,
-                &ServerMessage::Revoke { directory, name_hash: scope },
-                SendPolicy::Immediate,
-            );
+            if needs_confirmation {
+                pending.push(PendingRevocation { holder: index, sequence, send_time: now, expiry });
+            }
         }
-        leases.remove_completed(&self.holders, now);
-        let pending =
-            leases.revocations.iter().rfind(|revocation| is_overlapping(revocation.scope, scope));
-        let wait = pending.map(|revocation| RevocationWait {
-            deadline: revocation.expiry.min(now + SUSPENSION_TIME / 2),
-            connection: Some(revocation.connection),
-        });
-        // A change that got past here may still be retried for another server's leases.
-        match leases.suspensions.iter_mut().find(|(suspended_scope, _)| *suspended_scope == scope) {
-            Some((_, end)) => *end = now + SUSPENSION_TIME,
-            None if wait.is_some() => leases.suspensions.push((scope, now + SUSPENSION_TIME)),
-            None => {}
+        if !pending.is_empty() {
+            self.contention.add_revocations(key, pending, now);
         }
-        if leases.is_empty() {
-            self.directories.remove(&directory);
-        }
-        wait
     }
 
-    pub(crate) fn remove_expired(&mut self, now: MonotonicTime) {
-        self.holders.retain(|_, holder| !holder.is_disconnected || now < holder.expiry);
-        self.grant_count = 0;
-        self.directories.retain(|_, leases| {
-            leases.remove_completed(&self.holders, now);
-            leases.grants.retain(|_, grant| {
-                grant.holders.retain(|connection| self.holders.contains_key(connection));
-                now < grant.expiry && !grant.holders.is_empty()
-            });
-            self.grant_count += leases.grants.len();
-            !leases.is_empty()
+    /// Does a bounded amount of eviction. Each grant calls it.
+    #[inline]
+    fn evict_keys(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        self.table.remove_evicted_keys(now);
+        self.table.select_evicted_keys(|key, granted| {
+            for index in granted.holders.iter() {
+                self.eviction_batch_size += 1;
+                if let Some(holder) = self.holders.get_holder_mut(index)
+                    && holder.may_hold_grant(granted.last_sequence)
+                {
+                    holder.evicted_keys.push(key);
+                }
+            }
         });
+        if self.eviction_batch_size > self.table.get_capacity() / EVICTION_BATCH_DIVISOR {
+            self.revoke_evicted_keys(now, outbox);
+        }
+    }
+
+    fn revoke_evicted_keys(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        record_mark("leases_evicted");
+        let sequence = self.allocate_sequence();
+        for holder in self.holders.iterate_mut().filter(|holder| !holder.evicted_keys.is_empty()) {
+            let keys = std::mem::take(&mut holder.evicted_keys);
+            let revocation =
+                Revocation { epoch: self.epoch, sequence, keys, needs_confirmation: false };
+            holder.send_revocation(revocation, outbox);
+        }
+        self.table.mark_batch_revoked(now + add_drift_margin(LEASE_TERM));
+        self.eviction_batch_size = 0;
+    }
+
+    pub(crate) fn remove_expired(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        self.registry.remove_expired(now, outbox);
+        self.holders.remove_expired(now);
+        self.contention.remove_expired(&self.holders, now);
     }
 }

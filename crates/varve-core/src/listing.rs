@@ -117,7 +117,7 @@ impl Listings {
         listing: &ListingId,
         cursor: &ListingCursor,
     ) -> Result<(), ReadError> {
-        let Origin::Client { connection, tag, timer } = task.origin else {
+        let Origin::Client { connection, tag, timer, .. } = task.origin else {
             unreachable!("a peer asks only for attributes")
         };
         if !self.open.contains_key(&get_key(listing)) {

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{ParentLink, PreconditionFailure, RankRequest};
-use varve_proto::{Attributes, Errno, InodeId, ListingId, Node, ServerId};
+use varve_proto::{
+    Attributes, ClientId, DirectoryHandle, Errno, InodeId, LeaseRequest, LeaseUpdate, ListingId,
+    Node, ServerId,
+};
 use varve_txn::EngineMessage;
 
 use crate::TransactionRecord;
@@ -31,6 +34,15 @@ pub enum ReadFailure {
     Unavailable(ServerId),
 }
 
+/// The part of a client's lease request that concerns one participant.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedLeaseRequest {
+    /// Of the sender's transaction.
+    pub sequence: u64,
+    pub client: ClientId,
+    pub request: LeaseRequest,
+}
+
 /// A `tag` names the task that waits for the response.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -47,6 +59,8 @@ pub enum PeerMessage {
     AttributesRequest {
         tag: u64,
         node: Node,
+        /// The client that the receiver grants the inode or the stripes to.
+        lease_client: Option<ClientId>,
     },
     AttributesResponse {
         tag: u64,
@@ -82,5 +96,17 @@ pub enum PeerMessage {
     /// The sender has started its checkpoint for the cluster snapshot `id`.
     SnapshotMarker {
         id: u64,
+    },
+    /// Directly precedes the `Prepare` of its transaction. Unlike that, it is not logged.
+    LeaseRequest(ForwardedLeaseRequest),
+    /// Precedes the *prepared* vote. The coordinator relays it only if the transaction commits.
+    LeaseUpdate {
+        sequence: u64,
+        update: LeaseUpdate,
+    },
+    /// `clients` are reading the directory, and ask for the receiver's stripe.
+    GrantStripe {
+        directory: DirectoryHandle,
+        clients: Vec<ClientId>,
     },
 }

@@ -200,24 +200,28 @@ impl Outbox {
         self.batch.extend_from_slice(bytes);
     }
 
-    pub(crate) fn append_received_transaction(&mut self, record: &TransactionRecord) {
+    #[inline]
+    pub(crate) fn append_transaction(&mut self, record: &TransactionRecord) {
         record.append_tagged(&mut self.batch);
     }
 
     /// Appends this coordinator's record, and ships it to the other participants once it is
     /// durable. A record in any participant's log thus proves that the coordinator has it.
+    /// Each of `preceding_messages` travels directly before it.
     #[inline]
-    pub(crate) fn append_transaction(&mut self, record: &TransactionRecord) {
+    pub(crate) fn ship_transaction(
+        &mut self,
+        record: &TransactionRecord,
+        preceding_messages: impl Iterator<Item = (ServerId, PeerMessage)>,
+    ) {
         let start = self.batch.len();
-        record.append_tagged(&mut self.batch);
-        if !record.is_local() {
-            self.held_bytes.extend_from_slice(&self.batch[start..]);
-            self.hold_message(
-                Recipients::Voters(record.header.get_voters()),
-                self.batch.len() - start,
-                SendPolicy::AfterSync,
-            );
+        self.append_transaction(record);
+        for (peer, message) in preceding_messages {
+            self.send_to_peers(peer, &message, SendPolicy::AfterSync);
         }
+        self.held_bytes.extend_from_slice(&self.batch[start..]);
+        let voters = Recipients::Voters(record.header.get_voters());
+        self.hold_message(voters, self.batch.len() - start, SendPolicy::AfterSync);
     }
 
     /// Makes the records appended so far due for a flush.

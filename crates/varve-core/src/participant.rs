@@ -1,13 +1,15 @@
 //! A transaction on a participant other than its coordinator, from the record to the vote.
 
+use rustc_hash::FxHashMap;
 use varve_namespace::{Action, PreconditionFailure, StoreKey, ValidationContext};
-use varve_proto::{Errno, MonotonicTime, ServerId};
+use varve_proto::{Errno, MonotonicTime, ServerId, TransactionId};
 use varve_txn::coverage::record_mark;
 use varve_txn::{Conflict, LockMode, LockSet, SendPolicy};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
-use crate::message::AbortReason;
+use crate::lease::{GrantBuilder, RevocationWait};
+use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::task::Task;
 use crate::{PeerMessage, ProtocolError, TransactionRecord};
 
@@ -20,12 +22,36 @@ const OVERLOAD_BACKLOG_FACTOR: u64 = 4;
 pub(crate) struct PrepareTask {
     record: TransactionRecord,
     arrival_time: MonotonicTime,
+    lease: Option<ForwardedLeaseRequest>,
+}
+
+/// Each peer's latest lease request, until the record that follows it arrives.
+#[derive(Default)]
+pub(crate) struct ForwardedLeaseRequests(FxHashMap<ServerId, ForwardedLeaseRequest>);
+
+impl ForwardedLeaseRequests {
+    #[inline]
+    pub(crate) fn receive_request(
+        &mut self,
+        context: &mut Context,
+        peer: ServerId,
+        lease: ForwardedLeaseRequest,
+    ) {
+        context.leases.release_grants(&lease.request.released_grants);
+        self.0.insert(peer, lease);
+    }
+
+    #[inline]
+    pub(crate) fn take_request(&mut self, id: TransactionId) -> Option<ForwardedLeaseRequest> {
+        self.0.remove(&id.coordinator).filter(|lease| lease.sequence == id.sequence)
+    }
 }
 
 /// Why a record cannot be prepared now.
 enum PrepareError {
     Lock(Conflict, MonotonicTime),
     Load(StoreKey),
+    Revocation(RevocationWait),
     Abort(AbortReason),
 }
 
@@ -36,6 +62,7 @@ impl PrepareTask {
         context: &Context,
         peer: ServerId,
         record: TransactionRecord,
+        lease: Option<ForwardedLeaseRequest>,
     ) -> Result<Self, ProtocolError> {
         let header = record.header;
         if header.id.coordinator != peer
@@ -57,7 +84,7 @@ impl PrepareTask {
         {
             return Err(ProtocolError::CoordinatorOnlyStep { id: header.id, step_index });
         }
-        Ok(Self { record, arrival_time: context.now.monotonic })
+        Ok(Self { record, arrival_time: context.now.monotonic, lease })
     }
 
     /// Votes, or suspends the task. `encoded_record` is the record in its log encoding.
@@ -77,9 +104,10 @@ impl PrepareTask {
             Ok(()) => {
                 match encoded_record {
                     Some(bytes) => context.outbox.append_encoded_record(bytes),
-                    None => context.outbox.append_received_transaction(&self.record),
+                    None => context.outbox.append_transaction(&self.record),
                 }
                 context.counters.prepare_count += 1;
+                self.send_grants(context);
                 context.database.add_prepared(self.record, locks, None, &mut context.outbox);
             }
             Err(PrepareError::Lock(conflict, deadline)) => {
@@ -88,11 +116,29 @@ impl PrepareTask {
             Err(PrepareError::Load(key)) => {
                 context.wait_for_load(Task::Prepare(Box::new(self)), key)
             }
+            Err(PrepareError::Revocation(wait)) => {
+                context.wait_for_revocation(Task::Prepare(Box::new(self)), &wait)
+            }
             Err(PrepareError::Abort(cause)) => {
                 context.database.engine.log_refusal(id, &mut context.outbox);
                 let vote = PeerMessage::Refusal { sequence: id.sequence, cause };
                 context.outbox.send_to_peers(id.coordinator, &vote, SendPolicy::AfterSync);
             }
+        }
+    }
+
+    /// Call it after the record is appended and before it is locked, so that the vote follows.
+    #[inline]
+    fn send_grants(&self, context: &mut Context) {
+        let Some(ForwardedLeaseRequest { sequence, client, request }) = &self.lease else { return };
+        let Some(mut builder) = GrantBuilder::for_client(context, *client, request.scope) else {
+            return;
+        };
+        builder.add_record(&self.record, &request.released_grants);
+        if let Some(update) = builder.take_update() {
+            let message = PeerMessage::LeaseUpdate { sequence: *sequence, update };
+            let coordinator = self.record.header.id.coordinator;
+            context.outbox.send_to_peers(coordinator, &message, SendPolicy::AfterSync);
         }
     }
 
@@ -121,11 +167,18 @@ impl PrepareTask {
             return Err(PrepareError::Abort(AbortReason::Busy { server: context.id }));
         }
         self.validate_steps(context)?;
-        if context.revoke_leases(&self.record).is_some() {
-            record_mark("refused_for_revocation");
-            return Err(PrepareError::Abort(AbortReason::Revoking));
+        let Some(mut wait) = context.revoke_leases(&self.record) else { return Ok(()) };
+        // The transaction holds locks on other servers, so it waits only for a responsive client.
+        match wait.send_time.map(|send_time| send_time + context.get_drain_timeout()) {
+            Some(deadline) if context.now.monotonic < deadline => {
+                wait.deadline = wait.deadline.min(deadline);
+                Err(PrepareError::Revocation(wait))
+            }
+            _ => {
+                record_mark("refused_for_revocation");
+                Err(PrepareError::Abort(AbortReason::Revoking))
+            }
         }
-        Ok(())
     }
 
     #[inline]

@@ -2,8 +2,8 @@
 
 use varve_namespace::{ReadError, get_entry_lock, get_inode_lock, get_position_lock};
 use varve_proto::{
-    Attributes, Credentials, DirectoryHandle, Errno, FileKind, MonotonicTime, Name, Node, Query,
-    QueryOutput, Refusal, ServerId, ServerMessage,
+    Attributes, ClientId, Credentials, DirectoryHandle, Errno, FileKind, LeaseScope, MonotonicTime,
+    Name, Node, Query, QueryOutput, Refusal, ServerId, ServerMessage,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockMode, LockSet, SendPolicy, WaiterId};
@@ -11,6 +11,7 @@ use varve_txn::{LockMode, LockSet, SendPolicy, WaiterId};
 use crate::context::Context;
 use crate::directory_read::DirectoryReads;
 use crate::latency::RequestTimer;
+use crate::lease::GrantBuilder;
 use crate::listing::Listings;
 use crate::message::ReadFailure;
 use crate::stripe_read::StripeReads;
@@ -21,11 +22,31 @@ use crate::{ConnectionId, PeerMessage};
 /// The sender of a query. A peer sends only `Query::GetAttributes`.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Origin {
-    Client { connection: ConnectionId, tag: u64, timer: RequestTimer },
-    Peer { server: ServerId, tag: u64 },
+    Client {
+        connection: ConnectionId,
+        tag: u64,
+        timer: RequestTimer,
+        lease_scope: Option<LeaseScope>,
+    },
+    Peer {
+        server: ServerId,
+        tag: u64,
+        lease_client: Option<ClientId>,
+    },
 }
 
 impl Origin {
+    /// Returns the client that other shards grant their part of the result to.
+    pub(crate) fn find_lease_client(self, context: &Context) -> Option<ClientId> {
+        match self {
+            Self::Client { connection, lease_scope: Some(LeaseScope::All), .. } => {
+                context.leases.find_client(connection)
+            }
+            Self::Client { .. } => None,
+            Self::Peer { lease_client, .. } => lease_client,
+        }
+    }
+
     #[inline]
     pub(crate) fn send_response(
         self,
@@ -35,7 +56,7 @@ impl Origin {
         policy: SendPolicy,
     ) {
         match self {
-            Self::Client { connection, tag, timer } => {
+            Self::Client { connection, tag, timer, .. } => {
                 context.record_reply(timer, 1, policy);
                 let message = match result {
                     Ok(output) => ServerMessage::Answered { tag, result: Ok(output) },
@@ -48,7 +69,7 @@ impl Origin {
                 };
                 context.outbox.send_to_client(connection, &message, policy);
             }
-            Self::Peer { server, tag } => {
+            Self::Peer { server, tag, .. } => {
                 let result = result.map(|output| match output {
                     QueryOutput::Attributes(attributes) => attributes,
                     _ => unreachable!("a peer asks only for attributes"),
@@ -68,6 +89,36 @@ pub(crate) struct QueryTask {
     pub(crate) caller: Credentials,
     pub(crate) query: Query,
     pub(crate) deadline: MonotonicTime,
+}
+
+impl QueryTask {
+    /// Sends `result`, after the grants of this shard's keys that the query reads.
+    #[inline]
+    pub(crate) fn send_result(
+        &self,
+        context: &mut Context,
+        result: Result<QueryOutput, ReadFailure>,
+        policy: SendPolicy,
+    ) {
+        match self.origin {
+            Origin::Client { connection, tag, lease_scope: Some(scope), .. } => {
+                if let Some(mut builder) = GrantBuilder::new(context, connection, scope) {
+                    builder.add_query(&self.query);
+                    builder.send_with_reply(tag, policy);
+                }
+            }
+            Origin::Peer { lease_client: Some(client), .. } => {
+                if let Some(mut builder) =
+                    GrantBuilder::for_client(context, client, LeaseScope::All)
+                {
+                    builder.add_query(&self.query);
+                    builder.send_without_reply();
+                }
+            }
+            _ => {}
+        }
+        self.origin.send_response(context, result, policy);
+    }
 }
 
 /// A stat by name that waits for the inode's home.
@@ -147,7 +198,7 @@ impl Reads {
             };
         }
         let result = match step {
-            Ok(QueryStep::Done(output)) => Ok(grant_lease(context, &task, output)),
+            Ok(QueryStep::Done(output)) => Ok(output),
             Ok(QueryStep::FetchAttributes(node)) => {
                 return start_remote_stat(context, task, node, locks);
             }
@@ -165,7 +216,7 @@ impl Reads {
             }
             Err(ReadError::Errno(errno)) => Err(ReadFailure::Errno(errno)),
         };
-        task.origin.send_response(context, result, context.get_read_policy(&locks));
+        task.send_result(context, result, context.get_read_policy(&locks));
     }
 
     /// Reads without regard to locks, and adds the keys that it read to `locks`.
@@ -181,13 +232,12 @@ impl Reads {
         let output = match &task.query {
             Query::Lookup { parent, name, stats_file, .. } => {
                 *locks = get_lookup_locks(parent, name);
-                let (node, permissions) =
-                    context.database.namespace.find_entry(caller, parent, name)?;
+                let (node, _) = context.database.namespace.find_entry(caller, parent, name)?;
                 let node = node.ok_or(Errno::ENOENT)?;
                 if *stats_file && !node.is_directory() {
                     return evaluate_stat(context, node, locks);
                 }
-                QueryOutput::Entry { node, lease: Some(permissions) }
+                QueryOutput::Entry { node, lease: None }
             }
             Query::Stat { parent, name } => {
                 *locks = get_lookup_locks(parent, name);
@@ -305,7 +355,7 @@ impl Reads {
             Ok(attributes) => Ok(QueryOutput::Attributes(attributes)),
             Err(ReadFailure::Errno(errno)) => Err(ReadFailure::Errno(convert_inode_errno(errno))),
         };
-        task.origin.send_response(context, result, context.get_read_policy(&watch.locks));
+        task.send_result(context, result, context.get_read_policy(&watch.locks));
     }
 }
 
@@ -330,30 +380,6 @@ fn evaluate_stat(
     }
 }
 
-/// Keeps the lease in a lookup's output only if it is asked for and granted.
-#[inline]
-fn grant_lease(context: &mut Context, task: &QueryTask, mut output: QueryOutput) -> QueryOutput {
-    if let QueryOutput::Entry { node, lease } = &mut output {
-        let is_granted = match (&task.query, task.origin) {
-            (
-                Query::Lookup { parent, name, requests_lease: true, .. },
-                Origin::Client { connection, .. },
-            ) => {
-                node.is_directory()
-                    && context.leases.grant_entry(
-                        connection,
-                        parent.inode,
-                        name.get_hash(),
-                        context.now.monotonic,
-                    )
-            }
-            _ => false,
-        };
-        lease.take_if(|_| !is_granted);
-    }
-    output
-}
-
 fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: LockSet) {
     let home = node.get_inode().get_home();
     if !context.membership.is_reachable(home) {
@@ -366,11 +392,12 @@ fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: 
     // The home times out first, because it knows better which server blocks the read.
     let deadline =
         context.now.monotonic + context.settings.request_timeout + context.settings.peer_timeout;
+    let lease_client = task.origin.find_lease_client(context);
     let stat = RemoteStat { task, home, watch: context.database.start_watch(locks) };
     let tag = context.tasks.suspend_task(Task::RemoteStat(Box::new(stat)), deadline).0;
     context.outbox.send_to_peers(
         home,
-        &PeerMessage::AttributesRequest { tag, node },
+        &PeerMessage::AttributesRequest { tag, node, lease_client },
         SendPolicy::Immediate,
     );
 }

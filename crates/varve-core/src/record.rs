@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use varve_namespace::{Action, Step};
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    ChangeOutput, ChangeReply, Credentials, Errno, RequestId, ServerId, SessionId, Timestamp,
+    ChangeOutput, ChangeReply, ClientId, Credentials, Errno, RequestId, ServerId, SessionId,
+    Timestamp,
 };
 use varve_txn::{EngineRecord, Header, LockSet};
 
@@ -102,4 +103,9 @@ pub enum LogRecord {
     SessionOpened(SessionId),
     SessionExpired(SessionId),
     Acknowledged(RequestId),
+    /// Whether `client` may hold leases on files, absent names or stripes.
+    LeaseHolder {
+        client: ClientId,
+        is_registered: bool,
+    },
 }

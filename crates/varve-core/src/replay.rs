@@ -134,6 +134,9 @@ impl Replay {
                 self.sessions.insert_session(session, Default::default())
             }
             LogRecord::SessionExpired(session) => self.sessions.remove_session(session),
+            LogRecord::LeaseHolder { client, is_registered } => {
+                self.context.leases.registry.apply_record(client, is_registered)
+            }
             LogRecord::Acknowledged(id) => self.sessions.store_reply(id, None),
         }
         Ok(())

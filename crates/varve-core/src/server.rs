@@ -7,23 +7,24 @@ use std::time::Duration;
 use varve_namespace::OpenFileLeases;
 use varve_proto::codec::{decode_next, decode_value};
 use varve_proto::{
-    ChangeBody, ClientMessage, Credentials, LogPosition, MonotonicTime, Query, QueryOutput,
-    RequestId, ServerId, ServerMessage, ServerSet, TransactionId,
+    ChangeBody, ClientMessage, Credentials, LeaseRequest, LeaseScope, LogPosition, MonotonicTime,
+    Query, QueryOutput, RequestId, ServerId, ServerMessage, ServerSet, TransactionId,
 };
-use varve_txn::{SendPolicy, WaiterId};
+use varve_txn::{Outcome, SendPolicy, WaiterId};
 
 use crate::activity::ActivitySampler;
 use crate::caller::CallerPolicy;
 use crate::checkpoint::Checkpointer;
 use crate::cluster_snapshot::ClusterSnapshots;
 use crate::context::Context;
-use crate::coordinator::{ChangeRequest, Coordinator, handle_refusal};
+use crate::coordinator::{ChangeRequest, Coordinator, handle_lease_update, handle_refusal};
 use crate::latency::RequestTimer;
-use crate::participant::PrepareTask;
+use crate::participant::{ForwardedLeaseRequests, PrepareTask};
 use crate::query::{Origin, Reads};
 use crate::rank_update::RankCall;
 use crate::session::check_request_id;
 use crate::store::Completion;
+use crate::stripe_read::grant_stripe;
 use crate::task::Task;
 use crate::{
     ConnectionId, Destination, FatalError, Now, PeerMessage, ProtocolError, RequestRecord,
@@ -67,6 +68,7 @@ const CLIENT_BACKLOG_FACTOR: u64 = 2;
 pub struct Server {
     context: Context,
     coordinator: Coordinator,
+    lease_requests: ForwardedLeaseRequests,
     reads: Reads,
     checkpointer: Checkpointer,
     cluster_snapshots: ClusterSnapshots,
@@ -91,6 +93,7 @@ impl Server {
         context.database.namespace.holds = OpenFileLeases::new(context.settings.hold_term, now);
         context.database.engine.start_incarnation(incarnation);
         context.tasks.start_incarnation(incarnation);
+        context.leases.start_epoch(context.id, incarnation);
         if context.membership.get_incarnations().has_history() {
             context.leases.wait_for_earlier_leases(now);
         }
@@ -99,6 +102,7 @@ impl Server {
             callers: CallerPolicy::new(context.settings.root_squash),
             context,
             coordinator,
+            lease_requests: ForwardedLeaseRequests::default(),
             reads: Reads::default(),
             checkpointer,
             cluster_snapshots: ClusterSnapshots::default(),
@@ -113,6 +117,16 @@ impl Server {
 
     pub fn set_time(&mut self, now: Now) {
         self.context.set_time(now);
+    }
+
+    /// Limits the renewals of clients' leases to `deadline`, the end of this leader's own lease.
+    pub fn set_leader_lease(&mut self, deadline: MonotonicTime) {
+        self.context.leases.set_leader_lease(deadline);
+    }
+
+    /// States that all leases of earlier incarnations have run out, as after a takeover's wait.
+    pub fn skip_restart_wait(&mut self) {
+        self.context.leases.registry.set_earlier_leases_end(MonotonicTime::default());
     }
 
     /// Returns when `handle_tick` is due or, if that is earlier, when `is_log_flush_due` becomes true.
@@ -138,7 +152,7 @@ impl Server {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
             self.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);
-            self.context.leases.remove_expired(now);
+            self.context.leases.remove_expired(now, &mut self.context.outbox);
             self.reads.listings.expire_listings(&mut self.context);
         }
         self.advance_checkpoint();
@@ -148,7 +162,6 @@ impl Server {
         self.last_connection += 1;
         let connection = ConnectionId(self.last_connection);
         self.context.outbox.set_connected(Destination::Client(connection), true);
-        self.context.leases.add_holder(connection);
         connection
     }
 
@@ -187,15 +200,25 @@ impl Server {
         message: ClientMessage<'_>,
     ) -> Result<(), ProtocolError> {
         let context = &mut self.context;
+        context.counters.client_request_count += 1;
+        if let ClientMessage::Change { lease: Some(lease), .. }
+        | ClientMessage::Query { lease: Some(lease), .. } = &message
+        {
+            context.leases.release_grants(&lease.released_grants);
+        }
         match message {
-            ClientMessage::Change { tag, id, body } => {
-                self.receive_change(connection, tag, id, body, false)?
+            ClientMessage::Change { tag, id, body, lease } => {
+                self.receive_change(connection, tag, id, body, lease)?
             }
-            ClientMessage::ChangeWithLease { tag, id, body } => {
-                self.receive_change(connection, tag, id, body, true)?
-            }
-            ClientMessage::Query { tag, credentials, query } => {
-                self.receive_query(connection, tag, credentials, query)?
+            ClientMessage::Query { tag, credentials, query, lease } => {
+                let scope = lease.map(|lease| lease.scope);
+                self.receive_query(
+                    connection,
+                    tag,
+                    credentials.into_owned(),
+                    query.into_owned(),
+                    scope,
+                )?
             }
             ClientMessage::OpenSession { tag } => {
                 let session = self.coordinator.sessions.open_session(context);
@@ -210,13 +233,20 @@ impl Server {
                 let reply = ServerMessage::Acknowledged { tag };
                 context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
             }
-            ClientMessage::RenewLease { tag } => {
-                context.leases.renew_lease(connection, context.now.monotonic);
-                let reply = ServerMessage::LeaseRenewed { tag };
-                context.outbox.send_to_client(connection, &reply, SendPolicy::Immediate);
+            ClientMessage::Attach { client, generation, previous } => {
+                if let Some(previous) = previous {
+                    context.leases.release_attachment(previous, &mut context.tasks.woken);
+                }
+                context.leases.attach_client(connection, client, generation, &mut context.outbox)?
             }
-            ClientMessage::ConfirmRevocation => {
-                context.leases.confirm_revocation(connection, &mut context.tasks.woken)
+            ClientMessage::RenewLease { tag } => context.leases.renew_lease(
+                connection,
+                tag,
+                context.now.monotonic,
+                &mut context.outbox,
+            ),
+            ClientMessage::ConfirmRevocation { sequence } => {
+                context.leases.confirm_revocation(connection, sequence, &mut context.tasks.woken)
             }
             ClientMessage::ReleaseLeases => {
                 context.leases.release_all(connection, &mut context.tasks.woken)
@@ -235,7 +265,7 @@ impl Server {
         tag: u64,
         id: RequestId,
         encoded_body: &[u8],
-        requests_lease: bool,
+        lease: Option<LeaseRequest>,
     ) -> Result<(), ProtocolError> {
         let mut body: ChangeBody = decode_value(encoded_body)?;
         check_request_id(id)?;
@@ -245,7 +275,7 @@ impl Server {
             return Err(ProtocolError::WrongServer(self.context.id));
         }
         let digest = RequestRecord::compute_digest(encoded_body);
-        let request = ChangeRequest { connection, tag, id, digest, body, requests_lease };
+        let request = ChangeRequest { connection, tag, id, digest, body, lease };
         self.coordinator.receive_change(&mut self.context, request);
         Ok(())
     }
@@ -257,6 +287,7 @@ impl Server {
         tag: u64,
         mut caller: Credentials,
         query: Query,
+        lease_scope: Option<LeaseScope>,
     ) -> Result<(), ProtocolError> {
         self.activity.count_query(&caller, &query);
         self.callers.admit_caller(connection, &mut caller)?;
@@ -265,8 +296,12 @@ impl Server {
         }
         self.context.counters.query_count += 1;
         let now = self.context.now.monotonic;
-        let origin =
-            Origin::Client { connection, tag, timer: RequestTimer::from_query(&query, now) };
+        let origin = Origin::Client {
+            connection,
+            tag,
+            timer: RequestTimer::from_query(&query, now),
+            lease_scope,
+        };
         let output = match query {
             Query::GetStatus { .. } => QueryOutput::Status(Box::new(self.get_status())),
             Query::GetActivity { .. } => {
@@ -350,7 +385,8 @@ impl Server {
                 if self.is_withholding_outcomes => {}
             PeerMessage::Prepare(record) => {
                 let encoded_record = &start[..start.len() - frame.len()];
-                let task = PrepareTask::new(context, peer, record)?;
+                let lease = self.lease_requests.take_request(record.header.id);
+                let task = PrepareTask::new(context, peer, record, lease)?;
                 task.attempt_prepare(context, &self.checkpointer, Some(encoded_record));
             }
             PeerMessage::Engine(message) => {
@@ -360,8 +396,18 @@ impl Server {
                 let id = TransactionId { coordinator: context.id, sequence };
                 handle_refusal(context, peer, id, cause);
             }
-            PeerMessage::AttributesRequest { tag, node } => {
-                let origin = Origin::Peer { server: peer, tag };
+            PeerMessage::LeaseRequest(lease) => {
+                self.lease_requests.receive_request(context, peer, lease)
+            }
+            PeerMessage::LeaseUpdate { sequence, update } => {
+                let id = TransactionId { coordinator: context.id, sequence };
+                handle_lease_update(context, id, update);
+            }
+            PeerMessage::GrantStripe { directory, clients } => {
+                grant_stripe(context, &directory, &clients)
+            }
+            PeerMessage::AttributesRequest { tag, node, lease_client } => {
+                let origin = Origin::Peer { server: peer, tag, lease_client };
                 let query = Query::GetAttributes { node };
                 self.reads.start_query(context, origin, Credentials::default(), query);
             }
@@ -417,9 +463,11 @@ impl Server {
     fn apply_decisions(&mut self) {
         let context = &mut self.context;
         while let Some(decision) = context.database.engine.pop_decision() {
-            context.database.apply_decision(&decision, &mut context.tasks.woken);
+            context.database.unlock_prepared(&decision.payload, &mut context.tasks.woken);
             if decision.payload.record.header.id.coordinator == context.id {
                 self.coordinator.handle_decision(context, decision);
+            } else if decision.outcome == Outcome::Commit {
+                context.database.apply_commit(&decision.payload);
             }
         }
     }

@@ -54,7 +54,7 @@ pub struct Settings {
     pub session_count: usize,
     /// Idle time, while the server is serving, after which a session expires.
     pub session_timeout: Duration,
-    /// Entries on which clients hold leases. Beyond it, lookups get none.
+    /// Keys on which clients hold leases. Beyond it, the server evicts some.
     pub grant_count: usize,
     /// Below this much free space, growth is refused with `ENOSPC`.
     pub reserve_bytes: u64,
@@ -85,7 +85,7 @@ impl Default for Settings {
             listing_timeout: Duration::from_secs(60),
             session_count: 100_000,
             session_timeout: Duration::from_secs(3600),
-            grant_count: 250_000,
+            grant_count: 750_000,
             reserve_bytes: 512 << 20,
             hold_term: varve_proto::limits::DEFAULT_HOLD_TERM,
         }

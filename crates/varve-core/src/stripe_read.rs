@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use varve_namespace::{ReadError, StripeSummary, get_inode_lock};
+use varve_namespace::{ReadError, get_inode_lock};
 use varve_proto::{
-    Attributes, DirectoryEntry, DirectoryHandle, Errno, InodeId, ListingId, MonotonicTime,
-    ServerId, Timestamp, TransactionId,
+    ClientId, DirectoryEntry, DirectoryHandle, Errno, InodeId, LeaseScope, ListingId,
+    MonotonicTime, ServerId, StripeHeader, Timestamp, TransactionId,
 };
 use varve_txn::{LockHolder, LockMode, LockSet, SendPolicy, WaiterId};
 
 use crate::PeerMessage;
 use crate::context::Context;
+use crate::lease::GrantBuilder;
 use crate::listing::Listings;
 use crate::task::Task;
 
@@ -38,9 +39,7 @@ pub struct StripeRequest {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StripeContents {
-    pub summary: StripeSummary,
-    /// From the reader's own stripe only.
-    pub attributes: Option<Attributes>,
+    pub header: StripeHeader,
     /// For a listing: the entries of an inline stripe, or the snapshot of another.
     pub entries: Vec<DirectoryEntry>,
     pub listing: Option<ListingId>,
@@ -147,7 +146,6 @@ impl StripeReads {
                     listings,
                     &directory,
                     listing_count,
-                    task.reader == context.id,
                 )))
             }
             StripeOperation::Collect { .. } => {
@@ -223,17 +221,12 @@ pub(crate) fn collect_stripe(
     listings: &mut Listings,
     directory: &DirectoryHandle,
     listing_count: u32,
-    has_attributes: bool,
 ) -> StripeContents {
     let stripe =
         context.database.namespace.get_stripe(directory).expect("the stripe was just read");
-    let attributes = has_attributes.then(|| stripe.get_attributes());
-    let mut contents = StripeContents {
-        summary: stripe.get_summary(),
-        attributes,
-        entries: Vec::new(),
-        listing: None,
-    };
+
+    let mut contents =
+        StripeContents { header: stripe.get_header(), entries: Vec::new(), listing: None };
     match &stripe.inline_entries {
         _ if listing_count == 0 => {}
         Some(entries) => contents.entries = entries.clone(),
@@ -246,4 +239,18 @@ pub(crate) fn collect_stripe(
         }
     }
     contents
+}
+
+/// Handles `PeerMessage::GrantStripe`.
+pub(crate) fn grant_stripe(
+    context: &mut Context,
+    directory: &DirectoryHandle,
+    clients: &[ClientId],
+) {
+    for &client in clients {
+        if let Some(mut builder) = GrantBuilder::for_client(context, client, LeaseScope::All) {
+            builder.add_current_stripe(directory);
+            builder.send_without_reply();
+        }
+    }
 }

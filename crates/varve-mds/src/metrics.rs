@@ -114,6 +114,7 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
         ("unsettled_transactions", "Not yet durable on all participants", status.unsettled_count),
         ("locked_keys", "Keys that transactions have locked", status.locked_key_count),
         ("sessions", "Client sessions", status.session_count),
+        ("leased_keys", "Keys on which clients hold leases", status.leased_key_count),
         ("client_connections", "Open client connections", report.client_connection_count as u64),
         ("store_bytes", "Size of the store's files", sum_stores(Store::get_file_bytes)),
         (
@@ -157,6 +158,7 @@ fn register_counters(registry: &mut Registry, counters: &ServerCounters) {
             counters.cross_server_change_count,
         ),
         ("queries", "Reads", counters.query_count),
+        ("client_requests", "All messages from clients", counters.client_request_count),
         ("prepares", "Records prepared for other coordinators", counters.prepare_count),
         ("aborts", "Aborted transactions", counters.abort_count),
         ("lock_waits", "Waits for a locked key", counters.lock_wait_count),

@@ -43,6 +43,7 @@ fn add_status(sum: &mut ServerStatus, shard: &ServerStatus) {
     sum.in_doubt_count += shard.in_doubt_count;
     sum.unsettled_count += shard.unsettled_count;
     sum.locked_key_count += shard.locked_key_count;
+    sum.leased_key_count += shard.leased_key_count;
     sum.session_count += shard.session_count;
     sum.log_latency_microseconds = sum.log_latency_microseconds.max(shard.log_latency_microseconds);
     for (peers, others) in [
@@ -61,6 +62,7 @@ fn add_counters(sum: &mut ServerCounters, other: &ServerCounters) {
         change_count: sum.change_count + other.change_count,
         cross_server_change_count: sum.cross_server_change_count + other.cross_server_change_count,
         query_count: sum.query_count + other.query_count,
+        client_request_count: sum.client_request_count + other.client_request_count,
         prepare_count: sum.prepare_count + other.prepare_count,
         abort_count: sum.abort_count + other.abort_count,
         lock_wait_count: sum.lock_wait_count + other.lock_wait_count,

@@ -225,20 +225,4 @@ impl Action {
             | Self::RequireOwner { .. } => None,
         }
     }
-
-    /// Returns the leases that must end first: a directory, and one name's hash or all names.
-    #[inline]
-    pub fn get_revoked_leases(&self) -> Option<(InodeId, Option<u64>)> {
-        match self {
-            Self::SetEntry {
-                directory, name, old: old @ Some(Node::Directory(_)), new, ..
-            } if old != new => Some((directory.inode, Some(name.get_hash()))),
-            Self::SetDirectoryAttributes { directory, changes }
-                if changes.are_permissions_changed =>
-            {
-                Some((*directory, None))
-            }
-            _ => None,
-        }
-    }
 }

@@ -6,7 +6,49 @@ use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, Timestamp, Tr
 
 use crate::action::mix_bits;
 use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
-use crate::{Action, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, Stripe};
+use crate::{Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, Stripe};
+
+impl Inode {
+    #[inline]
+    pub fn change_link_count(&mut self, difference: i32, time: Timestamp) {
+        self.link_count = self.link_count.strict_add_signed(difference);
+        self.times.change = time;
+    }
+}
+
+impl Stripe {
+    pub fn from_template(directory: &NewDirectory, time: Timestamp) -> Self {
+        Self::new(directory.handle, directory.permissions, time)
+    }
+
+    /// Records a change that stat or readdir can see. These effects commute.
+    #[inline]
+    fn record_change(&mut self, id: TransactionId, time: Timestamp) {
+        // The ID of a record that a crash has lost is used again, but not with the same time.
+        let hash = mix_bits(mix_bits(InodeId::new(id, id.coordinator).0) ^ time.0 as u64);
+        self.version = self.version.wrapping_add(hash);
+        self.times.change = self.times.change.max(time);
+    }
+
+    /// Updates everything but the entries for a change of one entry from `old` to `new`.
+    #[inline]
+    pub(crate) fn record_entry_change(
+        &mut self,
+        old: Option<Node>,
+        new: Option<Node>,
+        id: TransactionId,
+        time: Timestamp,
+    ) {
+        self.record_change(id, time);
+        let count_directories =
+            |node: Option<Node>| u32::from(node.is_some_and(|node| node.is_directory()));
+        self.entry_count = self.entry_count + u64::from(new.is_some()) - u64::from(old.is_some());
+        self.subdirectory_count =
+            self.subdirectory_count + count_directories(new) - count_directories(old);
+        let was_explicit = std::mem::take(&mut self.is_modify_time_explicit);
+        self.times.modify = if was_explicit { time } else { self.times.modify.max(time) };
+    }
+}
 
 impl Namespace {
     /// Applies an action of the committed transaction `id`. Its modified key must be cached.
@@ -22,9 +64,7 @@ impl Namespace {
                 self.cache.put_value(InodeKey(*id), Some(inode.clone()), !is_new);
             }
             Action::AddLink { file } => {
-                let inode = self.cache.get_value_mut(InodeKey(file.inode));
-                inode.link_count += 1;
-                inode.times.change = time;
+                self.cache.get_value_mut(InodeKey(file.inode)).change_link_count(1, time)
             }
             Action::DropLink { file } => self.drop_link(*file, time),
             Action::CreateDirectory(directory) => self.create_stripe(directory, time),
@@ -73,7 +113,7 @@ impl Namespace {
         stripe.position.as_mut().expect("the home stripe has a position")
     }
 
-    /// Returns a stripe for a change that stat or readdir can see. The effects here commute.
+    /// Returns a stripe for a change that stat or readdir can see.
     #[inline]
     pub(crate) fn change_stripe(
         &mut self,
@@ -82,10 +122,7 @@ impl Namespace {
         time: Timestamp,
     ) -> &mut Stripe {
         let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
-        // The ID of a record that a crash has lost is used again, but not with the same time.
-        let hash = mix_bits(mix_bits(InodeId::new(id, id.coordinator).0) ^ time.0 as u64);
-        stripe.version = stripe.version.wrapping_add(hash);
-        stripe.times.change = stripe.times.change.max(time);
+        stripe.record_change(id, time);
         stripe
     }
 
@@ -98,16 +135,8 @@ impl Namespace {
         id: TransactionId,
         time: Timestamp,
     ) {
-        let stripe = self.change_stripe(directory, id, time);
-        let count_directories =
-            |node: Option<Node>| u32::from(node.is_some_and(|node| node.is_directory()));
-        stripe.entry_count =
-            stripe.entry_count + u64::from(new.is_some()) - u64::from(old.is_some());
-        stripe.subdirectory_count =
-            stripe.subdirectory_count + count_directories(new) - count_directories(old);
-        let was_explicit = std::mem::take(&mut stripe.is_modify_time_explicit);
-        stripe.times.modify = if was_explicit { time } else { stripe.times.modify.max(time) };
-
+        let stripe = Arc::make_mut(self.cache.get_value_mut(StripeKey(directory)));
+        stripe.record_entry_change(old, new, id, time);
         let Some(entries) = &mut stripe.inline_entries else {
             if stripe.entry_count == 0 {
                 stripe.inline_entries = Some(Vec::new());
@@ -133,8 +162,7 @@ impl Namespace {
 
     fn drop_link(&mut self, file: FileHandle, time: Timestamp) {
         let inode = self.cache.get_value_mut(InodeKey(file.inode));
-        inode.link_count -= 1;
-        inode.times.change = time;
+        inode.change_link_count(-1, time);
         if inode.link_count == 0 {
             self.counts.file_count -= 1;
             match inode.get_queue_reason() {
@@ -145,8 +173,8 @@ impl Namespace {
     }
 
     fn create_stripe(&mut self, directory: &NewDirectory, time: Timestamp) {
-        let NewDirectory { handle, permissions, parent, parent_rank_bound } = *directory;
-        let mut stripe = Stripe::new(handle, permissions, time);
+        let NewDirectory { handle, parent, parent_rank_bound, .. } = *directory;
+        let mut stripe = Stripe::from_template(directory, time);
         if handle.inode.get_home() == self.server {
             self.counts.directory_count += 1;
             stripe.position = Some(ParentLink {

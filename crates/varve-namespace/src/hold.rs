@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use varve_proto::limits::add_drift_margin;
 use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
 
 #[derive(Debug, Default)]
@@ -21,7 +22,7 @@ pub struct OpenFileLeases {
 impl OpenFileLeases {
     /// Returns the table of a server that starts at `now`.
     pub fn new(client_term: Duration, now: MonotonicTime) -> Self {
-        let term = client_term + client_term / 10;
+        let term = add_drift_margin(client_term);
         Self { term, now, grace_end: now + term, ..Self::default() }
     }
 

@@ -6,6 +6,7 @@ mod apply;
 mod cache;
 mod hold;
 mod key;
+mod lease;
 mod listing;
 mod namespace;
 mod operation;
@@ -15,7 +16,6 @@ mod repair;
 mod schema;
 mod store;
 mod validate;
-mod xattr;
 
 pub use action::{
     Action, DirectoryChanges, NewDirectory, Step, get_entry_lock, get_inode_lock, get_position_lock,
@@ -23,7 +23,7 @@ pub use action::{
 pub use cache::{CacheLimits, Generation, LoadedValue};
 pub use hold::OpenFileLeases;
 pub use key::StoreKey;
-pub use listing::{StripeSnapshot, StripeSummary, merge_summaries};
+pub use listing::StripeSnapshot;
 pub use namespace::{InodeCounts, Namespace, ReadError};
 pub use planner::{Placement, Plan, PlanContext, PlanError, RemoteStateHints, plan_change};
 pub use rank::{RankProgress, RankRepair, RankRequest};
@@ -31,4 +31,4 @@ pub use repair::{Repair, StripeCounts};
 pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};
 pub use store::{ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_queue};
 pub use validate::{PreconditionFailure, ValidationContext};
-pub use xattr::Xattrs;
+pub use varve_proto::Xattrs;

@@ -1,31 +1,16 @@
-//! Reads of whole directories: attributes over all stripes, and pages of a large stripe.
+//! Reads of whole directories: a stripe's attributes, and pages of a large stripe.
 
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::{Mutex, OnceLock};
 
-use serde::{Deserialize, Serialize};
 use varve_proto::codec::decode_value;
 use varve_proto::{Attributes, DirectoryEntry, InodeId, ListingCursor, Name, Node};
 
 use crate::key::append_entry_key;
-use crate::{StoreKey, StoreReader, Stripe, Times, create_decode_error};
-
-/// The attributes in which the stripes of a directory differ.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StripeSummary {
-    entry_count: u64,
-    subdirectory_count: u32,
-    times: Times,
-    is_modify_time_explicit: bool,
-}
+use crate::{StoreKey, StoreReader, Stripe, create_decode_error};
 
 impl Stripe {
-    pub fn get_summary(&self) -> StripeSummary {
-        let Self { entry_count, subdirectory_count, times, is_modify_time_explicit, .. } = *self;
-        StripeSummary { entry_count, subdirectory_count, times, is_modify_time_explicit }
-    }
-
     /// Returns the attributes of the directory as if this were its only stripe.
     pub fn get_attributes(&self) -> Attributes {
         Attributes {
@@ -41,22 +26,6 @@ impl Stripe {
             contents: Default::default(),
         }
     }
-}
-
-/// Replaces the counts and times in `attributes` with those of all stripes.
-pub fn merge_summaries(attributes: &mut Attributes, summaries: &[StripeSummary]) {
-    attributes.size = summaries.iter().map(|summary| summary.entry_count).sum();
-    attributes.link_count =
-        summaries.iter().fold(2, |count, summary| count.saturating_add(summary.subdirectory_count));
-    attributes.change_time = summaries
-        .iter()
-        .fold(attributes.change_time, |time, summary| time.max(summary.times.change));
-    // An entry change overrides an earlier utimens, even one that set a later time.
-    let latest = summaries
-        .iter()
-        .map(|summary| (!summary.is_modify_time_explicit, summary.times.modify))
-        .max();
-    attributes.modify_time = latest.map_or(attributes.modify_time, |(_, time)| time);
 }
 
 type Overlay = Vec<(Name, Option<Node>)>;

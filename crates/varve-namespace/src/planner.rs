@@ -9,7 +9,6 @@ use varve_proto::{
 };
 use varve_txn::{LockMode, LockSet};
 
-use crate::validate::is_owner_required;
 use crate::{
     Action, Namespace, PreconditionFailure, ReadError, Step, StoreKey, ValidationContext,
     get_entry_lock, get_inode_lock,
@@ -189,7 +188,7 @@ impl<'a> Planner<'a> {
         self.locks.insert(get_entry_lock(parent.inode, name), LockMode::Read);
         let caller = self.context.validation.caller;
         let (node, permissions) = self.namespace.find_entry(caller, parent, name)?;
-        let is_owner_required = node.is_some() && is_owner_required(caller, &permissions);
+        let is_owner_required = node.is_some() && permissions.restricts_removal(caller);
         Ok((EntryState { node, is_owner_required }, permissions))
     }
 

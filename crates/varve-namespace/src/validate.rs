@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::limits::MAX_LINK_COUNT;
-use varve_proto::{ACCESS_WRITE, Credentials, Errno, MODE_STICKY, Node, Permissions};
+use varve_proto::{ACCESS_WRITE, Credentials, Errno, Node};
 
 use crate::cache::StripeKey;
 use crate::{Action, Namespace, ReadError, Step, StoreKey};
@@ -37,11 +37,6 @@ impl ValidationContext<'_> {
     }
 }
 
-/// Returns whether `caller` may remove only their own entries from a directory.
-pub(crate) fn is_owner_required(caller: &Credentials, directory: &Permissions) -> bool {
-    directory.mode & MODE_STICKY != 0 && directory.check_owner(caller).is_err()
-}
-
 impl Namespace {
     /// Returns the failure to `step`, if any, or the key to load first.
     #[inline]
@@ -71,7 +66,7 @@ impl Namespace {
         match action {
             Action::SetEntry { directory, name, old, new, is_owner_required: has_owner_check } => {
                 let (found, permissions) = self.find_entry(caller, directory, name)?;
-                let is_owner_required = found.is_some() && is_owner_required(caller, &permissions);
+                let is_owner_required = found.is_some() && permissions.restricts_removal(caller);
                 if found != *old || (old != new && is_owner_required != *has_owner_check) {
                     return Ok(Some(PreconditionFailure::EntryDiffers {
                         found,

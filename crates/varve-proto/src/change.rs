@@ -147,17 +147,6 @@ impl Change {
             Self::Data { inode, .. } => inode.get_home(),
         }
     }
-
-    /// Returns the entry whose lease the sender gives up by sending this change, which saves a
-    /// revocation. At each transmission, the client drops that entry from its cache and voids the
-    /// grants in flight for it, as for `ServerMessage::Revoke`.
-    pub fn get_released_entry(&self) -> Option<(&DirectoryHandle, &Name)> {
-        match self {
-            Self::Rmdir { parent, name }
-            | Self::Rename { source_parent: parent, source_name: name, .. } => Some((parent, name)),
-            _ => None,
-        }
-    }
 }
 
 /// What a successful change returns.

@@ -13,6 +13,7 @@ mod errno;
 mod file_data;
 mod file_lock;
 mod identifier;
+mod lease;
 pub mod limits;
 mod message;
 mod name;
@@ -22,6 +23,7 @@ mod section;
 mod server_set;
 mod status;
 mod time;
+mod xattr;
 
 pub use activity::*;
 pub use attributes::*;
@@ -32,6 +34,7 @@ pub use errno::*;
 pub use file_data::*;
 pub use file_lock::*;
 pub use identifier::*;
+pub use lease::*;
 pub use message::*;
 pub use name::*;
 pub use node::*;
@@ -40,6 +43,7 @@ pub use section::*;
 pub use server_set::*;
 pub use status::*;
 pub use time::*;
+pub use xattr::*;
 
 /// Version of all messages. Both ends of a connection must have the same one.
 pub const WIRE_VERSION: u32 = 1;

@@ -25,10 +25,13 @@ pub const MAX_SLOT_COUNT: u32 = 1 << 16;
 /// Bytes in one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
-/// Validity of a client's lease on a server, from the send time of its renewal request.
+/// How long a renewal lets a client use a shard's leases, from the send time of its request.
 pub const LEASE_TERM: Duration = Duration::from_secs(1);
-/// Upper bound on the use of one cached entry, from the send time of its lookup. It lets the
-/// server forget grants.
-pub const GRANT_LIFETIME: Duration = Duration::from_secs(60);
 /// How long an open file outlives its last link or its client, unless the cluster file sets it.
 pub const DEFAULT_HOLD_TERM: Duration = Duration::from_secs(60);
+
+/// Returns how long to wait for `term` to pass on another machine. Clock rates may differ by 5%.
+#[inline]
+pub fn add_drift_margin(term: Duration) -> Duration {
+    term + term / 10
+}

@@ -3,11 +3,13 @@
 //! A connection delivers frames in order. Each frame holds whole messages. Tags, leases and
 //! revocations belong to one connection; sessions outlast it.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, ChangeReply, Credentials, Errno, InodeId, ListingId, Permissions, Query, QueryOutput,
-    RequestId, ServerId, SessionId,
+    Attachment, Change, ChangeReply, ClientId, Credentials, Errno, LeaseRequest, LeaseUpdate,
+    ListingId, Notice, Query, QueryOutput, RequestId, Revocation, ServerId, SessionId,
 };
 
 /// The arguments of a change. Retries must send identical bytes.
@@ -26,12 +28,14 @@ pub enum ClientMessage<'a> {
         id: RequestId,
         #[serde(with = "serde_bytes")]
         body: &'a [u8],
+        lease: Option<LeaseRequest>,
     },
     /// Answered by `Answered`, or by `Refused` with `Unavailable`.
     Query {
         tag: u64,
-        credentials: Credentials,
-        query: Query,
+        credentials: Cow<'a, Credentials>,
+        query: Cow<'a, Query>,
+        lease: Option<LeaseRequest>,
     },
     /// Answered by `SessionOpened`.
     OpenSession {
@@ -47,26 +51,40 @@ pub enum ClientMessage<'a> {
         tag: u64,
         id: RequestId,
     },
-    /// Answered by `LeaseRenewed`. Cached entries are usable only while the lease is valid.
+    /// Answered by `LeaseRenewed`. On an attached connection, a `Leased` precedes that.
     RenewLease {
         tag: u64,
     },
-    /// Confirms the oldest unconfirmed `Revoke` on this connection.
-    ConfirmRevocation,
-    /// States that the client has dropped all cached entries of this connection and will use no
-    /// later grant. Without it, a closed connection delays revocations until its lease runs out.
+    /// Confirms this connection's revocations up to `sequence`.
+    ConfirmRevocation {
+        sequence: u64,
+    },
+    /// States that the client uses no grant of this connection any more. Without it, a closed
+    /// connection delays revocations until its timer runs out.
     ReleaseLeases,
     CloseListing {
         listing: ListingId,
     },
-    /// A `Change` that also requests a lease on the entry of a new directory. It may be answered by
-    /// `ChangedWithLease`.
-    ChangeWithLease {
-        tag: u64,
-        id: RequestId,
-        #[serde(with = "serde_bytes")]
-        body: &'a [u8],
+    /// The first message of a client that takes leases. Answered by `Attached`.
+    Attach {
+        client: ClientId,
+        /// Rises with each connection of `client` to this shard.
+        generation: u64,
+        /// The client's last attachment, whose leases it has dropped.
+        previous: Option<Attachment>,
     },
+}
+
+impl ClientMessage<'_> {
+    /// Returns a query that asks for no lease.
+    pub fn from_query(tag: u64, credentials: Credentials, query: Query) -> Self {
+        Self::Query {
+            tag,
+            credentials: Cow::Owned(credentials),
+            query: Cow::Owned(query),
+            lease: None,
+        }
+    }
 }
 
 /// Why a request has no final result.
@@ -100,26 +118,18 @@ pub enum ServerMessage {
         tag: u64,
         session: SessionId,
     },
-    /// The lease is valid for `LEASE_TERM` from the send time of the request. This message never
-    /// overtakes a `Revoke`, so a client that receives it has seen all earlier revocations, and
-    /// entries that were cached before the lease ran out are usable again. A client drops a
-    /// server's entries when the connection ends.
     LeaseRenewed {
         tag: u64,
     },
-    /// The client drops the cached entries of `directory` (those with `name_hash`, if set), ignores
-    /// grants for them from requests that it has already sent, and sends `ConfirmRevocation`.
-    Revoke {
-        directory: InodeId,
-        name_hash: Option<u64>,
-    },
+    Revoke(Revocation),
     Acknowledged {
         tag: u64,
     },
-    /// `Changed` for a mkdir, with a grant of the new entry as in the reply to a lookup.
-    ChangedWithLease {
-        tag: u64,
-        reply: ChangeReply,
-        parent_permissions: Permissions,
+    Attached(Attachment),
+    /// With a `tag`, it precedes the reply to that request. Without one, it renews nothing.
+    Leased {
+        tag: Option<u64>,
+        update: LeaseUpdate,
     },
+    Notice(Notice),
 }

@@ -66,11 +66,17 @@ impl DirectoryHandle {
     /// Returns the servers that hold the entry `name`: one, or each replica of the root.
     #[inline]
     pub fn get_entry_servers(&self, name: &Name) -> ServerSet {
+        self.get_hash_servers(name.get_hash())
+    }
+
+    /// Like [`Self::get_entry_servers`], for the name's hash.
+    #[inline]
+    pub fn get_hash_servers(&self, name_hash: u64) -> ServerSet {
         if self.inode == InodeId::ROOT {
             return self.servers;
         }
         // The low bits select the stripe, so each stripe spans the whole listing order.
-        let index = (u64::from(name.get_hash() as u32) * self.servers.len() as u64) >> 32;
+        let index = (u64::from(name_hash as u32) * self.servers.len() as u64) >> 32;
         self.servers.iter().nth(index as usize).unwrap_or(self.inode.get_home()).into()
     }
 

@@ -32,12 +32,14 @@ pub enum Query {
     ///
     /// With `stats_file`, an entry that names no directory is answered like `Stat` instead. A mount
     /// needs a file's attributes at each lookup, and must not wait for a directory's stripes.
+    ///
+    /// Without `requests_lease`, the client neither reads nor fills its cache.
     Lookup { parent: DirectoryHandle, name: Name, requests_lease: bool, stats_file: bool },
     /// Reads an entry and its inode at one instant. Returns `Attributes`.
     Stat { parent: DirectoryHandle, name: Name },
     /// For a directory, reads all stripes at one instant. Returns `Attributes`.
     GetAttributes { node: Node },
-    /// Reads owner and mode from the home server alone. Returns `Permissions`.
+    /// Reads owner and mode from a file's home, or from any stripe of a directory. Returns `Permissions`.
     GetPermissions { node: Node },
     /// Returns `Bytes`.
     ReadLink { file: FileHandle },
@@ -67,12 +69,13 @@ pub enum Query {
 }
 
 impl Query {
-    /// Returns the servers that can answer. There are two for the root, and either is sufficient.
+    /// Returns the servers that can answer. Any one of them is sufficient.
     pub fn get_servers(&self) -> ServerSet {
         match self {
             Self::Lookup { parent, name, .. } | Self::Stat { parent, name } => {
                 parent.get_entry_servers(name)
             }
+            Self::GetPermissions { node: Node::Directory(directory) } => directory.servers,
             Self::GetAttributes { node }
             | Self::GetPermissions { node }
             | Self::GetXattr { node, .. }
@@ -103,7 +106,7 @@ pub struct Listing {
 /// What a successful query returns.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QueryOutput {
-    /// `lease` is set if the client may cache the entry, and holds the parent's permissions.
+    /// If the entry is from the client's cache, `lease` holds the parent's permissions.
     Entry {
         node: Node,
         lease: Option<Permissions>,

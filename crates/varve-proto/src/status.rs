@@ -12,6 +12,8 @@ pub struct ServerCounters {
     /// Those of them that succeeded with two or more participants.
     pub cross_server_change_count: u64,
     pub query_count: u64,
+    /// All messages from clients, including renewals and confirmations.
+    pub client_request_count: u64,
     /// Records that this server prepared for other coordinators.
     pub prepare_count: u64,
     pub abort_count: u64,
@@ -57,5 +59,7 @@ pub struct ServerStatus {
     pub locked_key_count: u64,
     pub unreachable_peers: Vec<ServerId>,
     pub session_count: u64,
+    /// Entries, inodes and stripes on which clients hold leases.
+    pub leased_key_count: u64,
     pub counters: ServerCounters,
 }

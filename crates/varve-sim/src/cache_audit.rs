@@ -1,92 +1,113 @@
-//! Reads every client's cache at the instant at which a change to a directory is acknowledged.
+//! Reads every client's cache at the instant at which a change is acknowledged.
 //!
-//! A stale entry is usable for less than one lease term, and random lookups rarely hit it. Each hit
-//! here goes into the history as a lookup, so the linearizability checker judges it.
+//! A stale lease is usable for less than one term, and random reads rarely hit it. Each hit here
+//! goes into the history as a query, so the linearizability checker judges it.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use varve_check::history::{Outcome, Recorder};
 use varve_check::workload::Namespace;
 use varve_client::{Client, Request};
-use varve_proto::{Change, Credentials, DirectoryHandle, Errno, Name, Node, Query, QueryOutput};
+use varve_proto::{
+    Change, ChangeOutput, Credentials, DirectoryHandle, Errno, Name, Node, Query, QueryOutput,
+};
+use varve_txn::coverage::record_mark;
 
 use crate::cluster::Cluster;
 
 type Entry = (DirectoryHandle, Name);
 
+/// The queries of the previous change are repeated, because a delayed grant or renewal may have
+/// made a stale lease usable since.
 #[derive(Default)]
-pub(crate) struct CacheAudit {
-    /// The entries that some client may have cached.
-    found_entries: RefCell<BTreeSet<Entry>>,
-    /// Those of them that a change has affected since the last read of the caches.
-    changed_entries: RefCell<Vec<Entry>>,
+struct AuditState {
+    /// What each entry named according to the acknowledged changes. It only selects the queries.
+    nodes: BTreeMap<Entry, Node>,
+    due_queries: Vec<Query>,
+    previous_queries: Vec<Query>,
+}
+
+#[derive(Default)]
+pub(crate) struct CacheAudit(RefCell<AuditState>);
+
+fn list_entries(change: &Change) -> Vec<Entry> {
+    match change.clone() {
+        Change::Create { parent, name, .. }
+        | Change::Mkdir { parent, name, .. }
+        | Change::Link { parent, name, .. }
+        | Change::Unlink { parent, name }
+        | Change::Rmdir { parent, name } => vec![(parent, name)],
+        Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+        | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
+            vec![(source_parent, source_name), (target_parent, target_name)]
+        }
+        _ => Vec::new(),
+    }
 }
 
 impl CacheAudit {
-    /// Call before `change` is sent, because its grant may be cached before its caller resumes.
-    fn add_new_entry(&self, change: &Change) {
-        if let Change::Mkdir { parent, name, .. } = change {
-            self.found_entries.borrow_mut().insert((*parent, name.clone()));
-        }
-    }
-
+    /// Selects the queries whose result `change` may have changed.
     fn observe_change(&self, change: &Change, outcome: Outcome) -> Outcome {
-        let is_affected = |(directory, entry_name): &&Entry| match change {
-            Change::Rename { target_parent, target_name, .. }
-                if (target_parent, target_name) == (directory, entry_name) =>
-            {
-                true
+        let Outcome::Replied(Ok(output)) = outcome else { return outcome };
+        let state = &mut *self.0.borrow_mut();
+        let entries = list_entries(change);
+        let operand = match (change, output) {
+            (_, ChangeOutput::Created { node, .. }) => Some(node),
+            (Change::Link { file, .. }, _) => Some(Node::File(*file)),
+            (Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. }, _) => {
+                Some(*node)
             }
-            // The reply may have carried a grant that a revocation had overtaken.
-            Change::Mkdir { parent, name, .. } => (parent, name) == (directory, entry_name),
-            Change::SetAttributes { node, .. } => *node == Node::Directory(*directory),
-            _ => change.get_released_entry() == Some((directory, entry_name)),
+            _ => entries.first().and_then(|entry| state.nodes.get(entry)).copied(),
         };
-        if let Outcome::Replied(Ok(_)) = outcome {
-            let found_entries = self.found_entries.borrow();
-            self.changed_entries
-                .borrow_mut()
-                .extend(found_entries.iter().filter(is_affected).cloned());
+        let mut nodes = BTreeSet::from_iter(operand);
+        for entry @ (parent, name) in &entries {
+            nodes.extend(state.nodes.get(entry));
+            nodes.insert(Node::Directory(*parent));
+            state.due_queries.push(Query::Lookup {
+                parent: *parent,
+                name: name.clone(),
+                requests_lease: true,
+                stats_file: false,
+            });
+        }
+        state.nodes.extend(entries.last().cloned().zip(operand));
+        for node in nodes {
+            state.due_queries.extend([Query::GetAttributes { node }, Query::ListXattrs { node }]);
+            if let Node::Directory(directory) = node {
+                let queries = [Query::GetPermissions { node }, Query::OpenListing { directory }];
+                state.due_queries.extend(queries);
+            }
         }
         outcome
     }
 
     /// Call after each event. A paused client counts too: it could resume at this instant.
     pub(crate) fn read_caches(&self, cluster: &Cluster, recorder: &Recorder) {
-        for (parent, name) in self.changed_entries.take() {
+        let state = &mut *self.0.borrow_mut();
+        if state.due_queries.is_empty() {
+            return;
+        }
+        state.previous_queries.retain(|query| !state.due_queries.contains(query));
+        for query in state.due_queries.iter().chain(&state.previous_queries) {
+            let mut results = Vec::new();
             for machine in &cluster.clients {
                 machine.update_clock(&cluster.environment);
-                let Some((directory, permissions)) =
-                    machine.get_client().find_cached_directory(parent, &name)
-                else {
-                    continue;
-                };
-                let lookup = Query::Lookup {
-                    parent,
-                    name: name.clone(),
-                    requests_lease: true,
-                    stats_file: false,
-                };
-                let entry = QueryOutput::Entry { node: Node::Directory(directory), lease: None };
-                let get_permissions = Query::GetPermissions { node: Node::Directory(parent) };
-                for (query, output) in
-                    [(lookup, entry), (get_permissions, QueryOutput::Permissions(permissions))]
-                {
-                    recorder.finish_query(
-                        recorder.start_query(),
-                        &Credentials::default(),
-                        query,
-                        Ok(output),
-                    );
-                }
+                results.extend(machine.get_client().query_cache(query));
+            }
+            results.dedup();
+            for result in results {
+                record_mark("cached_result_audited");
+                let caller = Credentials::default();
+                recorder.finish_query(recorder.start_query(), &caller, query.clone(), result);
             }
         }
+        state.previous_queries = std::mem::take(&mut state.due_queries);
     }
 }
 
-/// A client whose calls a [`CacheAudit`] observes.
+/// A client whose changes a [`CacheAudit`] observes.
 pub(crate) struct AuditedClient {
     pub(crate) client: Client,
     pub(crate) audit: Rc<CacheAudit>,
@@ -96,7 +117,6 @@ impl Namespace for AuditedClient {
     type Request = Request;
 
     async fn run_change(&self, caller: &Credentials, change: &Change) -> Outcome {
-        self.audit.add_new_entry(change);
         self.audit.observe_change(change, self.client.run_change(caller, change).await)
     }
 
@@ -105,7 +125,6 @@ impl Namespace for AuditedClient {
     }
 
     async fn submit_request(&self, request: &Request) -> Outcome {
-        self.audit.add_new_entry(&request.change);
         self.audit
             .observe_change(&request.change, Namespace::submit_request(&self.client, request).await)
     }
@@ -119,9 +138,6 @@ impl Namespace for AuditedClient {
         caller: &Credentials,
         query: &Query,
     ) -> Option<Result<QueryOutput, Errno>> {
-        if let Query::Lookup { parent, name, .. } = query {
-            self.audit.found_entries.borrow_mut().insert((*parent, name.clone()));
-        }
         self.client.run_query(caller, query).await
     }
 }

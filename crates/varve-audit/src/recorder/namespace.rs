@@ -1,6 +1,9 @@
 //! Groups of callers contend on a few names. Each round has new directories, which bounds the search.
 
+use std::future::poll_fn;
 use std::path::Path;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -24,6 +27,8 @@ const RECENT_INODE_COUNT: usize = 5;
 /// Leaves the outcome of a change unknown even without a fault.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(1);
 const VERIFIER_THREAD_COUNT: usize = 8;
+/// In `select_call`, this choice and most later ones are reads.
+const FIRST_READ_CHOICE: u8 = 12;
 
 /// An operation, with its request if that is to be submitted again after the load.
 type RecordedOperation = (Operation, Option<Request>);
@@ -33,6 +38,8 @@ struct Round<'a> {
     roots: Vec<(u64, String)>,
     handles: HandleTable,
     directory_percent: u8,
+    /// Changes are rare, so that servers keep granting the leases that each change must revoke.
+    is_read_mostly: bool,
 }
 
 pub(super) fn prepare_workload<'a>(recorder: &'a Recorder) -> anyhow::Result<Workload<'a>> {
@@ -79,7 +86,13 @@ impl<'a> Round<'a> {
                 roots.push((inode, format!("{path}/{name}")));
             }
         }
-        Some(Self { recorder, roots, handles, directory_percent: *select_item(&[0, 40, 90]) })
+        Some(Self {
+            recorder,
+            roots,
+            handles,
+            directory_percent: *select_item(&[0, 40, 90]),
+            is_read_mostly: fastrand::u8(..4) == 0,
+        })
     }
 
     /// Returns a recently seen inode of the given type, other than a root.
@@ -101,7 +114,9 @@ impl<'a> Round<'a> {
         let is_directory = fastrand::u8(..100) < self.directory_percent;
         // A mount links by inode only.
         let choice_count = if is_root_only { 20 } else { 23 };
-        match (fastrand::u8(..choice_count), self.select_inode(is_directory)) {
+        let first_choice =
+            if self.is_read_mostly && fastrand::u8(..6) > 0 { FIRST_READ_CHOICE } else { 0 };
+        match (fastrand::u8(first_choice..choice_count), self.select_inode(is_directory)) {
             (0..3, _) if is_directory => Call::Mkdir(location),
             (0..3, _) => Call::Create(location),
             (3..5, _) if is_directory => Call::Rmdir(location),
@@ -112,7 +127,7 @@ impl<'a> Round<'a> {
                 Call::Rename { source: location, target, no_replace: fastrand::u8(..4) == 0 }
             }
             (11, Some(inode)) => Call::Chmod { inode, mode: INITIAL_MODE | fastrand::u16(..0o100) },
-            (12, Some(inode)) => Call::GetAttributes(inode),
+            (FIRST_READ_CHOICE, Some(inode)) => Call::GetAttributes(inode),
             (13..15, _) => Call::List(location.directory),
             (15..17, _) if !is_root_only => Call::Stat(location),
             (20.., _) if !is_directory => {
@@ -120,6 +135,10 @@ impl<'a> Round<'a> {
             }
             _ => Call::Lookup(location),
         }
+    }
+
+    fn sleep_between_calls(&self, max_milliseconds: u64) {
+        sleep_randomly(max_milliseconds * if self.is_read_mostly { 8 } else { 1 });
     }
 
     fn run_mount_caller(&self, mount: &Path) -> Vec<RecordedOperation> {
@@ -132,7 +151,7 @@ impl<'a> Round<'a> {
             if count_failures(&caller.operations) >= MAX_FAILURE_COUNT {
                 break;
             }
-            sleep_randomly(2);
+            self.sleep_between_calls(2);
         }
         caller.operations.into_iter().map(|operation| (operation, None)).collect()
     }
@@ -150,14 +169,23 @@ impl<'a> Round<'a> {
                 }
                 _ => (self.perform_call(client, call), None),
             });
-            sleep_randomly(4);
+            self.sleep_between_calls(4);
         }
         operations
     }
 
     fn perform_call(&self, client: &Client, call: Call) -> Operation {
-        let perform = || self.recorder.runtime.block_on(self.handles.perform_call(client, call));
-        let (interval, reply) = self.recorder.time_call(perform);
+        let mut future = pin!(self.handles.perform_call(client, call));
+        let mut poll_count = 0;
+        let counted_future = poll_fn(|context| {
+            poll_count += 1;
+            future.as_mut().poll(context)
+        });
+        let (interval, reply) =
+            self.recorder.time_call(|| self.recorder.runtime.block_on(counted_future));
+        if poll_count == 1 && reply.is_final() {
+            self.recorder.cached_read_count.fetch_add(1, Relaxed);
+        }
         let attempts = vec![Attempt { interval, reply }];
         Operation { is_system_call: false, call, attempts, acknowledgement: None }
     }

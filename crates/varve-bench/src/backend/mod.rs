@@ -48,6 +48,10 @@ impl ClusterArgs {
         Ok(Connector::new(ClusterConfig::load_file(path)?)?)
     }
 
+    pub(crate) fn has_cluster_file(&self) -> bool {
+        self.config.is_some()
+    }
+
     pub(crate) fn get_timeout(&self) -> Duration {
         self.timeout.unwrap_or(DEFAULT_TIMEOUT)
     }

@@ -212,6 +212,13 @@ impl LoadRun {
         }
     }
 
+    /// Waits until the timed window or the load has ended.
+    pub(crate) fn wait_for_timed_end(&mut self) {
+        while read_clock() < self.shared.timed_end.load(Relaxed)
+            && self.wait_until(self.get_elapsed_seconds() + 0.005)
+        {}
+    }
+
     /// Without faults, a slow reply is no reason to abandon a job.
     pub(crate) fn set_detaching(&self, is_detaching: bool) {
         self.shared.is_detaching.store(is_detaching, Relaxed);

@@ -46,6 +46,8 @@ pub(crate) struct Process {
     /// A key for names that no other process or run uses.
     pub(crate) key: u64,
     executor: Executor,
+    /// Of the process's own client in `Worker::backends`.
+    backend_index: usize,
     stage: Stage,
     is_open_loop: bool,
 }
@@ -58,12 +60,14 @@ struct Executor {
 }
 
 impl Process {
-    pub(super) fn new(index: usize, worker: Rc<Worker>, backend: Rc<Backend>) -> Self {
+    pub(super) fn new(index: usize, worker: Rc<Worker>, backend_index: usize) -> Self {
+        let backend = worker.backends[backend_index].clone();
         let plan = &worker.shared.plan;
         Self {
             index,
             random: Rng::with_seed(derive_key(plan.seed, index as u64)),
             key: derive_key(plan.run_key, index as u64),
+            backend_index,
             stage: Stage::SetUp,
             is_open_loop: plan.rate.is_some(),
             executor: Executor { worker, backend },
@@ -79,6 +83,12 @@ impl Process {
 
     pub(crate) fn get_plan(&self) -> &LoadPlan {
         &self.executor.worker.shared.plan
+    }
+
+    /// Issues the following operations on the client that comes `offset` after the process's own.
+    pub(crate) fn select_client(&mut self, offset: usize) {
+        let backends = &self.executor.worker.backends;
+        self.executor.backend = backends[(self.backend_index + offset) % backends.len()].clone();
     }
 
     /// Returns whether the load has started, or starts within `operation_count` operations.

@@ -10,7 +10,7 @@ use tokio::task::{JoinSet, spawn_local};
 use varve_net::CpuClaim;
 
 use super::{Process, SharedState, Workload};
-use crate::backend::Target;
+use crate::backend::{Backend, Target};
 use crate::clock::{Nanoseconds, SECOND, Timer, read_clock};
 use crate::measurements::{INTERVAL, Interval, OfferedOperations, get_or_extend};
 use crate::progress::ProgressBatch;
@@ -26,6 +26,8 @@ const BACKGROUND_TIMEOUT: Nanoseconds = 30 * SECOND;
 
 pub(super) struct Worker {
     pub(super) shared: Arc<SharedState>,
+    /// The clients that this thread can use: its own library clients, or all mounts.
+    pub(super) backends: Vec<Rc<Backend>>,
     pub(super) timer: Timer,
     pub(super) recorder: RefCell<Recorder>,
     /// Operations of a fault run that run as separate tasks.
@@ -54,7 +56,11 @@ pub(super) async fn run_worker<W: Workload>(
     let is_local = |index: &usize| index % backend_count % plan.thread_count == thread_index;
     let local_count = (0..plan.paced_process_count).filter(is_local).count().max(1);
     let cluster_gap = plan.rate.map_or(0.0, |rate| SECOND as f64 / rate);
+    let own_clients = (thread_index..backend_count).step_by(plan.thread_count);
+    let other_mount_count = if plan.target.is_mounted() { plan.client_count - 1 } else { 0 };
+    let usable_clients = own_clients.clone().chain((thread_index + 1..).take(other_mount_count));
     let worker = Rc::new(Worker {
+        backends: usable_clients.map(|index| Rc::new(plan.target.create_backend(index))).collect(),
         schedule_offset: Cell::new(cluster_gap * thread_index as f64),
         counted_operation_gap: cluster_gap * plan.paced_process_count as f64 / local_count as f64,
         shared: shared.clone(),
@@ -70,15 +76,12 @@ pub(super) async fn run_worker<W: Workload>(
     let timer_owner = worker.clone();
     spawn_local(async move { timer_owner.timer.dispatch_wakeups().await });
 
-    let mut backends = Vec::new();
     let mut processes = JoinSet::new();
-    for client_index in (thread_index..backend_count).step_by(plan.thread_count) {
-        let backend = Rc::new(plan.target.create_backend(client_index));
+    for (backend_index, client_index) in own_clients.enumerate() {
         for process_index in (client_index..plan.process_count).step_by(backend_count) {
-            let process = Process::new(process_index, worker.clone(), backend.clone());
+            let process = Process::new(process_index, worker.clone(), backend_index);
             processes.spawn_local(process.run_workload(workload.clone()));
         }
-        backends.push(backend);
     }
     let completion = async {
         processes.join_all().await;
@@ -86,7 +89,7 @@ pub(super) async fn run_worker<W: Workload>(
     };
     shared.cancellation.run_until_cancelled(completion).await;
     worker.publish_measurements();
-    futures::future::join_all(backends.iter().map(|backend| backend.close_sessions())).await;
+    futures::future::join_all(worker.backends.iter().map(|backend| backend.close_sessions())).await;
     Ok(())
 }
 

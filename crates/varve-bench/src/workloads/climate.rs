@@ -20,11 +20,25 @@ const MAX_LEAD_IN_COUNT: u32 = 86;
 const PURGE_MARGIN: Nanoseconds = SECOND;
 const RUN_LAYOUT: Layout = Layout::ParentDefault(-1);
 
+/// The clients of a shared job: its writers, one reader and one that purges.
+pub(crate) const SHARED_JOB_CLIENT_COUNT: usize = WRITER_COUNT + 2;
+const WRITER_COUNT: usize = 4;
+
+/// Selects the client of an operation in a shared job.
+#[derive(Clone, Copy)]
+enum Role {
+    /// The writer of the result with this index. That of result 0 also makes and archives the run.
+    Writer(usize),
+    Reader,
+    Purger,
+}
+
 pub(crate) struct Climate {
     projects: Projects,
     /// Of the busiest projects' directories.
     pub(crate) project_layout: Layout,
     pub(crate) max_set_up_result_count: usize,
+    pub(crate) has_shared_jobs: bool,
     reads_per_update: f64,
     old_reads_per_update: f64,
     populations: Vec<Population>,
@@ -41,6 +55,7 @@ impl Climate {
             projects: Projects::default(),
             project_layout: Layout::STRIPED,
             max_set_up_result_count: usize::MAX,
+            has_shared_jobs: false,
             reads_per_update,
             old_reads_per_update,
             populations,
@@ -140,6 +155,17 @@ struct JobRunner<'a> {
 }
 
 impl<'a> JobRunner<'a> {
+    #[inline]
+    fn select_role(&mut self, role: Role) {
+        if self.climate.has_shared_jobs {
+            self.process.select_client(match role {
+                Role::Writer(result_index) => result_index % WRITER_COUNT,
+                Role::Reader => WRITER_COUNT,
+                Role::Purger => WRITER_COUNT + 1,
+            });
+        }
+    }
+
     async fn run_job(&mut self, job_index: u64) -> Result<(), PlanError> {
         while let Some((_, job)) =
             self.abandoned_jobs.pop_front_if(|(time, _)| *time <= read_clock())
@@ -160,6 +186,7 @@ impl<'a> JobRunner<'a> {
         let mut job = Job { run, inodes, renamed_count: 0, linked_count: 0, purged: None };
 
         run.write_directory_path(&mut self.paths[0]);
+        self.select_role(Role::Writer(0));
         self.issue_change(|path, _| Operation::Mkdir(path, RUN_LAYOUT)).await?;
         let result = self.complete_job(&mut job).await;
         if result == Err(PlanError::Detached)
@@ -176,6 +203,7 @@ impl<'a> JobRunner<'a> {
         self.archive_run(job).await?;
         self.link_results(job).await?;
         job.run.write_directory_path(&mut self.paths[0]);
+        self.select_role(Role::Reader);
         self.process.issue(Operation::Readdir(&self.paths[0]), Expected::Listing(digest)).await?;
 
         if self.archived_runs.len() == RETAINED_RUN_COUNT
@@ -193,6 +221,7 @@ impl<'a> JobRunner<'a> {
         let mut digest = ListingDigest::default();
         for index in 0..job.run.result_count {
             job.run.write_result_path(&mut self.paths[0], index, ResultName::Temporary);
+            self.select_role(Role::Writer(index));
             let inode = self.issue_change(|path, _| Operation::Create(path)).await?;
             job.inodes.push(inode);
             self.issue_reads(job).await?;
@@ -200,6 +229,7 @@ impl<'a> JobRunner<'a> {
             job.run.write_result_path(&mut self.paths[0], index, ResultName::Temporary);
             job.run.write_result_path(&mut self.paths[1], index, ResultName::Final);
             digest.add_entry(self.paths[1].get_name(), inode);
+            self.select_role(Role::Writer(index));
             self.issue_change(|source, target| Operation::Rename(source, target)).await?;
             job.renamed_count += 1;
             self.issue_reads(job).await?;
@@ -210,6 +240,7 @@ impl<'a> JobRunner<'a> {
     async fn archive_run(&mut self, job: &mut Job<'a>) -> Result<(), PlanError> {
         job.run.write_directory_path(&mut self.paths[0]);
         Run { is_archived: true, ..job.run }.write_directory_path(&mut self.paths[1]);
+        self.select_role(Role::Writer(0));
         let request = Operation::Rename(&self.paths[0][..], &self.paths[1][..]);
         self.process.issue_as(OperationKind::RenameDirectory, request, Expected::Success).await?;
         job.run.is_archived = true;
@@ -221,6 +252,7 @@ impl<'a> JobRunner<'a> {
         for index in 0..job.run.result_count {
             job.run.write_result_path(&mut self.paths[0], index, ResultName::Final);
             job.run.write_result_path(&mut self.paths[1], index, ResultName::Indexed);
+            self.select_role(Role::Writer(index));
             self.issue_change(|source, target| Operation::Link(source, target)).await?;
             job.linked_count += 1;
             self.issue_reads(job).await?;
@@ -234,12 +266,14 @@ impl<'a> JobRunner<'a> {
                 [(ResultName::Indexed, index), (ResultName::Final, index + 1)]
             {
                 run.write_result_path(&mut self.paths[0], index, name);
+                self.select_role(Role::Purger);
                 self.issue_change(|path, _| Operation::Unlink(path)).await?;
                 job.purged = Some((run, purged_count));
                 self.issue_reads(job).await?;
             }
         }
         run.write_directory_path(&mut self.paths[0]);
+        self.select_role(Role::Purger);
         self.issue_change(|path, _| Operation::Rmdir(path)).await?;
         self.issue_reads(job).await
     }
@@ -294,6 +328,7 @@ impl<'a> JobRunner<'a> {
     }
 
     async fn issue_reads(&mut self, job: &Job<'a>) -> Result<(), PlanError> {
+        self.select_role(Role::Reader);
         while self.read_credit >= 1.0 {
             self.read_credit -= 1.0;
             let expected = if self.process.random.u8(..4) == 0 {

@@ -10,7 +10,7 @@ mod removal;
 
 use anyhow::ensure;
 
-pub(crate) use self::climate::{Climate, JobStart};
+pub(crate) use self::climate::{Climate, JobStart, SHARED_JOB_CLIENT_COUNT};
 pub(crate) use self::insertion::{Insertion, InsertionKind};
 pub(crate) use self::populate::Populate;
 pub(crate) use self::population::{Population, find_populations};

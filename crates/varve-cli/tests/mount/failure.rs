@@ -19,7 +19,9 @@ fn create_directories(mounts: &MountedCluster) {
     for (server, path) in [("3", "/faulty"), ("1", "/source"), ("2", "/target")] {
         mounts.cluster.run_successfully(["mkdir", "--servers", server, path]);
     }
-    mounts.run_script("touch faulty/file faulty/moved source/file; mv faulty/moved source");
+    // Not through the mount, whose leases would answer for the faulty server for one more second.
+    mounts.cluster.run_successfully(["touch", "/faulty/file", "/faulty/moved", "/source/file"]);
+    mounts.cluster.run_successfully(["mv", "/faulty/moved", "/source/moved"]);
 }
 
 /// Starts `command`, and returns when it waits for the mount's reply.

@@ -4,17 +4,17 @@
 
 use std::time::Duration;
 
-use varve_proto::{MonotonicTime, ServerId};
+use varve_proto::MonotonicTime;
 
-use super::State;
-
-/// A renewal needs no disk and no peer, so a longer round trip shows a queue or a lost packet.
+/// A probe needs no disk and no peer, so a longer round trip shows a queue or a lost packet.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(100);
 const MAX_DELAY: Duration = Duration::from_secs(4);
 /// Each level doubles the delay.
 const MAX_LEVEL: u32 = 5;
 /// The level falls by one per this time without a round trip.
 const DECAY_INTERVAL: Duration = Duration::from_secs(8);
+/// While the level is above 0, frames carry a probe at this interval.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay is at most this fraction of `unreachable_timeout`, so that a call gets several attempts.
 const DELAYS_PER_TIMEOUT: u32 = 4;
 
@@ -38,25 +38,26 @@ impl Congestion {
         self.level = if is_slow { MAX_LEVEL.min(level + 1) } else { level.saturating_sub(1) };
         self.update_time = now;
     }
-}
 
-impl State {
-    /// Returns the time to add before a probe, a retry or a reconnection to `id`.
     #[inline]
-    pub(super) fn get_congestion_delay(&self, id: ServerId, now: MonotonicTime) -> Duration {
-        let server = self.servers.get(id.to_index());
-        match server.map_or(0, |server| server.congestion.get_level(now)) {
+    pub(super) fn is_probe_due(&self, now: MonotonicTime) -> bool {
+        self.level > 0 && now >= self.update_time + PROBE_INTERVAL
+    }
+
+    /// Returns the time to add before a probe, a retry or a reconnection.
+    #[inline]
+    pub(super) fn get_delay(
+        &self,
+        unreachable_timeout: Option<Duration>,
+        now: MonotonicTime,
+    ) -> Duration {
+        match self.get_level(now) {
             // A pause or a restart of the server gives one slow round trip.
             0 | 1 => Duration::ZERO,
             level => {
-                let timeout = self.config.options.unreachable_timeout.unwrap_or(Duration::MAX);
+                let timeout = unreachable_timeout.unwrap_or(Duration::MAX);
                 (MAX_DELAY / (1 << (MAX_LEVEL - level))).min(timeout / DELAYS_PER_TIMEOUT)
             }
         }
-    }
-
-    /// Returns when the connection to `id` is replaced if a probe sent `now` has no answer.
-    pub(super) fn get_disconnect_time(&self, id: ServerId, now: MonotonicTime) -> MonotonicTime {
-        now + self.config.options.silence_timeout + 2 * self.get_congestion_delay(id, now)
     }
 }

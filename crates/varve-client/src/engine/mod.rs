@@ -13,33 +13,35 @@
 //!
 //! Inputs about a connection that has ended are ignored.
 
-mod cache;
 mod call;
 mod congestion;
 mod connection;
+mod dispatcher;
+mod driver;
+mod link;
 mod pacing;
+mod pending_call;
 mod receive;
+mod retry;
+mod routing;
 mod session;
-mod timers;
-mod transmit;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
-use slab::Slab;
-use smallvec::SmallVec;
 use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{ClientMessage, DirectoryHandle, InodeId, MonotonicTime, ServerId, ServerSet};
+use varve_proto::{
+    ClientId, ClientMessage, DirectoryHandle, MonotonicTime, Notice, ServerId, ServerSet,
+};
 
-use self::cache::Cache;
-use self::call::Call;
-pub(crate) use self::call::{Answer, PendingCall, Work};
-use self::connection::Server;
+pub(crate) use self::call::{CallRequest, CallResponse};
+use self::dispatcher::Dispatcher;
+pub(crate) use self::pending_call::PendingCall;
 pub use self::receive::ProtocolError;
-use crate::ClientOptions;
+use crate::cache::CacheReader;
+use crate::{ClientOptions, EntryRevocationListener};
 
 /// The engine's only source of time. It must keep running while the process is suspended.
 pub trait Clock: Send + Sync + 'static {
@@ -60,7 +62,7 @@ pub struct EngineConfig {
     pub initial_server_count: usize,
     pub server_count: usize,
     pub root_squash: bool,
-    /// Seeds the jitter and the choice of the root's replica.
+    /// The client's ID, which must be unique in the cluster. It also seeds all random choices.
     pub seed: u64,
     pub options: ClientOptions,
 }
@@ -76,6 +78,10 @@ impl EngineConfig {
             seed,
             options: ClientOptions::default(),
         }
+    }
+
+    pub fn get_client_id(&self) -> ClientId {
+        ClientId(self.seed)
     }
 }
 
@@ -106,10 +112,14 @@ pub enum Disconnection {
     Rejected(Arc<str>),
 }
 
+/// Receives each notice of a shard, and `None` when a connection that may have lost one has ended.
+/// It runs under the engine's mutex, so it must not call the engine or own a handle to the client.
+pub type NoticeHandler = Arc<dyn Fn(ServerId, Option<Notice>) + Send + Sync>;
+
 /// Counts since the engine was created.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ClientCounters {
-    /// Path components that the cache resolved.
+    /// Uses of a lease.
     pub cache_hit_count: u64,
     /// Transmissions of changes and queries, including repeated ones.
     pub sent_request_count: u64,
@@ -120,88 +130,42 @@ pub struct ClientCounters {
     pub connect_attempt_count: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    Running,
-    Closing { deadline: MonotonicTime },
-    Closed,
-}
-
-struct State {
-    config: EngineConfig,
-    phase: Phase,
-    /// Indexed by server. It grows when a handle names a server that was added later.
-    servers: Vec<Server>,
-    calls: Slab<Call>,
-    cache: Cache,
-    /// (Directory, name hash, call index) of each call that requests a lease.
-    lease_calls: BTreeSet<(InodeId, u64, usize)>,
-    /// (Time, call index). An element counts only if the call's `retry_time` equals its time.
-    retry_timers: BinaryHeap<Reverse<(MonotonicTime, usize)>>,
-    /// A lower bound on the deadlines of all calls, so that no call needs a timer.
-    next_call_deadline: MonotonicTime,
-    /// A lower bound on the time of all timed work.
-    next_deadline: MonotonicTime,
-    /// Servers that have been unreachable for `unreachable_timeout`.
-    failed_servers: ServerSet,
-    /// The replica of the root that answered last.
-    preferred_replica: ServerId,
-    events: VecDeque<DriverEvent>,
-    driver_waker: Waker,
-    close_wakers: Vec<Waker>,
-    /// Woken once the mutex is released.
-    due_wakers: SmallVec<[Waker; 2]>,
-    random: fastrand::Rng,
-    body_buffer: Vec<u8>,
-    counters: ClientCounters,
-}
-
 /// The state that all handles of one [`crate::Client`] share with its driver.
 pub struct Engine {
     config: EngineConfig,
     root: DirectoryHandle,
     clock: Box<dyn Clock>,
-    state: Mutex<State>,
+    server_count: AtomicUsize,
+    dispatcher: Mutex<Dispatcher>,
 }
 
 impl Engine {
     pub fn new(config: EngineConfig, clock: impl Clock) -> Arc<Self> {
         let root = DirectoryHandle::create_root(config.initial_server_count);
-        let mut random = fastrand::Rng::with_seed(config.seed);
-        let state = State {
-            config: config.clone(),
-            phase: Phase::Running,
-            servers: Vec::new(),
-            calls: Slab::new(),
-            cache: Cache::new(config.options.cache_capacity),
-            lease_calls: BTreeSet::new(),
-            retry_timers: BinaryHeap::new(),
-            next_call_deadline: MonotonicTime::NEVER,
-            next_deadline: MonotonicTime::NEVER,
-            failed_servers: ServerSet::EMPTY,
-            preferred_replica: ServerId(random.u8(..root.servers.len().max(1) as u8)),
-            events: VecDeque::new(),
-            driver_waker: Waker::noop().clone(),
-            close_wakers: Vec::new(),
-            due_wakers: SmallVec::new(),
-            random,
-            body_buffer: Vec::new(),
-            counters: ClientCounters::default(),
-        };
-        Arc::new(Self { config, root, clock: Box::new(clock), state: Mutex::new(state) })
+        Arc::new(Self {
+            root,
+            clock: Box::new(clock),
+            server_count: config.server_count.into(),
+            dispatcher: Mutex::new(Dispatcher::new(&config, &root)),
+            config,
+        })
     }
 
     pub fn set_driver_waker(&self, waker: Waker) {
-        self.state.lock().driver_waker = waker;
+        self.dispatcher.lock().driver.set_waker(waker);
+    }
+
+    pub fn set_notice_handler(&self, handler: NoticeHandler) {
+        self.dispatcher.lock().notice_handler = handler;
     }
 
     pub fn pop_event(&self) -> Option<DriverEvent> {
-        self.state.lock().events.pop_front()
+        self.dispatcher.lock().driver.pop_event()
     }
 
     /// Returns [`MonotonicTime::NEVER`] while the client is idle.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        self.state.lock().next_deadline
+        self.dispatcher.lock().driver.get_next_deadline()
     }
 
     pub fn handle_tick(&self) {
@@ -221,15 +185,7 @@ impl Engine {
     }
 
     pub fn handle_disconnected(&self, connection: ConnectionId, cause: Disconnection) {
-        self.update_state(|state| {
-            if state.get_link(connection) == connection::Link::Connected {
-                // A reset usually means a restart, which the old process's load must not delay.
-                state.get_server_mut(connection.server).congestion = Default::default();
-            }
-            if state.is_current_connection(connection) {
-                state.end_connection(connection.server, cause, self.get_time());
-            }
-        });
+        self.update_state(|state| state.handle_disconnected(connection, cause, self.get_time()));
     }
 
     /// Handles one frame's payload. After an error, the engine has ended the connection.
@@ -238,16 +194,13 @@ impl Engine {
         connection: ConnectionId,
         frame: &[u8],
     ) -> Result<(), ProtocolError> {
-        self.update_state(|state| state.handle_frame(connection, frame, self.get_time()))
+        self.update_state(|state| receive::handle_frame(state, connection, frame, self.get_time()))
     }
 
     /// Appends one frame's payload to `output`, or returns false if there is nothing to send. Its
     /// requests count as sent from now on.
     pub fn take_frame(&self, connection: ConnectionId, output: &mut Vec<u8>) -> bool {
-        self.update_state(|state| {
-            state.has_output(connection)
-                && state.take_frame(connection.server, output, self.get_time())
-        })
+        self.update_state(|state| state.take_frame(connection, output, || self.get_time()))
     }
 
     #[inline]
@@ -265,31 +218,35 @@ impl Engine {
     }
 
     pub(crate) fn get_server_count(&self) -> usize {
-        self.state.lock().config.server_count
+        self.server_count.load(Ordering::Relaxed)
     }
 
     /// Records that the cluster has at least `server_count` metadata servers.
     pub(crate) fn raise_server_count(&self, server_count: usize) {
-        let known_count = &mut self.state.lock().config.server_count;
-        *known_count = server_count.max(*known_count).min(MAX_SERVER_COUNT);
+        self.server_count.fetch_max(server_count.min(MAX_SERVER_COUNT), Ordering::Relaxed);
     }
 
     pub(crate) fn get_counters(&self) -> ClientCounters {
-        self.state.lock().counters
+        self.dispatcher.lock().get_counters()
     }
 
     pub(crate) fn get_unreachable_servers(&self) -> ServerSet {
-        let state = self.state.lock();
-        state.servers.iter().filter(|server| server.is_suspect).map(|server| server.id).collect()
+        self.dispatcher.lock().links.get_suspect_servers()
     }
 
     /// Sends a message that has no reply. It is lost if the connection fails.
     pub(crate) fn send_message(&self, server: ServerId, message: &ClientMessage<'_>) {
-        self.update_state(|state| {
-            if state.phase == Phase::Running && !ServerSet::from(server).is_empty() {
-                state.queue_message(server, message, self.get_time());
-            }
-        });
+        self.update_state(|state| state.send_message(server, message, self.get_time()));
+    }
+
+    /// The clock is read under the mutex, so no reading precedes the leases that it validates.
+    #[inline]
+    pub(crate) fn read_cache<T>(&self, read: impl FnOnce(&mut CacheReader<'_>) -> T) -> T {
+        self.update_state(|state| state.read_cache(read, self.get_time()))
+    }
+
+    pub(crate) fn set_entry_revocation_listener(&self, listener: EntryRevocationListener) {
+        self.dispatcher.lock().cache.set_listener(listener);
     }
 
     pub(crate) fn start_close(&self) {
@@ -297,32 +254,18 @@ impl Engine {
     }
 
     pub(crate) fn poll_closed(&self, waker: &Waker) -> Poll<()> {
-        let mut state = self.state.lock();
-        if state.phase == Phase::Closed {
-            return Poll::Ready(());
-        }
-        if !state.close_wakers.iter().any(|known| known.will_wake(waker)) {
-            state.close_wakers.push(waker.clone());
-        }
-        Poll::Pending
+        self.dispatcher.lock().driver.poll_stopped(waker)
     }
 
+    /// Wakes tasks only after it has released the mutex.
     #[inline]
-    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state.lock();
-        let result = update(&mut state);
-        if !state.due_wakers.is_empty() {
-            let wakers = std::mem::take(&mut state.due_wakers);
-            drop(state);
+    fn update_state<T>(&self, update: impl FnOnce(&mut Dispatcher) -> T) -> T {
+        let mut dispatcher = self.dispatcher.lock();
+        let result = update(&mut dispatcher);
+        if let Some(wakers) = dispatcher.driver.take_due_wakers() {
+            drop(dispatcher);
             wakers.into_iter().for_each(Waker::wake);
         }
         result
-    }
-}
-
-impl State {
-    fn push_event(&mut self, event: DriverEvent) {
-        self.events.push_back(event);
-        self.due_wakers.push(self.driver_waker.clone());
     }
 }

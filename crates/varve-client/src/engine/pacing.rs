@@ -7,9 +7,7 @@
 
 use std::time::Duration;
 
-use varve_proto::{MonotonicTime, ServerId};
-
-use super::State;
+use varve_proto::MonotonicTime;
 
 /// A frame is sent once it has one call for this many unanswered requests.
 const UNANSWERED_PER_QUEUED_CALL: usize = 2;
@@ -29,8 +27,10 @@ pub(super) struct ReplyLatency {
 }
 
 impl ReplyLatency {
+    /// Call it only for replies that needed no other server: a slow peer must not delay the calls
+    /// that avoid it.
     #[inline]
-    fn record_reply(&mut self, send_time: MonotonicTime) {
+    pub(super) fn record_reply(&mut self, send_time: MonotonicTime) {
         self.latest_send_time = self.latest_send_time.max(Some(send_time));
     }
 
@@ -41,43 +41,14 @@ impl ReplyLatency {
         }
     }
 
-    fn get_frame_delay(&self) -> Duration {
+    pub(super) fn get_frame_delay(&self) -> Duration {
         BASE_FRAME_DELAY.max(self.estimate * LATENCY_FACTOR)
     }
 }
 
-impl State {
-    /// Call it only for replies that needed no other server: a slow peer must not delay the calls
-    /// that avoid it.
-    #[inline]
-    pub(super) fn record_reply_latency(&mut self, id: ServerId, index: usize) {
-        self.servers[id.to_index()].reply_latency.record_reply(self.calls[index].send_time);
-    }
-
-    /// Requests a frame for the queued calls of `id`, now or within `max_frame_delay`.
-    #[inline]
-    pub(super) fn request_paced_output(
-        &mut self,
-        id: ServerId,
-        get_time: impl Fn() -> MonotonicTime,
-    ) {
-        let server = &mut self.servers[id.to_index()];
-        if server.has_output
-            || server.queue.len() * UNANSWERED_PER_QUEUED_CALL >= server.unanswered_count
-        {
-            return self.request_output(id, get_time);
-        }
-        if server.flush_time.is_none() {
-            let delay =
-                server.reply_latency.get_frame_delay().min(self.config.options.max_frame_delay);
-            let (now, flush_time) = (get_time(), server.send_time + delay);
-            if now >= flush_time {
-                return self.request_output(id, || now);
-            }
-            server.flush_time = Some(flush_time);
-            self.schedule_tick(flush_time);
-        }
-    }
+#[inline]
+pub(super) fn is_frame_due(queued_count: usize, unanswered_count: usize) -> bool {
+    queued_count * UNANSWERED_PER_QUEUED_CALL >= unanswered_count
 }
 
 #[cfg(test)]

@@ -1,16 +1,17 @@
-//! Handling the messages from a server.
+//! Handling the messages from a shard.
 
 use varve_proto::codec::{DecodeError, decode_next};
-use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
-    ChangeOutput, ClientMessage, Errno, MonotonicTime, Node, QueryOutput, Refusal, ServerId,
-    ServerMessage, SessionId,
+    ClientMessage, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal, ServerId,
+    ServerMessage,
 };
 
-use super::connection::Link;
-use super::transmit::{CLOSE_TAG, FIRST_CALL_TAG, RENEWAL_TAG, SESSION_TAG};
-use super::{Answer, ConnectionId, Phase, State, Work};
+use super::connection::{CLOSE_TAG, FIRST_CALL_TAG, PROBE_TAG, SESSION_TAG};
+use super::dispatcher::Dispatcher;
+use super::link::{Link, LinkState};
+use super::{CallRequest, CallResponse, ConnectionId};
 use crate::Error;
+use crate::cache::GrantOrigin;
 
 /// A frame that a correct server does not send.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -21,186 +22,212 @@ pub enum ProtocolError {
     UnexpectedReply(u64),
 }
 
-impl State {
-    pub(super) fn handle_frame(
-        &mut self,
-        connection: ConnectionId,
-        mut frame: &[u8],
-        now: MonotonicTime,
-    ) -> Result<(), ProtocolError> {
-        let id = connection.server;
-        self.counters.received_frame_count += 1;
-        while !frame.is_empty() && self.get_link(connection) == Link::Connected {
-            let result = match decode_next(&mut frame) {
-                Ok(message) => self.handle_message(id, message, now),
-                Err(error) => Err(error.into()),
-            };
-            result.inspect_err(|error| self.abort_connection(id, &error.to_string(), now))?;
-        }
-        if self.get_link(connection) == Link::Connected {
-            if self.is_suspect(id) {
-                self.handle_recovery(id, now);
+pub(super) fn handle_frame(
+    dispatcher: &mut Dispatcher,
+    connection: ConnectionId,
+    mut frame: &[u8],
+    now: MonotonicTime,
+) -> Result<(), ProtocolError> {
+    let server = connection.server;
+    dispatcher.counters.received_frame_count += 1;
+    while let Some(link) = dispatcher.links.find_open_link(connection)
+        && link.get_state() == LinkState::Connected
+    {
+        if frame.is_empty() {
+            let was_suspect = link.is_suspect();
+            link.record_received_frame(now, &mut dispatcher.driver);
+            if was_suspect {
+                dispatcher.shorten_backoffs(server, now);
             }
-            let server = &mut self.servers[id.to_index()];
-            server.silence_start = (server.unanswered_count > 0).then_some(now);
-            server.disconnect_time = None;
-            server.reply_latency.end_frame(now);
-            if server.flush_time.is_some() {
-                self.request_paced_output(id, || now);
-            }
-            self.schedule_server_tick(id);
+            break;
         }
-        Ok(())
+        let result = match decode_next(&mut frame) {
+            Ok(message) => Receiver { dispatcher, server, now }.handle_message(message),
+            Err(error) => Err(error.into()),
+        };
+        result.inspect_err(|error| dispatcher.abort_connection(server, &error.to_string(), now))?;
+    }
+    Ok(())
+}
+
+#[inline]
+fn get_call_index(tag: u64) -> usize {
+    tag.wrapping_sub(FIRST_CALL_TAG) as usize
+}
+
+fn is_change(request: &CallRequest) -> bool {
+    matches!(request, CallRequest::Change { .. } | CallRequest::Submit { .. })
+}
+
+/// Handles one message from `server`.
+struct Receiver<'a> {
+    dispatcher: &'a mut Dispatcher,
+    server: ServerId,
+    now: MonotonicTime,
+}
+
+impl Receiver<'_> {
+    #[inline]
+    fn get_link(&mut self) -> &mut Link {
+        self.dispatcher.links.get_or_create_link(self.server)
     }
 
     #[inline]
-    fn handle_message(
-        &mut self,
-        id: ServerId,
-        message: ServerMessage,
-        now: MonotonicTime,
-    ) -> Result<(), ProtocolError> {
+    fn handle_message(mut self, message: ServerMessage) -> Result<(), ProtocolError> {
+        let Self { server, now, .. } = self;
         match message {
-            ServerMessage::Changed { tag, reply }
-            | ServerMessage::ChangedWithLease { tag, reply, .. } => {
-                let is_change =
-                    |work: &_| matches!(work, Work::Change { .. } | Work::Submit { .. });
-                let index = self.accept_reply(id, tag, is_change)?;
-                if let ServerMessage::ChangedWithLease { parent_permissions, .. } = message
-                    && let Ok(ChangeOutput::Created { node: Node::Directory(created), .. }) =
-                        reply.result
-                {
-                    self.accept_grant(index, id, (created, parent_permissions), now);
-                }
+            ServerMessage::Changed { tag, reply } => {
+                let index = self.accept_reply(tag, is_change)?;
                 if reply.participant_count == 1 {
-                    self.record_reply_latency(id, index);
+                    self.record_reply_latency(index);
                 }
-                self.finish_call(index, Ok(Answer::Changed(reply)), now);
+                self.dispatcher.finish_call(index, Ok(CallResponse::Changed(reply)), now);
             }
+            ServerMessage::Answered { tag, result } => self.handle_query_reply(tag, result)?,
             ServerMessage::Acknowledged { tag } => {
-                let index =
-                    self.accept_reply(id, tag, |work| matches!(work, Work::Acknowledge { .. }))?;
-                if let Work::Acknowledge { id: request_id, .. } = self.calls[index].work {
-                    self.servers[id.to_index()].sessions.release_prepared_id(request_id);
+                let index = self.accept_reply(tag, |request| {
+                    matches!(request, CallRequest::Acknowledge { .. })
+                })?;
+                if let CallRequest::Acknowledge { id, .. } = self.dispatcher.calls[index].request {
+                    self.get_link().sessions.release_prepared_id(id);
                 }
-                self.finish_call(index, Ok(Answer::Acknowledged), now);
-            }
-            ServerMessage::Answered { tag, result } => {
-                let is_query = |work: &_| matches!(work, Work::Query(_) | Work::Probe(_));
-                let index = self.accept_reply(id, tag, is_query)?;
-                if let Ok(QueryOutput::Entry { node: Node::Directory(found), lease: Some(lease) }) =
-                    result
-                {
-                    self.accept_grant(index, id, (found, lease), now);
-                }
-                if self.calls[index].servers.len() > 1 && self.calls[index].is_waiting() {
-                    self.preferred_replica = id;
-                }
-                if matches!(result, Ok(QueryOutput::Entry { .. }) | Err(Errno::ENOENT)) {
-                    self.record_reply_latency(id, index);
-                }
-                self.finish_call(index, result.map(Answer::Output).map_err(Error::Errno), now);
+                self.dispatcher.finish_call(index, Ok(CallResponse::Acknowledged), now);
             }
             ServerMessage::Refused { tag, refusal } => {
-                let index = self.accept_reply(id, tag, |_| true)?;
-                self.handle_refusal(id, index, refusal, now);
+                let index = self.accept_reply(tag, |_| true)?;
+                self.handle_refusal(index, refusal);
             }
             ServerMessage::SessionOpened { tag, session } => {
-                self.handle_session_opened(id, tag, session, now)?;
+                let link = self.dispatcher.links.get_or_create_link(server);
+                if tag != SESSION_TAG || !link.connection.accept_session_reply() {
+                    return Err(ProtocolError::UnexpectedReply(tag));
+                }
+                link.sessions.start_session(session, now);
+                link.request_output(|| now, &mut self.dispatcher.driver);
             }
-            ServerMessage::LeaseRenewed { tag } => self.handle_lease_renewed(id, tag, now)?,
-            ServerMessage::Revoke { directory, name_hash } => {
-                self.counters.revocation_count += 1;
-                self.revoke_entries(directory, name_hash);
-                self.queue_message(id, &ClientMessage::ConfirmRevocation, now);
+            ServerMessage::LeaseRenewed { tag: CLOSE_TAG } if self.dispatcher.is_closing() => {
+                self.dispatcher.abort_connection(server, "closed", now);
+            }
+            ServerMessage::LeaseRenewed { tag } => {
+                if tag != PROBE_TAG || !self.get_link().accept_probe_reply(now) {
+                    return Err(ProtocolError::UnexpectedReply(tag));
+                }
+            }
+            ServerMessage::Attached(attachment) => {
+                self.get_link().set_attachment(attachment);
+                self.dispatcher.cache.attach_shard(server, attachment);
+            }
+            ServerMessage::Leased { tag, update } => self.handle_lease_update(tag, update)?,
+            ServerMessage::Notice(notice) => (self.dispatcher.notice_handler)(server, Some(notice)),
+            ServerMessage::Revoke(revocation) => {
+                self.dispatcher.counters.revocation_count += 1;
+                self.dispatcher.cache.apply_revocation(server, &revocation);
+                if revocation.needs_confirmation {
+                    let message =
+                        ClientMessage::ConfirmRevocation { sequence: revocation.sequence };
+                    self.dispatcher.send_message(server, &message, now);
+                }
             }
         }
         Ok(())
     }
 
-    /// Returns the index of the call that `tag` answers, and records that its copy was answered.
+    /// Returns the index of the call that `tag` answers, and records that it was answered.
     #[inline]
     fn accept_reply(
         &mut self,
-        id: ServerId,
         tag: u64,
-        is_expected: impl FnOnce(&Work) -> bool,
+        is_expected: impl FnOnce(&CallRequest) -> bool,
     ) -> Result<usize, ProtocolError> {
-        let index = tag.wrapping_sub(FIRST_CALL_TAG) as usize;
-        match self.calls.get_mut(index) {
-            Some(call) if call.sent_on.contains(id) && is_expected(&call.work) => {
-                call.sent_on.remove(id);
-                self.servers[id.to_index()].unanswered_count -= 1;
-                Ok(index)
-            }
-            _ => Err(ProtocolError::UnexpectedReply(tag)),
-        }
+        let index = get_call_index(tag);
+        let call = self.dispatcher.calls.find_sent_call(index, self.server);
+        let call = call.filter(|call| is_expected(&call.request));
+        call.ok_or(ProtocolError::UnexpectedReply(tag))?.sent_on.remove(self.server);
+        self.get_link().connection.count_reply();
+        Ok(index)
     }
 
-    fn handle_refusal(&mut self, id: ServerId, index: usize, refusal: Refusal, now: MonotonicTime) {
-        self.counters.refusal_count += 1;
-        let call = &mut self.calls[index];
+    #[inline]
+    fn record_reply_latency(&mut self, index: usize) {
+        let send_time = self.dispatcher.calls[index].send_time;
+        self.get_link().connection.reply_latency.record_reply(send_time);
+    }
+
+    #[inline]
+    fn handle_query_reply(
+        &mut self,
+        tag: u64,
+        result: Result<QueryOutput, Errno>,
+    ) -> Result<(), ProtocolError> {
+        let is_query =
+            |request: &_| matches!(request, CallRequest::Query(_) | CallRequest::Probe(_));
+        let index = self.accept_reply(tag, is_query)?;
+        if matches!(result, Ok(QueryOutput::Entry { .. }) | Err(Errno::ENOENT)) {
+            self.record_reply_latency(index);
+        }
+        let Dispatcher { calls, links, cache, .. } = self.dispatcher;
+        let call = &calls[index];
+        if call.servers.len() > 1 && call.is_waiting() {
+            links.set_preferred_server(self.server);
+        }
+        if let Ok(QueryOutput::Page { entries, .. }) = &result
+            && let CallRequest::Query(Query::ReadListing { listing, .. }) = &call.request
+        {
+            cache.add_page(listing, entries);
+        }
+        let result = result.map(CallResponse::Output).map_err(Error::Errno);
+        self.dispatcher.finish_call(index, result, self.now);
+        Ok(())
+    }
+
+    /// An update with a tag precedes the reply to that request, so the tag is not reused yet.
+    #[inline]
+    fn handle_lease_update(
+        &mut self,
+        tag: Option<u64>,
+        update: LeaseUpdate,
+    ) -> Result<(), ProtocolError> {
+        let mut origin = GrantOrigin::Query;
+        let send_time = match tag {
+            None | Some(CLOSE_TAG) => None,
+            Some(PROBE_TAG) => self.get_link().connection.get_probe_time(),
+            Some(tag) => {
+                let call = self.dispatcher.calls.find_sent_call(get_call_index(tag), self.server);
+                let call = call.ok_or(ProtocolError::UnexpectedReply(tag))?;
+                if is_change(&call.request) {
+                    origin = GrantOrigin::Change;
+                }
+                Some(call.send_time)
+            }
+        };
+        self.dispatcher.cache.apply_update(update, origin, send_time);
+        Ok(())
+    }
+
+    fn handle_refusal(self, index: usize, refusal: Refusal) {
+        let Self { dispatcher, server, now } = self;
+        dispatcher.counters.refusal_count += 1;
+        let call = &mut dispatcher.calls[index];
         if refusal == Refusal::Expired
-            && let Work::Change { id: request_id, .. } = &mut call.work
-            && let Some(expired) = request_id.take()
+            && let CallRequest::Change { id, .. } = &mut call.request
+            && let Some(expired) = id.take()
         {
-            self.servers[id.to_index()].sessions.forget_session(expired.session);
-            // Every copy was refused, so the change was not applied and may take a new ID.
-            if !call.has_lost_copy && call.is_waiting() {
-                return self.schedule_retry(index, id, now);
+            dispatcher.links.get_or_create_link(server).sessions.forget_session(expired.session);
+            // Every transmission was refused, so the change was not applied and may take a new ID.
+            if !call.has_unacknowledged_send && call.is_waiting() {
+                return dispatcher.retry_call(index, server, now);
             }
         }
-        match refusal {
-            _ if !call.is_waiting() => self.remove_if_unreferenced(index),
-            Refusal::Unavailable { server } => self.schedule_retry(index, server, now),
-            Refusal::Expired => self.set_result(index, Err(Error::Expired { server: id })),
+        let error = match refusal {
+            _ if !call.is_waiting() => return dispatcher.remove_call_if_unreferenced(index),
+            Refusal::Unavailable { server } => return dispatcher.retry_call(index, server, now),
+            Refusal::Expired => Error::Expired { server },
             Refusal::ArgumentMismatch => {
-                let text = format!("metadata server {id} has this request ID with other arguments");
-                self.set_result(index, Err(Error::Rejected(text.into())));
+                let text =
+                    format!("metadata server {server} has this request ID with other arguments");
+                Error::Rejected(text.into())
             }
-        }
-    }
-
-    fn handle_session_opened(
-        &mut self,
-        id: ServerId,
-        tag: u64,
-        session: SessionId,
-        now: MonotonicTime,
-    ) -> Result<(), ProtocolError> {
-        let server = &mut self.servers[id.to_index()];
-        if tag != SESSION_TAG || !std::mem::take(&mut server.is_opening_session) {
-            return Err(ProtocolError::UnexpectedReply(tag));
-        }
-        server.unanswered_count -= 1;
-        server.sessions.start_session(session, now);
-        for index in std::mem::take(&mut server.session_waiters).into_iter().rev() {
-            server.queue.push_front(index);
-        }
-        self.request_output(id, || now);
-        Ok(())
-    }
-
-    fn handle_lease_renewed(
-        &mut self,
-        id: ServerId,
-        tag: u64,
-        now: MonotonicTime,
-    ) -> Result<(), ProtocolError> {
-        let server = &mut self.servers[id.to_index()];
-        if tag == RENEWAL_TAG
-            && let Some(send_time) = server.renewal_time.take()
-        {
-            server.unanswered_count -= 1;
-            server.congestion.record_round_trip(send_time, now);
-            if self.phase == Phase::Running {
-                server.lease_expiry = send_time + LEASE_TERM;
-            }
-        } else if tag == CLOSE_TAG && self.phase != Phase::Running {
-            self.abort_connection(id, "closed", now);
-        } else {
-            return Err(ProtocolError::UnexpectedReply(tag));
-        }
-        Ok(())
+        };
+        dispatcher.finish_call(index, Err(error), now);
     }
 }

@@ -45,6 +45,18 @@ pub(crate) fn create_attributes(node: Node) -> Attributes {
     }
 }
 
+pub(crate) fn create_entry_grants(
+    parent: DirectoryHandle,
+    name: Name,
+    node: Node,
+    permissions: Permissions,
+) -> Vec<Grant> {
+    vec![
+        Grant::Entry { directory: parent.inode, name, node: Some(node) },
+        Grant::Directory { inode: parent.inode, permissions, xattrs: None },
+    ]
+}
+
 /// Returns a change that `server` coordinates.
 pub(crate) fn create_unlink(server: u8) -> Change {
     Change::Unlink { parent: create_directory(1, server), name: create_name("file") }
@@ -112,6 +124,9 @@ pub(crate) struct Harness {
     pub(crate) silent: ServerSet,
     pub(crate) session_count: u64,
     pub(crate) renewal_count: u64,
+    pub(crate) lease_request_count: u64,
+    pub(crate) released_grants: Vec<GrantId>,
+    last_lease_sequence: u64,
 }
 
 impl Harness {
@@ -137,6 +152,9 @@ impl Harness {
             silent: ServerSet::EMPTY,
             session_count: 0,
             renewal_count: 0,
+            lease_request_count: 0,
+            released_grants: Vec::new(),
+            last_lease_sequence: 0,
         }
     }
 
@@ -183,7 +201,16 @@ impl Harness {
     fn handle_message(&mut self, server: u8, message: ClientMessage<'_>) {
         use ClientMessage::*;
         let is_answering = !self.silent.contains(ServerId(server));
+        if let Change { lease: Some(lease), .. } | Query { lease: Some(lease), .. } = &message {
+            self.lease_request_count += 1;
+            self.released_grants.extend(&lease.released_grants);
+        }
         let received = match message {
+            Attach { .. } if is_answering => {
+                return self
+                    .send_reply(server, &ServerMessage::Attached(self.get_attachment(server)));
+            }
+            Attach { .. } => return,
             OpenSession { tag } if is_answering => {
                 self.session_count += 1;
                 let session = SessionId(self.session_count);
@@ -191,15 +218,34 @@ impl Harness {
             }
             RenewLease { tag } if is_answering => {
                 self.renewal_count += 1;
+                let update = self.create_update(server, Vec::new());
+                self.send_reply(server, &ServerMessage::Leased { tag: Some(tag), update });
                 return self.send_reply(server, &ServerMessage::LeaseRenewed { tag });
             }
-            Change { tag, id, body } => {
+            Change { tag, id, body, .. } => {
                 Received::Change { tag, id, body: decode_value(body).unwrap() }
             }
-            Query { tag, query, .. } => Received::Query { tag, query },
+            Query { tag, query, .. } => Received::Query { tag, query: query.into_owned() },
             other => Received::Other(decode_value(encode_value(&other).leak()).unwrap()),
         };
         self.inboxes.entry(server).or_default().push(received);
+    }
+
+    fn get_attachment(&self, server: u8) -> Attachment {
+        Attachment { epoch: 1, connection: self.connections[&server].0.generation }
+    }
+
+    /// Returns `grants` with the next sequence number and a renewal for one term.
+    pub(crate) fn create_update(&mut self, server: u8, grants: Vec<Grant>) -> LeaseUpdate {
+        self.last_lease_sequence += 1;
+        LeaseUpdate {
+            shard: ServerId(server),
+            attachment: self.get_attachment(server),
+            sequence: self.last_lease_sequence,
+            last_revocation: 0,
+            term_milliseconds: 1000,
+            grants,
+        }
     }
 
     pub(crate) fn send_reply(&self, server: u8, message: &ServerMessage) {
@@ -265,6 +311,7 @@ impl Harness {
     }
 
     /// Runs `future` to its end, with `answer` as every server's reply to each query and change.
+    /// Entries that name directories are granted.
     pub(crate) fn run_with_servers<T>(
         &mut self,
         future: impl Future<Output = T> + Send,
@@ -276,8 +323,22 @@ impl Harness {
             let inboxes = std::mem::take(&mut self.inboxes);
             assert!(!inboxes.is_empty() || task.is_finished(), "the call waits for no message");
             for (server, messages) in inboxes {
-                let replies = messages.into_iter().filter_map(&mut answer);
-                replies.for_each(|reply| self.send_reply(server, &reply));
+                for message in messages {
+                    let Some(reply) = answer(message.clone()) else { continue };
+                    if let Received::Query { tag, query: Query::Lookup { parent, name, .. } } =
+                        message
+                        && let ServerMessage::Answered {
+                            result: Ok(QueryOutput::Entry { node, .. }),
+                            ..
+                        } = reply
+                        && node.is_directory()
+                    {
+                        let update = self
+                            .create_update(server, create_entry_grants(parent, name, node, PUBLIC));
+                        self.send_reply(server, &ServerMessage::Leased { tag: Some(tag), update });
+                    }
+                    self.send_reply(server, &reply);
+                }
             }
         }
         task.take_output()

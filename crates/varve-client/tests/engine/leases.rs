@@ -19,15 +19,24 @@ fn start_lookup(harness: &Harness, name: &str) -> Task<'static, Result<Node, Err
     Task::start_task(async move { client.lookup_at(get_parent(), name).await })
 }
 
-fn send_grant(harness: &Harness, tag: u64, permissions: Permissions) {
+/// Returns a grant of the directory `name`, numbered after all earlier grants and revocations.
+fn create_grant(harness: &mut Harness, name: &str, permissions: Permissions) -> LeaseUpdate {
     let node = Node::Directory(create_directory(2, 3));
-    harness.send_output(SERVER, tag, QueryOutput::Entry { node, lease: Some(permissions) });
+    let grants = create_entry_grants(get_parent(), create_name(name), node, permissions);
+    harness.create_update(SERVER, grants)
+}
+
+fn answer_lookup(harness: &Harness, tag: u64, update: LeaseUpdate) {
+    harness.send_reply(SERVER, &ServerMessage::Leased { tag: Some(tag), update });
+    let node = Node::Directory(create_directory(2, 3));
+    harness.send_output(SERVER, tag, QueryOutput::Entry { node, lease: None });
 }
 
 fn cache_entry(harness: &mut Harness, name: &str, permissions: Permissions) {
     let task = start_lookup(harness, name);
     let (tag, _) = harness.expect_query(SERVER);
-    send_grant(harness, tag, permissions);
+    let update = create_grant(harness, name, permissions);
+    answer_lookup(harness, tag, update);
     task.take_output().unwrap();
 }
 
@@ -35,40 +44,49 @@ fn is_cached(harness: &Harness, name: &str) -> bool {
     harness.client.find_cached_directory(get_parent(), &create_name(name)).is_some()
 }
 
-fn send_revocation(harness: &mut Harness, name: Option<&str>) {
-    let name_hash = name.map(|name| create_name(name).get_hash());
-    harness.send_reply(SERVER, &ServerMessage::Revoke { directory: get_parent().inode, name_hash });
-    assert_eq!(harness.take_messages(SERVER), [Received::Other(ClientMessage::ConfirmRevocation)]);
+fn send_revocation(harness: &mut Harness, key: LeaseKey) {
+    let LeaseUpdate { attachment, sequence, .. } = harness.create_update(SERVER, Vec::new());
+    let revocation =
+        Revocation { epoch: attachment.epoch, sequence, keys: vec![key], needs_confirmation: true };
+    harness.send_reply(SERVER, &ServerMessage::Revoke(revocation));
+    let confirmation = ClientMessage::ConfirmRevocation { sequence };
+    assert_eq!(harness.take_messages(SERVER), [Received::Other(confirmation)]);
+}
+
+fn get_entry_key(name: &str) -> LeaseKey {
+    LeaseKey::from_entry(get_parent().inode, &create_name(name))
+}
+
+/// Delivers `update` with the reply to a change that server 1 coordinates.
+fn relay_update(harness: &mut Harness, update: LeaseUpdate) {
+    let change = harness.start_change(create_unlink(1));
+    let (tag, _) = harness.expect_change(1);
+    harness.send_reply(1, &ServerMessage::Leased { tag: Some(tag), update });
+    harness.send_done(1, tag);
+    change.take_output().unwrap();
 }
 
 #[test]
-fn lease_in_use_is_renewed_before_it_ends_until_the_grant_expires() {
+fn lease_in_use_is_renewed_before_it_ends() {
     let mut harness = Harness::new();
     cache_entry(&mut harness, "a", PUBLIC);
-    for _ in 0..600 {
+    for _ in 0..5000 {
         assert!(is_cached(&harness, "a"));
-        harness.advance_milliseconds(100);
+        harness.advance_milliseconds(20);
     }
-    assert!(harness.renewal_count <= 80, "{}", harness.renewal_count);
-    assert!(!is_cached(&harness, "a"));
+    assert!(harness.renewal_count <= 110, "{}", harness.renewal_count);
 }
 
 #[test]
 fn lease_counts_from_the_send_time_and_needs_no_tick_to_end() {
     let mut harness = Harness::new();
-    harness.silent.insert(ServerId(SERVER));
+    cache_entry(&mut harness, "other", PUBLIC);
+    harness.advance_milliseconds(5000);
     let _task = start_lookup(&harness, "a");
-    let [
-        Received::Other(ClientMessage::RenewLease { tag: renewal_tag }),
-        Received::Query { tag, .. },
-    ] = harness.take_messages(SERVER)[..]
-    else {
-        panic!()
-    };
-    send_grant(&harness, tag, PUBLIC);
-    assert!(!is_cached(&harness, "a"));
+    let (tag, _) = harness.expect_query(SERVER);
     harness.skip_time(Duration::from_millis(999));
-    harness.send_reply(SERVER, &ServerMessage::LeaseRenewed { tag: renewal_tag });
+    let update = create_grant(&mut harness, "a", PUBLIC);
+    answer_lookup(&harness, tag, update);
     assert!(is_cached(&harness, "a"));
     harness.skip_time(Duration::from_millis(1));
     assert!(!is_cached(&harness, "a"));
@@ -88,41 +106,119 @@ fn renewal_makes_earlier_entries_usable_again() {
 fn revocation_drops_one_name_or_the_whole_directory() {
     let mut harness = Harness::new();
     ["a", "b"].into_iter().for_each(|name| cache_entry(&mut harness, name, PUBLIC));
-    send_revocation(&mut harness, Some("a"));
+    send_revocation(&mut harness, get_entry_key("a"));
     assert!(!is_cached(&harness, "a") && is_cached(&harness, "b"));
-    send_revocation(&mut harness, None);
+    send_revocation(&mut harness, LeaseKey::Inode(get_parent().inode));
     assert!(!is_cached(&harness, "b"));
 }
 
 #[test]
 fn revocation_voids_only_matching_grants_in_flight() {
-    for (revoked_name, expected) in [(Some("a"), false), (None, false), (Some("b"), true)] {
+    let parent_key = LeaseKey::Inode(get_parent().inode);
+    for (key, expected) in
+        [(get_entry_key("a"), false), (parent_key, false), (get_entry_key("b"), true)]
+    {
         let mut harness = Harness::new();
         let task = start_lookup(&harness, "a");
         let (tag, _) = harness.expect_query(SERVER);
-        send_revocation(&mut harness, revoked_name);
-        send_grant(&harness, tag, PUBLIC);
+        let update = create_grant(&mut harness, "a", PUBLIC);
+        send_revocation(&mut harness, key);
+        answer_lookup(&harness, tag, update);
         task.take_output().unwrap();
         assert_eq!(is_cached(&harness, "a"), expected);
     }
 }
 
 #[test]
-fn each_transmission_of_a_change_releases_its_entry() {
+fn change_releases_its_grant_which_an_older_one_does_not_revive() {
     let mut harness = Harness::new();
+    cache_entry(&mut harness, "other", PUBLIC);
+    let older_grant = create_grant(&mut harness, "a", PUBLIC);
     cache_entry(&mut harness, "a", PUBLIC);
-    let _change =
+    let change =
         harness.start_change(Change::Rmdir { parent: get_parent(), name: create_name("a") });
-    let (change_tag, _) = harness.expect_change(SERVER);
+    let (tag, _) = harness.expect_change(SERVER);
     assert!(!is_cached(&harness, "a"));
+    let released = harness.released_grants.iter().map(|grant| (grant.key, grant.sequence));
+    assert_eq!(Vec::from_iter(released), [(get_entry_key("a"), older_grant.sequence + 1)]);
 
-    let _lookup = start_lookup(&harness, "a");
-    let (tag, _) = harness.expect_query(SERVER);
-    harness.send_unavailable(SERVER, change_tag, 3);
-    harness.advance_milliseconds(2);
-    harness.expect_change(SERVER);
-    send_grant(&harness, tag, PUBLIC);
+    harness.send_done(SERVER, tag);
+    change.take_output().unwrap();
+    relay_update(&mut harness, older_grant);
     assert!(!is_cached(&harness, "a"));
+}
+
+#[test]
+fn relayed_renewal_counts_only_after_the_revocations_before_it() {
+    let mut harness = Harness::new();
+    ["a", "b"].into_iter().for_each(|name| cache_entry(&mut harness, name, PUBLIC));
+    harness.advance_milliseconds(5000);
+    let mut renewal = harness.create_update(SERVER, Vec::new());
+    renewal.last_revocation = renewal.sequence + 1;
+    relay_update(&mut harness, renewal.clone());
+    assert!(!is_cached(&harness, "a"));
+    send_revocation(&mut harness, get_entry_key("a"));
+    relay_update(&mut harness, renewal);
+    assert!(!is_cached(&harness, "a") && is_cached(&harness, "b"));
+}
+
+#[test]
+fn relayed_grant_of_an_earlier_connection_or_epoch_is_void() {
+    let mut harness = Harness::new();
+    cache_entry(&mut harness, "other", PUBLIC);
+    let old_connection_grant = create_grant(&mut harness, "a", PUBLIC);
+    harness.break_connection(SERVER);
+    harness.advance_milliseconds(10);
+    cache_entry(&mut harness, "other", PUBLIC);
+    let grant = create_grant(&mut harness, "a", PUBLIC);
+    let mut old_epoch_grant = grant.clone();
+    old_epoch_grant.attachment.epoch -= 1;
+    for (update, expected) in
+        [(old_connection_grant, false), (old_epoch_grant, false), (grant, true)]
+    {
+        relay_update(&mut harness, update);
+        assert_eq!(is_cached(&harness, "a"), expected);
+    }
+}
+
+#[test]
+fn stripe_keeps_only_the_entries_of_its_own_version() {
+    let directory = get_parent();
+    let entry =
+        DirectoryEntry { name: create_name("a"), node: Node::Directory(create_directory(2, 3)) };
+    let grant_stripe = |harness: &mut Harness, base_version, version| {
+        let attributes = Attributes { size: 1, ..create_attributes(Node::Directory(directory)) };
+        let header = StripeHeader { attributes, is_modify_time_explicit: false, version };
+        let grant = Grant::Stripe { header, base_version, entries: Vec::new() };
+        let update = harness.create_update(SERVER, vec![grant]);
+        relay_update(harness, update);
+        is_cached(harness, "a")
+    };
+    let read_page = |harness: &mut Harness, version| {
+        let listing = ListingId { directory, server: ServerId(SERVER), version };
+        let client = harness.client.clone();
+        let query = Query::ReadListing { listing, cursor: ListingCursor::AtHash(0) };
+        let _task = Task::start_task(async move { client.query(query).await });
+        let (tag, _) = harness.expect_query(SERVER);
+        harness.send_output(
+            SERVER,
+            tag,
+            QueryOutput::Page { entries: vec![entry.clone()], is_last: true },
+        );
+        is_cached(harness, "a")
+    };
+    let mut harness = Harness::new();
+    cache_entry(&mut harness, "other", PUBLIC);
+    assert!(!grant_stripe(&mut harness, 5, 5));
+    assert_eq!(harness.client.find_cached_entry(directory, &create_name("absent")), None);
+    assert!(!read_page(&mut harness, 4));
+    assert!(read_page(&mut harness, 5));
+    assert_eq!(
+        harness.client.find_cached_entry(directory, &create_name("absent")),
+        Some((None, PUBLIC))
+    );
+    assert!(grant_stripe(&mut harness, 5, 6));
+    assert!(!grant_stripe(&mut harness, 7, 8));
 }
 
 #[test]
@@ -168,7 +264,8 @@ fn disabled_cache_requests_no_lease() {
     let mut harness =
         Harness::with_options(ClientOptions { cache_capacity: 0, ..Default::default() });
     let _task = start_lookup(&harness, "a");
-    assert!(matches!(harness.expect_query(SERVER).1, Query::Lookup { requests_lease: false, .. }));
+    harness.expect_query(SERVER);
+    assert_eq!(harness.lease_request_count, 0);
 }
 
 #[test]

@@ -62,9 +62,9 @@ impl Tree {
                 .ok_or(Errno::ENOENT)
         };
         let result = match query {
-            Query::Lookup { parent, name, .. } => find_node(parent, name).map(|node| {
-                QueryOutput::Entry { node, lease: node.is_directory().then_some(PUBLIC) }
-            }),
+            Query::Lookup { parent, name, .. } => {
+                find_node(parent, name).map(|node| QueryOutput::Entry { node, lease: None })
+            }
             Query::Stat { parent, name } => {
                 find_node(parent, name).map(create_attributes).map(QueryOutput::Attributes)
             }

@@ -217,7 +217,7 @@ fn close_keeps_sessions_with_prepared_requests() {
     harness.expect_change(3);
     let client = harness.client.clone();
     let close = Task::start_task(client.close());
-    assert_eq!(harness.take_messages(2), []);
+    assert_eq!(harness.take_messages(2), [Received::Other(ClientMessage::ReleaseLeases)]);
     let expected =
         [ClientMessage::CloseSession { session: SessionId(2) }, ClientMessage::ReleaseLeases];
     assert_eq!(harness.take_messages(3), expected.map(Received::Other));

@@ -34,11 +34,12 @@ impl Server {
             unsettled_count: engine.unsettled_count,
             locked_key_count: database.locks.get_locked_key_count() as u64,
             unreachable_peers: unreachable.iter().collect(),
+            leased_key_count: leases.get_key_count() as u64,
             session_count: self.coordinator.sessions.get_count() as u64,
             counters: ServerCounters {
                 update_request_count: outbox.update_request_count,
                 shipped_record_count: outbox.shipped_record_count,
-                revocation_count: leases.revocation_count,
+                revocation_count: leases.get_revocation_count(),
                 ..counters.clone()
             },
         }

@@ -98,7 +98,7 @@ async fn concurrent_clients_get_each_reply_once_and_in_order() {
     }
     let encode_request = |tag| {
         let query = Query::GetXattr { node, name: name.clone() };
-        encode_value(&ClientMessage::Query { tag, credentials: Credentials::default(), query })
+        encode_value(&ClientMessage::from_query(tag, Credentials::default(), query))
     };
     for first_tag in (0..QUERY_COUNT).step_by(40) {
         let frame: Vec<u8> = (first_tag..first_tag + 40).flat_map(encode_request).collect();

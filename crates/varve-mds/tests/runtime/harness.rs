@@ -163,7 +163,7 @@ pub(crate) fn create_file_change(parent: DirectoryHandle, name: &str) -> Change 
 }
 
 pub(crate) fn encode_query(query: Query) -> Vec<u8> {
-    encode_value(&ClientMessage::Query { tag: 0, credentials: Credentials::default(), query })
+    encode_value(&ClientMessage::from_query(0, Credentials::default(), query))
 }
 
 /// A connection with one channel.
@@ -257,8 +257,13 @@ impl Client {
         };
         self.last_id = Some(id);
         let body = encode_value(&ChangeBody { credentials: Credentials::default(), change });
-        self.exchange_frames(&encode_value(&ClientMessage::Change { tag: 0, id, body: &body }))
-            .await
+        self.exchange_frames(&encode_value(&ClientMessage::Change {
+            tag: 0,
+            id,
+            body: &body,
+            lease: None,
+        }))
+        .await
     }
 
     /// Submits `change` until it is no longer refused as unavailable.

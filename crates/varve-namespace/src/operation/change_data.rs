@@ -11,6 +11,19 @@ use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::planner::Planner;
 use crate::{Action, Inode, Namespace, OpenFileLeases, ReadError};
 
+impl Inode {
+    /// A lease on the inode carries this, so it depends on nothing else.
+    pub(crate) fn get_file_state(&self) -> FileState {
+        FileState {
+            size: self.size,
+            link_count: self.link_count,
+            modify_time: self.times.modify,
+            change_time: self.times.change,
+            data: self.get_data().cloned(),
+        }
+    }
+}
+
 impl Namespace {
     /// Answers `Query::GetFileState`.
     pub fn get_file_state(
@@ -21,13 +34,7 @@ impl Namespace {
     ) -> Result<FileState, ReadError> {
         let inode = self.get_inode(FileHandle { inode: id, kind: FileKind::Regular })?;
         inode.permissions.check_access(caller, access)?;
-        let mut state = FileState {
-            size: inode.size,
-            link_count: inode.link_count,
-            modify_time: inode.times.modify,
-            change_time: inode.times.change,
-            data: inode.get_data().cloned(),
-        };
+        let mut state = inode.get_file_state();
         if let Some(data) = &mut state.data {
             data.locks.retain(|lock| self.holds.is_holder_alive(lock.holder));
             self.holds.remove_expired_appends(id, &mut data.pending_appends);

@@ -1,11 +1,10 @@
 //! setxattr and removexattr.
 
-use varve_proto::{ACCESS_WRITE, ChangeOutput, Node, XattrChange};
+use varve_proto::{ACCESS_WRITE, ChangeOutput, Node, XattrChange, check_xattr_access};
 
 use super::PlanResult;
 use crate::Action;
 use crate::planner::Planner;
-use crate::xattr::check_name_access;
 
 impl Planner<'_> {
     pub(super) fn plan_change_xattr(
@@ -16,7 +15,7 @@ impl Planner<'_> {
     ) -> PlanResult {
         self.add_read(node.get_inode());
         let permissions = self.namespace.get_permissions(node)?;
-        check_name_access(self.context.validation.caller, node, &permissions, name, ACCESS_WRITE)?;
+        check_xattr_access(self.context.validation.caller, node, &permissions, name, ACCESS_WRITE)?;
         let mut xattrs = self.namespace.get_xattrs(node)?.clone();
         xattrs.apply_change(name, change)?;
         if *change != XattrChange::Remove {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{Client, Error};
-use varve_proto::{DirectoryHandle, LayoutRequest};
+use varve_proto::{DirectoryHandle, LayoutRequest, Query, ServerId};
 use varve_sim::Cluster;
 
 use crate::support::*;
@@ -44,6 +44,11 @@ impl Load {
     }
 }
 
+/// A loop of cache hits takes no simulated time, and so would never end.
+async fn wait_for_round_trip(client: &Client) -> Result<(), Error> {
+    client.get_server_status(ServerId(2)).await.map(drop)
+}
+
 /// Keeps multi-server transactions pending on every stripe of `directory`.
 fn start_writers(cluster: &mut Cluster, directory: DirectoryHandle) -> Load {
     Load::start_tasks(cluster, 32, async move |client, name| {
@@ -76,6 +81,9 @@ fn readers_of_a_busy_directory_finish_and_leave_writers_most_of_the_time() {
         let usual_count: u64 = writers.count_operations(&mut cluster, SECOND / 2).iter().sum();
 
         let readers = Load::start_tasks(&mut cluster, 16, async move |client, _| {
+            while client.query_cache(&Query::OpenListing { directory }).is_some() {
+                wait_for_round_trip(client).await?;
+            }
             client.read_directory_of(directory).await.map(drop)
         });
         let write_count: u64 = writers.count_operations(&mut cluster, SECOND / 2).iter().sum();
@@ -123,7 +131,8 @@ fn changes_finish_while_clients_keep_asking_for_leases() {
     Load::start_tasks(&mut cluster, 16, async move |client, name| {
         let name = create_name(name.split('-').next().unwrap());
         let child = client.lookup_at(directory, name).await?;
-        client.get_permissions_of(child).await.map(drop)
+        client.get_permissions_of(child).await?;
+        wait_for_round_trip(client).await
     });
     let latency = find_worst_latency(&mut cluster, async |client, index| {
         client.chmod("/directory", 0o700 + index as u16).await.map(drop)

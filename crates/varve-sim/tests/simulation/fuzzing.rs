@@ -91,7 +91,7 @@ fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ServerId,
             }
             (
                 query.get_servers().get_first(),
-                encode_value(&ClientMessage::Query { tag: 0, credentials, query }),
+                encode_value(&ClientMessage::from_query(0, credentials, query)),
             )
         }
         _ => {
@@ -103,7 +103,10 @@ fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ServerId,
                 (change.get_coordinator(), encode_value(&ChangeBody { credentials, change }));
             let id =
                 RequestId { session: FUZZ_SESSION, slot: generator.random.u32(..64), sequence };
-            (Some(server), encode_value(&ClientMessage::Change { tag: 0, id, body: &body }))
+            (
+                Some(server),
+                encode_value(&ClientMessage::Change { tag: 0, id, body: &body, lease: None }),
+            )
         }
     };
     (server.filter(|server| server.0 < SERVER_COUNT).unwrap_or(any_server), frame)

@@ -21,16 +21,15 @@ fn create_tree() -> Cluster {
     cluster
 }
 
-/// Returns the counts of requests and of participants, with all directories cached.
+/// Returns the counts of requests and of participants, with only the directories cached.
 fn run_link(
     cluster: &mut Cluster,
     source: &'static str,
     target: &'static str,
 ) -> Result<(u64, u8), Error> {
-    cluster.run_task(0, async move |client| {
-        // The first change on a server opens a session.
-        client.link(source, target).await?;
-        client.unlink(target).await?;
+    cluster.run_task(1, async move |client| {
+        client.resolve_parent(source).await?;
+        client.resolve_parent(target).await?;
         let initial_count = client.get_counters().sent_request_count;
         let changed = client.link(source, target).await?;
         Ok((client.get_counters().sent_request_count - initial_count, changed.participant_count))

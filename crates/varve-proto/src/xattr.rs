@@ -1,13 +1,12 @@
 //! Extended attributes and Linux's rules for them.
 
+use crate::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
+use crate::{
+    ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, MODE_STICKY, Node, Permissions,
+    XattrChange,
+};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use varve_proto::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
-use varve_proto::{
-    ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, Node, Permissions, XattrChange,
-};
-
-use crate::validate::is_owner_required;
 
 const USER_PREFIX: &[u8] = b"user.";
 const TRUSTED_PREFIX: &[u8] = b"trusted.";
@@ -18,9 +17,9 @@ const SECURITY_PREFIX: &[u8] = b"security.";
 pub struct Xattrs(Vec<(ByteBuf, ByteBuf)>);
 
 impl Xattrs {
-    pub(crate) const EMPTY: &Self = &Self(Vec::new());
+    pub const EMPTY: &Self = &Self(Vec::new());
 
-    pub(crate) fn get_byte_count(&self) -> usize {
+    pub fn get_byte_count(&self) -> usize {
         self.0.iter().map(|(name, value)| name.len() + value.len()).sum()
     }
 
@@ -36,7 +35,7 @@ impl Xattrs {
         permissions: &Permissions,
         name: &[u8],
     ) -> Result<&[u8], Errno> {
-        check_name_access(caller, node, permissions, name, ACCESS_READ)?;
+        check_xattr_access(caller, node, permissions, name, ACCESS_READ)?;
         Ok(&self.0[self.find_index(name).map_err(|_| Errno::ENODATA)?].1)
     }
 
@@ -48,7 +47,7 @@ impl Xattrs {
         visible_names.flat_map(|name| name.iter().copied().chain([0])).collect()
     }
 
-    pub(crate) fn apply_change(&mut self, name: &[u8], change: &XattrChange) -> Result<(), Errno> {
+    pub fn apply_change(&mut self, name: &[u8], change: &XattrChange) -> Result<(), Errno> {
         use XattrChange::{Create, Remove, Replace, Set};
         match (self.find_index(name), change) {
             (_, Set(value) | Create(value) | Replace(value))
@@ -69,7 +68,7 @@ impl Xattrs {
 }
 
 /// `access` is `ACCESS_READ` or `ACCESS_WRITE`.
-pub(crate) fn check_name_access(
+pub fn check_xattr_access(
     caller: &Credentials,
     node: &Node,
     permissions: &Permissions,
@@ -85,7 +84,7 @@ pub(crate) fn check_name_access(
         prefixes.into_iter().find(|prefix| name.starts_with(prefix)).ok_or(Errno::EOPNOTSUPP)?;
     let is_allowed = match (prefix, node) {
         (USER_PREFIX, Node::File(file)) => file.kind == FileKind::Regular,
-        (USER_PREFIX, Node::Directory(_)) => !is_write || !is_owner_required(caller, permissions),
+        (USER_PREFIX, Node::Directory(_)) => !is_write || !permissions.restricts_removal(caller),
         (SECURITY_PREFIX, _) => !is_write || caller.is_root(),
         _ => caller.is_root(),
     };
@@ -96,4 +95,12 @@ pub(crate) fn check_name_access(
         permissions.check_access(caller, access)?;
     }
     if name == prefix || name.contains(&0) { Err(Errno::EINVAL) } else { Ok(()) }
+}
+
+impl Permissions {
+    /// Returns whether `caller` may remove only their own entries from this directory.
+    #[inline]
+    pub fn restricts_removal(&self, caller: &Credentials) -> bool {
+        self.mode & MODE_STICKY != 0 && self.check_owner(caller).is_err()
+    }
 }

@@ -1,0 +1,298 @@
+//! Answering queries from the leases that are valid at one instant.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use varve_proto::{
+    ACCESS_EXECUTE, ACCESS_READ, Attributes, Credentials, DirectoryEntry, DirectoryHandle, Errno,
+    FileKind, InodeId, LeaseKey, LeasedFile, Listing, MonotonicTime, Name, Node, Permissions,
+    Query, QueryOutput, ServerId, ServerSet, StripeHeader, Xattrs, hash_name, merge_stripes,
+};
+
+use super::Cache;
+use super::value::{CachedStripe, Value};
+
+/// A hit requests a renewal if less than this is left of the timer. It is short, because most
+/// timers are renewed in time by the reply to some other request.
+const RENEWAL_MARGIN: Duration = Duration::from_millis(60);
+
+/// A valid lease on a file's inode.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct InodeLease {
+    pub attributes: Attributes,
+    /// If two leases of one client have the same value, the inode has not changed between them.
+    pub generation: u64,
+}
+
+/// Why the cache has no output for a query.
+enum ReadError {
+    Miss,
+    Errno(Errno),
+}
+
+impl From<Errno> for ReadError {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+/// The cache at the instant `now`.
+pub(crate) struct CacheReader<'a> {
+    cache: &'a mut Cache,
+    now: MonotonicTime,
+    /// Shards whose timer should be renewed by a request of its own.
+    pub(crate) renewal_shards: ServerSet,
+    /// Shards with a lease that was needed, but whose timer has run out.
+    lapsed_shards: ServerSet,
+    pub(crate) hit_count: u64,
+}
+
+impl<'a> CacheReader<'a> {
+    #[inline]
+    pub(crate) fn new(cache: &'a mut Cache, now: MonotonicTime) -> Self {
+        Self {
+            cache,
+            now,
+            renewal_shards: ServerSet::EMPTY,
+            lapsed_shards: ServerSet::EMPTY,
+            hit_count: 0,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_time(&self) -> MonotonicTime {
+        self.now
+    }
+
+    #[inline]
+    fn find_value(&mut self, shard: ServerId, key: LeaseKey) -> Option<&Value> {
+        let lease = self.cache.leases.get_mut(&(shard, key)).filter(|lease| !lease.is_suspended)?;
+        let expiry = self.cache.shards[shard.to_index()].as_ref()?.expiry;
+        if self.now >= expiry {
+            self.lapsed_shards.insert(shard);
+            return None;
+        }
+        if self.now + RENEWAL_MARGIN > expiry {
+            self.renewal_shards.insert(shard);
+        }
+        let is_first = !std::mem::replace(&mut lease.has_hits, true);
+        lease.is_referenced = true;
+        if !lease.is_for_path_walks {
+            self.cache.policy.record_hit(lease.origin, is_first);
+        }
+        self.hit_count += 1;
+        Some(&lease.value)
+    }
+
+    fn find_stripe(&mut self, shard: ServerId, directory: InodeId) -> Option<&CachedStripe> {
+        match self.find_value(shard, LeaseKey::Stripe(directory))? {
+            Value::Stripe(stripe) => Some(stripe),
+            _ => None,
+        }
+    }
+
+    fn find_file(&mut self, inode: InodeId) -> Option<&LeasedFile> {
+        match self.find_value(inode.get_home(), LeaseKey::Inode(inode))? {
+            Value::File(file) => Some(file),
+            _ => None,
+        }
+    }
+
+    /// A handle of the wrong kind is a miss, which the server answers with `ESTALE`.
+    fn find_file_of(&mut self, node: Node) -> Option<&LeasedFile> {
+        self.find_file(node.get_inode()).filter(|file| file.attributes.node == node)
+    }
+
+    pub(crate) fn find_inode_lease(&mut self, inode: InodeId) -> Option<InodeLease> {
+        let attributes = self.find_file(inode)?.attributes;
+        let generation = self.cache.leases[&(inode.get_home(), LeaseKey::Inode(inode))].generation;
+        Some(InodeLease { attributes, generation })
+    }
+
+    /// Returns what `name` names, if anything, and the permissions of `parent`.
+    #[inline]
+    pub(crate) fn find_entry(
+        &mut self,
+        parent: &DirectoryHandle,
+        name: &[u8],
+    ) -> Option<(Option<Node>, Permissions)> {
+        let directory = parent.inode;
+        let name_hash = hash_name(name);
+        parent.get_hash_servers(name_hash).iter().find_map(|shard| {
+            if let Some(Value::Entry { name: leased_name, node }) =
+                self.find_value(shard, LeaseKey::Entry { directory, name_hash })
+                && leased_name.as_bytes() == name
+            {
+                return Some((*node, self.find_directory_permissions(shard, directory)?));
+            }
+            let stripe = self.find_stripe(shard, directory)?;
+            let node = stripe.entries.get(&Name::new(name).ok()?).copied();
+            let is_known = node.is_some() || stripe.has_all_entries();
+            is_known.then_some((node, stripe.header.attributes.permissions))
+        })
+    }
+
+    #[inline]
+    fn find_directory_permissions(
+        &mut self,
+        shard: ServerId,
+        directory: InodeId,
+    ) -> Option<Permissions> {
+        match self.find_value(shard, LeaseKey::Inode(directory)) {
+            Some(Value::Directory { permissions, .. }) => Some(*permissions),
+            _ => Some(self.find_stripe(shard, directory)?.header.attributes.permissions),
+        }
+    }
+
+    pub(crate) fn find_permissions(&mut self, node: Node) -> Option<Permissions> {
+        let Node::Directory(directory) = node else {
+            return Some(self.find_file_of(node)?.attributes.permissions);
+        };
+        let mut shards = directory.servers.iter();
+        shards.find_map(|shard| self.find_directory_permissions(shard, directory.inode))
+    }
+
+    /// Passes each stripe of `directory` to `visit`, and returns the directory's attributes.
+    fn read_stripes(
+        &mut self,
+        directory: &DirectoryHandle,
+        mut visit: impl FnMut(&CachedStripe) -> Option<()>,
+    ) -> Option<Attributes> {
+        let mut shards = directory.servers;
+        if directory.inode == InodeId::ROOT {
+            let mut replicas = shards.iter();
+            shards =
+                replicas.find(|&shard| self.find_stripe(shard, InodeId::ROOT).is_some())?.into();
+        }
+        // Every stripe is checked first, so that all lapsed timers are renewed together.
+        let headers: SmallVec<[StripeHeader; 1]> = shards
+            .iter()
+            .filter_map(|shard| Some(self.find_stripe(shard, directory.inode)?.header))
+            .collect();
+        if headers.len() < shards.len()
+            || headers.first()?.attributes.node != Node::Directory(*directory)
+        {
+            return None;
+        }
+        for shard in shards.iter() {
+            visit(self.find_stripe(shard, directory.inode)?)?;
+        }
+        Some(merge_stripes(&headers))
+    }
+
+    fn read_attributes(&mut self, node: Node) -> Result<QueryOutput, ReadError> {
+        let attributes = match node {
+            Node::File(_) => self.find_file_of(node).map(|file| file.attributes),
+            Node::Directory(directory) => self.read_stripes(&directory, |_| Some(())),
+        };
+        attributes.map(QueryOutput::Attributes).ok_or(ReadError::Miss)
+    }
+
+    fn find_listing(&mut self, directory: &DirectoryHandle) -> Option<Listing> {
+        let mut entries = Vec::new();
+        let attributes = self.read_stripes(directory, |stripe| {
+            let copies = stripe.has_all_entries().then_some(&stripe.entries)?.iter();
+            entries.extend(copies.map(|(name, &node)| DirectoryEntry { name: name.clone(), node }));
+            Some(())
+        })?;
+        entries.sort_by(|left, right| left.name.cmp(&right.name));
+        Some(Listing { attributes, entries, listings: Vec::new() })
+    }
+
+    fn find_xattrs(&mut self, node: Node) -> Option<(Xattrs, Permissions)> {
+        if let Node::File(_) = node {
+            let file = self.find_file_of(node)?;
+            let xattrs = match &file.extension {
+                Some(extension) => extension.xattrs.clone()?,
+                None => Xattrs::default(),
+            };
+            return Some((xattrs, file.attributes.permissions));
+        }
+        node.get_home_servers().iter().find_map(|shard| {
+            match self.find_value(shard, LeaseKey::Inode(node.get_inode()))? {
+                Value::Directory { permissions, xattrs } => Some((xattrs.clone()?, *permissions)),
+                _ => None,
+            }
+        })
+    }
+
+    #[inline]
+    fn look_up_entry(
+        &mut self,
+        caller: &Credentials,
+        parent: &DirectoryHandle,
+        name: &Name,
+    ) -> Result<(Node, Permissions), ReadError> {
+        let (node, permissions) =
+            self.find_entry(parent, name.as_bytes()).ok_or(ReadError::Miss)?;
+        permissions.check_access(caller, ACCESS_EXECUTE)?;
+        Ok((node.ok_or(Errno::ENOENT)?, permissions))
+    }
+
+    /// Returns what a server would answer, or `None` if the leases do not determine it.
+    #[inline]
+    pub(crate) fn answer_query(
+        &mut self,
+        caller: &Credentials,
+        query: &Query,
+    ) -> Option<Result<QueryOutput, Errno>> {
+        match self.evaluate_query(caller, query) {
+            Ok(output) => Some(Ok(output)),
+            Err(ReadError::Errno(errno)) => Some(Err(errno)),
+            Err(ReadError::Miss) => {
+                // The reply to `query` renews the timer of the shard that answers it.
+                let other_shards = self.lapsed_shards - query.get_servers();
+                self.renewal_shards = self.renewal_shards | other_shards;
+                None
+            }
+        }
+    }
+
+    fn evaluate_query(
+        &mut self,
+        caller: &Credentials,
+        query: &Query,
+    ) -> Result<QueryOutput, ReadError> {
+        use ReadError::Miss;
+        Ok(match query {
+            Query::Lookup { parent, name, requests_lease: true, stats_file } => {
+                let (node, permissions) = self.look_up_entry(caller, parent, name)?;
+                if *stats_file && !node.is_directory() {
+                    return self.read_attributes(node);
+                }
+                QueryOutput::Entry { node, lease: Some(permissions) }
+            }
+            Query::Stat { parent, name } => {
+                let (node, _) = self.look_up_entry(caller, parent, name)?;
+                self.read_attributes(node)?
+            }
+            Query::GetAttributes { node } => self.read_attributes(*node)?,
+            Query::GetPermissions { node } => {
+                QueryOutput::Permissions(self.find_permissions(*node).ok_or(Miss)?)
+            }
+            Query::ReadLink { file } if file.kind == FileKind::Symlink => {
+                let file = self.find_file_of(Node::File(*file)).ok_or(Miss)?;
+                QueryOutput::Bytes(file.extension.as_ref().ok_or(Miss)?.symlink_target.clone())
+            }
+            Query::GetXattr { node, name } => {
+                let (xattrs, permissions) = self.find_xattrs(*node).ok_or(Miss)?;
+                QueryOutput::Bytes(xattrs.get_value(caller, node, &permissions, name)?.to_vec())
+            }
+            Query::ListXattrs { node } => {
+                QueryOutput::Bytes(self.find_xattrs(*node).ok_or(Miss)?.0.list_names(caller))
+            }
+            Query::OpenListing { directory } => {
+                let listing = self.find_listing(directory).ok_or(Miss)?;
+                listing.attributes.permissions.check_access(caller, ACCESS_READ)?;
+                QueryOutput::Listing(Box::new(listing))
+            }
+            Query::GetFileState { inode, access } => {
+                let file = self.find_file(*inode).ok_or(Miss)?;
+                let state = file.extension.as_ref().ok_or(Miss)?.state.as_ref().ok_or(Miss)?;
+                file.attributes.permissions.check_access(caller, *access)?;
+                QueryOutput::FileState(Box::new(state.clone()))
+            }
+            _ => return Err(Miss),
+        })
+    }
+}

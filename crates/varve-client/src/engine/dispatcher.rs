@@ -1,0 +1,465 @@
+//! Moves calls between the engine's parts: from the caller to a link, and back after a failure.
+
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use varve_proto::{
+    ClientId, ClientMessage, DirectoryHandle, MonotonicTime, QueryOutput, ServerId, ServerSet,
+};
+
+use super::call::{Call, CallResult, CallState, Calls, Refusals};
+use super::connection::{FrameContext, Transmission};
+use super::driver::Driver;
+use super::link::{Link, LinkState};
+use super::retry::{plan_retry, shorten_backoff};
+use super::routing::Links;
+use super::{
+    CallRequest, CallResponse, ClientCounters, ConnectionId, Disconnection, DriverEvent,
+    EngineConfig, NoticeHandler,
+};
+use crate::cache::{Cache, CacheReader};
+use crate::{Cause, Error};
+
+/// A frame takes no further call once it has this size.
+const FRAME_TARGET_BYTES: usize = 64 << 10;
+/// Time without a reply after which a read that several servers can answer goes to a second one.
+/// It is multiplied by 4 for each further server.
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// Above the time for which a healthy server lets a request wait for locks, leases and recovery.
+const MAX_SERVICE_TIME: Duration = Duration::from_secs(5);
+/// Bound on the wait for servers to confirm that the client has closed.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(super) struct Dispatcher {
+    pub(super) calls: Calls,
+    pub(super) links: Links,
+    pub(super) cache: Cache,
+    pub(super) driver: Driver,
+    pub(super) counters: ClientCounters,
+    pub(super) notice_handler: NoticeHandler,
+    client: ClientId,
+    /// Set once the client is closing or closed.
+    close_deadline: Option<MonotonicTime>,
+    random: fastrand::Rng,
+    body_buffer: Vec<u8>,
+}
+
+impl Dispatcher {
+    pub(super) fn new(config: &EngineConfig, root: &DirectoryHandle) -> Self {
+        let mut random = fastrand::Rng::with_seed(config.seed);
+        let root_replica = ServerId(random.u8(..root.servers.len().max(1) as u8));
+        Self {
+            calls: Calls::new(),
+            links: Links::new(config.options.clone(), root_replica),
+            cache: Cache::new(config.options.cache_capacity),
+            driver: Driver::new(),
+            counters: ClientCounters::default(),
+            notice_handler: Arc::new(|_, _| {}),
+            client: config.get_client_id(),
+            close_deadline: None,
+            random,
+            body_buffer: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn is_closing(&self) -> bool {
+        self.close_deadline.is_some()
+    }
+
+    pub(super) fn get_counters(&self) -> ClientCounters {
+        let attempt_counts = self.links.iter().map(|link| link.get_connection_id().generation);
+        ClientCounters { connect_attempt_count: attempt_counts.sum(), ..self.counters }
+    }
+
+    #[inline]
+    pub(super) fn read_cache<T>(
+        &mut self,
+        read: impl FnOnce(&mut CacheReader<'_>) -> T,
+        now: MonotonicTime,
+    ) -> T {
+        let mut reader = CacheReader::new(&mut self.cache, now);
+        let result = read(&mut reader);
+        self.counters.cache_hit_count += reader.hit_count;
+        for shard in reader.renewal_shards.iter() {
+            self.links.get_or_create_link(shard).renew_lease(now, &mut self.driver);
+        }
+        result
+    }
+
+    pub(super) fn send_message(
+        &mut self,
+        server: ServerId,
+        message: &ClientMessage<'_>,
+        now: MonotonicTime,
+    ) {
+        if !self.is_closing() && !ServerSet::from(server).is_empty() {
+            self.links.get_or_create_link(server).send_message(message, now, &mut self.driver);
+        }
+    }
+
+    #[inline]
+    pub(super) fn start_call(&mut self, call: Call, get_time: impl Fn() -> MonotonicTime) -> usize {
+        let Call { servers, deadline, .. } = call;
+        let index = self.calls.insert_call(call);
+        if self.is_closing() || self.links.have_all_failed(servers) {
+            self.fail_call(index);
+        } else {
+            self.calls.schedule_scan(deadline, &mut self.driver);
+            self.dispatch_call(index, get_time);
+        }
+        index
+    }
+
+    /// Queues the call `index` for one more of the servers that can answer it.
+    #[inline]
+    fn dispatch_call(&mut self, index: usize, get_time: impl Fn() -> MonotonicTime) {
+        let call = &mut self.calls[index];
+        call.retry_time = MonotonicTime::NEVER;
+        let active_servers = call.get_active_servers();
+        let candidates = call.servers - active_servers;
+        let mut server = candidates.get_first();
+        if candidates.len() > 1 {
+            server = self.links.choose_server(candidates, &mut self.random);
+            let delay = HEDGE_DELAY * 4u32.pow(active_servers.len().min(3) as u32);
+            self.calls.set_retry_time(index, get_time() + delay, &mut self.driver);
+        }
+        let Some(server) = server else { return };
+        self.calls[index].queued_on.insert(server);
+        let link = self.links.get_or_create_link(server);
+        link.connection.push_call(index);
+        link.request_paced_output(get_time, &mut self.driver);
+    }
+
+    /// After a failure, a call that has a choice goes to two servers at once.
+    fn resend_call(&mut self, index: usize, now: MonotonicTime) {
+        if self.calls[index].get_active_servers().is_empty() {
+            self.dispatch_call(index, || now);
+        }
+        self.dispatch_call(index, || now);
+    }
+
+    /// Handles a refusal of the waiting call `index` that names `blocker`.
+    pub(super) fn retry_call(&mut self, index: usize, blocker: ServerId, now: MonotonicTime) {
+        let Self { calls, links, random, driver, .. } = self;
+        match plan_retry(&mut calls[index], blocker, links, random, now, driver) {
+            Some(retry_time) => calls.set_retry_time(index, retry_time, driver),
+            None => self.fail_call(index),
+        }
+    }
+
+    /// Brings forward the retries of the calls that `blocker` has blocked.
+    #[cold]
+    pub(super) fn shorten_backoffs(&mut self, blocker: ServerId, now: MonotonicTime) {
+        let Self { calls, links, random, driver, .. } = self;
+        for index in calls.find_waiting_calls(|call| {
+            call.retry_time != MonotonicTime::NEVER
+                && call.refusals.is_some_and(|refusals| refusals.blocker == blocker)
+        }) {
+            let retry_time = shorten_backoff(&mut calls[index], links, random, now);
+            calls.set_retry_time(index, retry_time, driver);
+        }
+    }
+
+    /// Delivers `result`, unless the call has one already or was abandoned.
+    #[inline]
+    pub(super) fn finish_call(&mut self, index: usize, result: CallResult, now: MonotonicTime) {
+        if self.calls[index].is_waiting() {
+            self.calls.set_result(index, result, &mut self.driver);
+        } else {
+            self.discard_result(index, result, now);
+        }
+    }
+
+    /// Ends a waiting call that has no final answer, naming the server that blocks it.
+    fn fail_call(&mut self, index: usize) {
+        let call = &self.calls[index];
+        let coordinator = call.servers.get_first().expect("the set is not empty");
+        let is_responsive = call.servers.iter().any(|server| !self.links.is_suspect(server));
+        let find_cause = |server| self.links.get_connection_failure(server);
+        let (server, cause) = match call.refusals {
+            _ if self.is_closing() => (coordinator, Cause::Closed),
+            Some(Refusals { blocker, .. }) if is_responsive => {
+                (blocker, find_cause(blocker).unwrap_or(Cause::Unavailable))
+            }
+            _ => (coordinator, find_cause(coordinator).unwrap_or(Cause::Timeout)),
+        };
+        let error = if call.is_outcome_unknown() {
+            Error::OutcomeUnknown { server, cause }
+        } else {
+            Error::NotApplied { server, cause }
+        };
+        self.calls.set_result(index, Err(error), &mut self.driver);
+    }
+
+    /// Returns the call's waker, so that it is dropped outside the mutex.
+    pub(super) fn abandon_call(&mut self, index: usize, now: MonotonicTime) -> Option<Waker> {
+        match std::mem::replace(&mut self.calls[index].state, CallState::Detached) {
+            CallState::Finished(result) => {
+                self.discard_result(index, result, now);
+                None
+            }
+            CallState::Waiting(waker) => {
+                self.remove_call_if_unreferenced(index);
+                waker
+            }
+            CallState::Detached => unreachable!("only the future detaches its call"),
+        }
+    }
+
+    /// Releases what a result that nobody receives holds on a server.
+    fn discard_result(&mut self, index: usize, result: CallResult, now: MonotonicTime) {
+        match (result, &self.calls[index].request) {
+            (Ok(CallResponse::Output(QueryOutput::Listing(listing))), _) => {
+                for listing in listing.listings {
+                    self.send_message(
+                        listing.server,
+                        &ClientMessage::CloseListing { listing },
+                        now,
+                    );
+                }
+            }
+            (Ok(CallResponse::Prepared(id)), &CallRequest::Prepare(server)) => {
+                self.links.get_or_create_link(server).sessions.release_prepared_id(id);
+            }
+            _ => {}
+        }
+        self.remove_call_if_unreferenced(index);
+    }
+
+    #[inline]
+    pub(super) fn remove_call_if_unreferenced(&mut self, index: usize) {
+        let Some(call) = self.calls.remove_if_unreferenced(index) else { return };
+        if let CallRequest::Change { change, id: Some(id) } = &call.request {
+            self.links.get_or_create_link(change.get_coordinator()).sessions.release_id(*id);
+        }
+        self.cache.remove_suspended_leases(&call.suspended_grants);
+    }
+
+    pub(super) fn take_frame(
+        &mut self,
+        connection: ConnectionId,
+        output: &mut Vec<u8>,
+        get_time: impl Fn() -> MonotonicTime,
+    ) -> bool {
+        let link = self.links.find_open_link(connection);
+        let Some(link) = link.filter(|link| link.connection.has_output()) else { return false };
+        let server = connection.server;
+        let now = get_time();
+        let start = output.len();
+        link.start_frame(output, now);
+        while output.len() - start < FRAME_TARGET_BYTES
+            && let Some(index) = self.links.get_or_create_link(server).connection.pop_call()
+        {
+            self.transmit_call(server, index, output, now);
+        }
+        self.links.get_or_create_link(server).finish_frame(now, &mut self.driver);
+        self.counters.sent_frame_count += u64::from(output.len() > start);
+        output.len() > start
+    }
+
+    #[inline]
+    fn transmit_call(
+        &mut self,
+        server: ServerId,
+        index: usize,
+        output: &mut Vec<u8>,
+        now: MonotonicTime,
+    ) {
+        let Self { calls, links, cache, body_buffer, driver, .. } = self;
+        let call = &mut calls[index];
+        call.queued_on.remove(server);
+        if !call.is_waiting() {
+            return self.remove_call_if_unreferenced(index);
+        }
+        let link = links.get_or_create_link(server);
+        let mut frame = FrameContext { server, now, cache, body_buffer, output };
+        match link.connection.encode_call(index, call, &mut link.sessions, &mut frame) {
+            Transmission::AwaitsSession => call.queued_on.insert(server),
+            Transmission::Prepared(id) => {
+                calls.set_result(index, Ok(CallResponse::Prepared(id)), driver)
+            }
+            Transmission::Sent => {
+                call.record_send(server, now);
+                self.counters.sent_request_count += 1;
+                // A coordinator that cannot decide a transaction answers probes, but not its request.
+                if let Some(timeout) = links.get_options().unreachable_timeout {
+                    let reply_deadline = now + MAX_SERVICE_TIME + timeout;
+                    call.reply_deadline = reply_deadline;
+                    calls.schedule_scan(reply_deadline, driver);
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_accepted(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.find_open_link(connection) {
+            link.handle_accepted();
+        }
+    }
+
+    pub(super) fn handle_connected(
+        &mut self,
+        connection: ConnectionId,
+        send_waker: Waker,
+        now: MonotonicTime,
+    ) {
+        if let Some(link) = self.links.find_open_link(connection) {
+            link.handle_connected(self.client, send_waker, now, &mut self.driver);
+        }
+    }
+
+    pub(super) fn handle_disconnected(
+        &mut self,
+        connection: ConnectionId,
+        cause: Disconnection,
+        now: MonotonicTime,
+    ) {
+        let Some(link) = self.links.find_open_link(connection) else { return };
+        if link.get_state() == LinkState::Connected {
+            // A reset usually means a restart, which the old process's load must not delay.
+            link.reset_congestion();
+        }
+        self.end_connection(connection.server, cause, now);
+    }
+
+    /// Ends a connection on the engine's initiative.
+    pub(super) fn abort_connection(&mut self, server: ServerId, reason: &str, now: MonotonicTime) {
+        let connection = self.links.get_or_create_link(server).get_connection_id();
+        self.driver.push_event(DriverEvent::Disconnect(connection));
+        self.end_connection(server, Disconnection::Failed(reason.into()), now);
+    }
+
+    fn end_connection(&mut self, server: ServerId, cause: Disconnection, now: MonotonicTime) {
+        self.cache.detach_shard(server);
+        let (Disconnection::Failed(reason) | Disconnection::Rejected(reason)) = &cause;
+        let link = self.links.get_or_create_link(server);
+        let was_connected = link.get_state() == LinkState::Connected;
+        let connection = link.end_connection(reason, &mut self.random, now, &mut self.driver);
+        if was_connected {
+            (self.notice_handler)(server, None);
+        }
+        let sent_calls = if connection.expects_reply() {
+            self.calls.mark_sends_lost(server)
+        } else {
+            Vec::new()
+        };
+        for index in sent_calls.into_iter().chain(connection.into_queued_calls()) {
+            let call = &mut self.calls[index];
+            call.queued_on.remove(server);
+            match (&cause, &call.request) {
+                _ if !call.is_waiting() => self.remove_call_if_unreferenced(index),
+                (Disconnection::Rejected(_), _) if !call.get_active_servers().is_empty() => {}
+                (Disconnection::Rejected(_), _) => self.reject_call(index, server, reason),
+                (_, CallRequest::Probe(_)) if !was_connected => self.fail_call(index),
+                _ => self.resend_call(index, now),
+            }
+        }
+        self.stop_if_closed();
+    }
+
+    fn reject_call(&mut self, index: usize, server: ServerId, reason: &str) {
+        if self.calls[index].is_outcome_unknown() {
+            return self.fail_call(index);
+        }
+        let message = format!("cannot connect to metadata server {server}: {reason}");
+        self.calls.set_result(index, Err(Error::Rejected(message.into())), &mut self.driver);
+    }
+
+    pub(super) fn handle_tick(&mut self, now: MonotonicTime) {
+        if now < self.driver.get_next_deadline() {
+            return;
+        }
+        if let Some(deadline) = self.close_deadline {
+            for server in self.links.get_servers().iter() {
+                if now >= deadline && self.links.get_or_create_link(server).is_open() {
+                    self.abort_connection(server, "closed", now);
+                }
+            }
+            return self.driver.finish_tick(deadline);
+        }
+        self.links.get_servers().iter().for_each(|server| self.tick_link(server, now));
+        if self.calls.is_scan_due(now) {
+            self.fail_overdue_calls(now);
+        }
+        while let Some(index) = self.calls.pop_due_retry(now) {
+            self.resend_call(index, now);
+        }
+        let link_deadlines = self.links.iter().map(Link::get_next_deadline);
+        self.driver.finish_tick(link_deadlines.fold(self.calls.get_next_deadline(), Ord::min));
+    }
+
+    fn tick_link(&mut self, server: ServerId, now: MonotonicTime) {
+        let link = self.links.get_or_create_link(server);
+        let had_failed = link.has_failed();
+        let is_timed_out = link.handle_tick(now, &mut self.driver);
+        if link.has_failed() && !had_failed {
+            self.calls.schedule_scan(now, &mut self.driver);
+        }
+        if !is_timed_out {
+            return;
+        }
+        let state = link.get_state();
+        let reason = format!("no reply within {:?}", self.links.get_options().silence_timeout);
+        if state == (LinkState::Connecting { is_accepted: true }) {
+            self.end_connection(server, Disconnection::Failed(reason.into()), now);
+            self.links.get_or_create_link(server).extend_handshake_deadline(now);
+        } else {
+            self.abort_connection(server, &reason, now);
+        }
+    }
+
+    fn fail_overdue_calls(&mut self, now: MonotonicTime) {
+        let is_final = |call: &Call, links: &Links| {
+            now >= call.deadline || links.have_all_failed(call.servers)
+        };
+        let is_overdue =
+            |call: &Call| is_final(call, &self.links) || now >= call.get_next_deadline();
+        for index in self.calls.find_waiting_calls(is_overdue) {
+            if is_final(&self.calls[index], &self.links) || self.confirm_missing_reply(index, now) {
+                self.fail_call(index);
+            }
+        }
+        self.calls.finish_scan(now);
+    }
+
+    /// Returns whether a server has passed over the call `index` for a probe that was sent after
+    /// its `reply_deadline`. Time alone would not do: this process may have been paused.
+    fn confirm_missing_reply(&mut self, index: usize, now: MonotonicTime) -> bool {
+        let call = &self.calls[index];
+        let mut is_confirmed = false;
+        for server in call.sent_on.iter() {
+            let link = self.links.get_or_create_link(server);
+            link.send_probe(now, &mut self.driver);
+            is_confirmed |= link.get_answered_probe_time() >= call.reply_deadline;
+        }
+        is_confirmed
+    }
+
+    pub(super) fn start_close(&mut self, now: MonotonicTime) {
+        if self.is_closing() {
+            return;
+        }
+        self.close_deadline = Some(now + CLOSE_TIMEOUT);
+        self.driver.schedule_tick(now + CLOSE_TIMEOUT);
+        let has_leases = self.cache.is_enabled();
+        self.cache.disable_caching();
+        for index in self.calls.find_waiting_calls(|_| true) {
+            self.fail_call(index);
+        }
+        for server in self.links.get_servers().iter() {
+            let link = self.links.get_or_create_link(server);
+            if link.is_open() && !link.start_close(has_leases, &mut self.driver) {
+                self.abort_connection(server, "closed", now);
+            }
+        }
+        self.stop_if_closed();
+    }
+
+    fn stop_if_closed(&mut self) {
+        if self.is_closing() && !self.links.iter().any(Link::is_open) {
+            self.driver.stop_driver();
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! Which keys a read or a change grants.
+//!
+//! A key is granted only while no prepared transaction can change it, apart from the client's own.
+//! Every later transaction revokes it first.
+
+use std::time::Duration;
+
+use varve_namespace::{Action, Inode, Stripe, get_entry_lock, get_inode_lock};
+use varve_proto::limits::LEASE_TERM;
+use varve_proto::{
+    ClientId, Credentials, DirectoryHandle, FileHandle, FileKind, Grant, GrantId, InodeId,
+    LeaseKey, LeaseScope, LeaseUpdate, Name, Node, Query, ServerMessage,
+};
+use varve_txn::coverage::record_mark;
+use varve_txn::{LockKey, LockMode, LockSet, SendPolicy};
+
+use super::HolderIndex;
+use crate::context::Context;
+use crate::{ConnectionId, TransactionRecord};
+
+/// Collects the grants of one `LeaseUpdate`. A key that is not in the namespace's cache is skipped.
+pub(crate) struct GrantBuilder<'a> {
+    context: &'a mut Context,
+    connection: ConnectionId,
+    holder: HolderIndex,
+    scope: LeaseScope,
+    grants: Vec<Grant>,
+    /// The keys whose state `grants` show.
+    read_locks: LockSet,
+}
+
+impl<'a> GrantBuilder<'a> {
+    /// Returns `None` if no revocation could be sent on `connection`.
+    #[inline]
+    pub(crate) fn new(
+        context: &'a mut Context,
+        connection: ConnectionId,
+        scope: LeaseScope,
+    ) -> Option<Self> {
+        let holder = context.leases.find_holder(connection)?;
+        let read_locks = LockSet::default();
+        Some(Self { context, connection, holder, scope, grants: Vec::new(), read_locks })
+    }
+
+    /// Like `new`, for a request that another shard has received.
+    #[inline]
+    pub(crate) fn for_client(
+        context: &'a mut Context,
+        client: ClientId,
+        scope: LeaseScope,
+    ) -> Option<Self> {
+        let connection = context.leases.find_connection(client)?;
+        Self::new(context, connection, scope)
+    }
+
+    /// Adds this shard's keys that answer `query`.
+    pub(crate) fn add_query(&mut self, query: &Query) {
+        match query {
+            Query::Lookup { parent, name, stats_file: false, .. } => {
+                self.add_current_entry(parent, name);
+            }
+            Query::Lookup { parent, name, .. } | Query::Stat { parent, name } => {
+                if let Some(Node::File(file)) = self.add_current_entry(parent, name)
+                    && file.inode.get_home() == self.context.id
+                {
+                    self.add_current_file(file);
+                }
+            }
+            Query::GetPermissions { node }
+            | Query::GetXattr { node, .. }
+            | Query::ListXattrs { node } => match node {
+                Node::File(file) => self.add_current_file(*file),
+                Node::Directory(directory) => self.add_directory(directory),
+            },
+            Query::GetAttributes { node: Node::File(file) } | Query::ReadLink { file } => {
+                self.add_current_file(*file)
+            }
+            Query::GetFileState { inode, .. } => {
+                self.add_current_file(FileHandle { inode: *inode, kind: FileKind::Regular })
+            }
+            Query::GetAttributes { node: Node::Directory(directory) }
+            | Query::OpenListing { directory } => self.add_current_stripe(directory),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn add_current_stripe(&mut self, directory: &DirectoryHandle) {
+        if self.admit_stripe(directory.inode)
+            && let Ok(stripe) = self.context.database.namespace.get_stripe(directory)
+        {
+            self.grants.push(stripe.create_grant());
+        }
+    }
+
+    /// Adds the keys that `record` writes, with their values after its commit. Call it while the
+    /// record is neither applied nor holds its locks. A stripe is granted only to its previous
+    /// holder, which names it in `released_grants`.
+    pub(crate) fn add_record(&mut self, record: &TransactionRecord, released_grants: &[GrantId]) {
+        let shard = self.context.id;
+        for action in record.iterate_updates(shard) {
+            match action {
+                Action::SetEntry { directory, name, old, new, .. } if old != new => {
+                    if !self.context.leases.contention.admit_change_grant(directory.inode) {
+                        self.scope = LeaseScope::Directories;
+                    }
+                    let key = LeaseKey::Stripe(directory.inode);
+                    let was_held = released_grants
+                        .iter()
+                        .any(|grant| grant.shard == shard && grant.key == key);
+                    if was_held {
+                        self.add_changed_stripe(directory, record);
+                    }
+                    if !self.contains_key(key) {
+                        self.add_entry(directory, name, *new);
+                    }
+                }
+                Action::PutInode { id, inode, .. } => self.add_file(*id, inode),
+                Action::AddLink { file } => self.add_relinked_file(*file, 1, record),
+                Action::DropLink { file } => self.add_relinked_file(*file, -1, record),
+                Action::CreateDirectory(directory) if self.admit_stripe(directory.handle.inode) => {
+                    self.grants.push(Stripe::from_template(directory, record.time).create_grant());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    #[inline]
+    fn is_update_due(&self) -> bool {
+        !self.grants.is_empty()
+            || self.context.leases.is_renewal_due(self.holder, self.context.now.monotonic)
+    }
+
+    /// Also returns when the update may be sent.
+    #[inline]
+    fn create_update(&mut self, term: Duration) -> (LeaseUpdate, SendPolicy) {
+        let Context { leases, outbox, now, .. } = self.context;
+        leases.evict_keys(now.monotonic, outbox);
+        let grants = std::mem::take(&mut self.grants);
+        match leases.create_update(self.holder, grants, term, now.monotonic, outbox) {
+            (update, SendPolicy::Immediate) => {
+                (update, self.context.get_read_policy(&self.read_locks))
+            }
+            delayed => delayed,
+        }
+    }
+
+    /// Returns the grants with a renewal, or a renewal alone if one is due. The caller sends it
+    /// only when the log is durable.
+    #[inline]
+    pub(crate) fn take_update(&mut self) -> Option<LeaseUpdate> {
+        self.is_update_due().then(|| self.create_update(LEASE_TERM).0)
+    }
+
+    /// Like `take_update`, but sends the update. The caller then sends the reply to `tag` with
+    /// `reply_policy`. An update that has to wait longer than that follows it, without a tag.
+    #[inline]
+    pub(crate) fn send_with_reply(mut self, tag: u64, reply_policy: SendPolicy) {
+        if self.is_update_due() {
+            let (update, mut policy) = self.create_update(LEASE_TERM);
+            if reply_policy != SendPolicy::Immediate {
+                policy = reply_policy;
+            }
+            let message =
+                ServerMessage::Leased { tag: (policy == reply_policy).then_some(tag), update };
+            self.context.outbox.send_to_client(self.connection, &message, policy);
+        }
+    }
+
+    /// Like `send_with_reply`, but returns the policy that keeps the reply behind the update. The
+    /// client's next change could not release a grant that is still in flight.
+    #[inline]
+    pub(crate) fn send_before_reply(mut self, tag: u64) -> SendPolicy {
+        if !self.is_update_due() {
+            return SendPolicy::Immediate;
+        }
+        let (update, policy) = self.create_update(LEASE_TERM);
+        let message = ServerMessage::Leased { tag: Some(tag), update };
+        self.context.outbox.send_to_client(self.connection, &message, policy);
+        policy
+    }
+
+    /// Sends the grants for a read that another shard answers.
+    pub(crate) fn send_without_reply(mut self) {
+        if !self.grants.is_empty() {
+            let (update, policy) = self.create_update(Duration::ZERO);
+            let message = ServerMessage::Leased { tag: None, update };
+            self.context.outbox.send_to_client(self.connection, &message, policy);
+        }
+    }
+
+    fn contains_key(&self, key: LeaseKey) -> bool {
+        self.grants.iter().any(|grant| grant.get_key() == key)
+    }
+
+    /// Returns whether `key` may be granted. Transactions that change it conflict with `lock`.
+    #[inline]
+    fn admit_key(&mut self, key: LeaseKey, lock: LockKey, mode: LockMode) -> bool {
+        let Context { leases, database, now, .. } = &self.context;
+        let is_admitted = !self.contains_key(key)
+            && !leases.contention.is_key_contended(key, now.monotonic)
+            && database.locks.find_conflict(&[(lock, mode)].into(), now.monotonic).is_none();
+        if is_admitted {
+            self.read_locks.insert(lock, mode);
+        }
+        is_admitted
+    }
+
+    fn admit_stripe(&mut self, directory: InodeId) -> bool {
+        let lock = get_inode_lock(directory);
+        self.scope == LeaseScope::All
+            && self.admit_key(LeaseKey::Stripe(directory), lock, LockMode::Shared)
+    }
+
+    fn admit_file(&mut self, id: InodeId) -> bool {
+        self.scope == LeaseScope::All
+            && self.admit_key(LeaseKey::Inode(id), get_inode_lock(id), LockMode::Shared)
+    }
+
+    fn add_current_entry(&mut self, parent: &DirectoryHandle, name: &Name) -> Option<Node> {
+        // The client checks each caller's search permission itself.
+        let root = Credentials::default();
+        let (node, _) = self.context.database.namespace.find_entry(&root, parent, name).ok()?;
+        self.add_entry(parent, name, node);
+        node
+    }
+
+    /// Also adds the permissions of `parent`, which a lookup needs.
+    fn add_entry(&mut self, parent: &DirectoryHandle, name: &Name, node: Option<Node>) {
+        let directory = parent.inode;
+        let key = LeaseKey::from_entry(directory, name);
+        if (self.scope == LeaseScope::All || node.is_some_and(|node| node.is_directory()))
+            && self.admit_key(key, get_entry_lock(directory, name), LockMode::Read)
+        {
+            self.grants.push(Grant::Entry { directory, name: name.clone(), node });
+            self.add_directory(parent);
+        }
+    }
+
+    fn add_directory(&mut self, directory: &DirectoryHandle) {
+        let inode = directory.inode;
+        if self.admit_key(LeaseKey::Inode(inode), get_inode_lock(inode), LockMode::Read)
+            && let Ok(stripe) = self.context.database.namespace.get_stripe(directory)
+        {
+            self.grants.push(stripe.create_inode_grant(self.context.id));
+        }
+    }
+
+    fn add_changed_stripe(&mut self, directory: &DirectoryHandle, record: &TransactionRecord) {
+        if self.admit_stripe(directory.inode)
+            && let Ok(stripe) = self.context.database.namespace.get_stripe(directory)
+        {
+            record_mark("stripe_granted_with_change");
+            let actions = record.iterate_updates(self.context.id);
+            self.grants.push(stripe.predict_grant(actions, record.header.id, record.time));
+        }
+    }
+
+    fn add_current_file(&mut self, file: FileHandle) {
+        if self.admit_file(file.inode)
+            && let Ok(inode) = self.context.database.namespace.get_inode(file)
+            && inode.is_leasable()
+        {
+            self.grants.push(inode.create_grant(file.inode));
+        }
+    }
+
+    fn add_file(&mut self, id: InodeId, inode: &Inode) {
+        if inode.is_leasable() && self.admit_file(id) {
+            self.grants.push(inode.create_grant(id));
+        }
+    }
+
+    fn add_relinked_file(&mut self, file: FileHandle, difference: i32, record: &TransactionRecord) {
+        if self.scope == LeaseScope::All
+            && let Ok(inode) = self.context.database.namespace.get_inode(file)
+        {
+            let mut inode = inode.clone();
+            inode.change_link_count(difference, record.time);
+            self.add_file(file.inode, &inode);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! What leases cover: the keys that an action invalidates, and the values that grants carry.
+
+use varve_proto::{
+    Grant, InodeId, LeaseKey, LeasedFile, LeasedFileExtension, Node, ServerId, StripeHeader,
+    Timestamp, TransactionId, Xattrs,
+};
+
+use crate::{Action, Inode, Repair, Stripe};
+
+/// Larger extended attributes are read from the server each time.
+const MAX_LEASED_XATTR_BYTES: usize = 1024;
+
+fn copy_small_xattrs(xattrs: &Xattrs) -> Option<Xattrs> {
+    (xattrs.get_byte_count() <= MAX_LEASED_XATTR_BYTES).then(|| xattrs.clone())
+}
+
+impl Action {
+    /// Returns whether a revoked lease may be one of which `Grant::is_for_path_walks` holds.
+    #[inline]
+    pub fn affects_path_walks(&self) -> bool {
+        match self {
+            Self::SetEntry { old, .. } => old.is_some_and(|node| node.is_directory()),
+            Self::SetDirectoryAttributes { changes, .. } => changes.are_permissions_changed,
+            Self::PutInode { .. }
+            | Self::RemoveInode { .. }
+            | Self::AddLink { .. }
+            | Self::DropLink { .. } => false,
+            _ => true,
+        }
+    }
+
+    /// Returns the leases that must end before the action is prepared.
+    #[inline]
+    pub fn get_revoked_leases(&self) -> [Option<LeaseKey>; 2] {
+        let get_directory_keys =
+            |inode| [Some(LeaseKey::Inode(inode)), Some(LeaseKey::Stripe(inode))];
+        match self {
+            Self::SetEntry { old, new, .. } if old == new => [None, None],
+            Self::SetEntry { directory, name, .. } => [
+                Some(LeaseKey::from_entry(directory.inode, name)),
+                Some(LeaseKey::Stripe(directory.inode)),
+            ],
+            Self::PutInode { is_new: true, .. } => [None, None],
+            Self::PutInode { id, .. } | Self::RemoveInode { id } => {
+                [Some(LeaseKey::Inode(*id)), None]
+            }
+            Self::AddLink { file } | Self::DropLink { file } => {
+                [Some(LeaseKey::Inode(file.inode)), None]
+            }
+            Self::RemoveDirectory { directory } => get_directory_keys(directory.inode),
+            Self::SetDirectoryAttributes { directory, changes }
+                if !changes.are_permissions_changed =>
+            {
+                [None, Some(LeaseKey::Stripe(*directory))]
+            }
+            Self::SetDirectoryAttributes { directory, .. }
+            | Self::SetDirectoryXattrs { directory, .. } => get_directory_keys(*directory),
+            Self::Repair(repair) => match &**repair {
+                Repair::SetParent { .. } | Repair::UpdateQueueEntry { .. } => [None, None],
+                repair => get_directory_keys(repair.get_inode()),
+            },
+            Self::CreateDirectory(_)
+            | Self::MoveDirectory { .. }
+            | Self::LowerRank { .. }
+            | Self::RequireOwner { .. }
+            | Self::SetQueueEntry { .. } => [None, None],
+        }
+    }
+}
+
+impl Inode {
+    /// Returns whether all that a client reads of the inode changes only through an action.
+    #[inline]
+    pub fn is_leasable(&self) -> bool {
+        self.link_count > 0
+            && self
+                .get_data()
+                .is_none_or(|data| data.locks.is_empty() && data.pending_appends.is_empty())
+    }
+
+    pub fn create_grant(&self, id: InodeId) -> Grant {
+        let extension = self.extension.as_ref().map(|extension| {
+            Box::new(LeasedFileExtension {
+                symlink_target: extension.symlink_target.clone(),
+                xattrs: copy_small_xattrs(&extension.xattrs),
+                state: extension.data.is_some().then(|| self.get_file_state()),
+            })
+        });
+        Grant::File(LeasedFile { attributes: self.get_attributes(id), extension })
+    }
+}
+
+impl Stripe {
+    pub fn get_header(&self) -> StripeHeader {
+        StripeHeader {
+            attributes: self.get_attributes(),
+            is_modify_time_explicit: self.is_modify_time_explicit,
+            version: self.version,
+        }
+    }
+
+    /// Returns the grant of the directory's inode by `server`, which holds this stripe.
+    pub fn create_inode_grant(&self, server: ServerId) -> Grant {
+        let is_home = Node::Directory(self.handle).get_home_servers().contains(server);
+        Grant::Directory {
+            inode: self.handle.inode,
+            permissions: self.permissions,
+            xattrs: copy_small_xattrs(&self.xattrs).filter(|_| is_home),
+        }
+    }
+
+    /// The client learns the entries of a stripe that is not inline from the pages of a listing.
+    pub fn create_grant(&self) -> Grant {
+        let entries = self.inline_entries.iter().flatten();
+        Grant::Stripe {
+            header: self.get_header(),
+            base_version: self.version,
+            entries: entries.map(|entry| (entry.name.clone(), Some(entry.node))).collect(),
+        }
+    }
+
+    /// Returns the grant of the stripe as it will be once the transaction `id` has applied `actions`.
+    pub fn predict_grant<'a>(
+        &self,
+        actions: impl Iterator<Item = &'a Action>,
+        id: TransactionId,
+        time: Timestamp,
+    ) -> Grant {
+        let mut stripe = Self { xattrs: Xattrs::default(), inline_entries: None, ..*self };
+        let mut entries = Vec::new();
+        for action in actions {
+            if let Action::SetEntry { directory, name, old, new, .. } = action
+                && directory.inode == self.handle.inode
+                && old != new
+            {
+                stripe.record_entry_change(*old, *new, id, time);
+                entries.push((name.clone(), *new));
+            }
+        }
+        Grant::Stripe { header: stripe.get_header(), base_version: self.version, entries }
+    }
+}
