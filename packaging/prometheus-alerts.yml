@@ -14,6 +14,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} servers cannot reach metadata server {{ $labels.peer }}"
+      - alert: VarveShardsDegraded
+        expr: max(varve_mds_degraded_shards) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards lack a replica; `varve status` names them"
+      - alert: VarveShardsWithOneCopy
+        expr: max(varve_mds_single_copy_shards) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards are down to one replica"
+      - alert: VarveQuorumLost
+        expr: varve_mds_quorum_lost > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Server {{ $labels.server }} hears too few voters for a failover"
+      - alert: VarveReplicaUnusable
+        expr: varve_mds_damaged_replicas > 0 or varve_mds_disk_slow > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} has a damaged replica, or a slow or hung disk"
       - alert: VarveTransactionsInDoubt
         expr: varve_mds_in_doubt_transactions > 0
         for: 1m

@@ -159,6 +159,8 @@ impl Host {
                 Effect::StartLeading { group, epoch } => {
                     let leadership = Leadership { shard: to_shard(group), epoch };
                     self.start_leading(leadership);
+                    // The leader lease begins only when all earlier leases have ended.
+                    self.call_server(leadership, Box::new(Server::skip_restart_wait));
                     self.context
                         .notices
                         .push_back(Notice::Info(format!("leading shard {group} in epoch {epoch}")));

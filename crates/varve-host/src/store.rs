@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_core::{Checkpoint, Config};
 use varve_proto::{HostId, LogPosition, MonotonicTime, ServerId};
-use varve_replica::LogPoint;
+use varve_replica::{LEADER_LEASE_TERM, LEASE_MARGIN, LogPoint};
 use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
@@ -232,11 +232,13 @@ impl Store {
                 batch.bytes.truncate((end.0 - batch.position.0) as usize);
                 batch.bytes
             });
-        let config = Config {
-            server: self.shard,
-            server_count: context.conditions.shard_count,
-            settings: context.config.shard_settings.clone(),
-        };
+        let mut settings = context.config.shard_settings.clone();
+        if context.logs.replicator.is_active() {
+            // The previous leader may renew leases on open files for this long after the start.
+            settings.hold_term += LEADER_LEASE_TERM + LEASE_MARGIN;
+        }
+        let config =
+            Config { server: self.shard, server_count: context.conditions.shard_count, settings };
         Box::new(LogReplay { config, batches: batches.collect() })
     }
 

@@ -27,7 +27,7 @@ use self::writers::Writers;
 use crate::inbox::{Event, Inbox};
 use crate::log_thread::{LogCommand, LogThread};
 use crate::metrics::Metrics;
-use crate::report::Report;
+use crate::report::{Redundancy, Report};
 use crate::server::ServerOptions;
 use crate::store::StoreWorkers;
 use crate::system::read_monotonic_time;
@@ -312,6 +312,7 @@ impl EventLoop {
         let mut report = self.shards.get_stopped_totals().clone();
         let status = self.host.get_status();
         report.status = ServerStatus { counters: report.status.counters, ..status };
+        report.redundancy = Redundancy::from_replicator(self.host.get_replicator());
         report.is_serving = self.host.is_serving();
         report.client_connection_count = self.connections.get_client_count();
         report

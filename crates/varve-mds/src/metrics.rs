@@ -50,6 +50,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix_and_labels("varve_mds", labels.into_iter());
         self.register_runtime(&mut registry);
         register_gauges(&mut registry, &report, database);
+        register_redundancy(&mut registry, &report);
         register_counters(&mut registry, &report.status.counters);
         let help = "Time from the arrival of a request until its reply may be sent";
         registry.register("operation_seconds", help, OperationLatencies(report.latencies));
@@ -146,6 +147,23 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
             family.get_or_create(&[("peer", peer.to_string())]).set(1);
         }
         registry.register(name, help, family);
+    }
+}
+
+fn register_redundancy(registry: &mut Registry, report: &Report) {
+    let replicas = &report.redundancy;
+    for (name, help, value) in [
+        ("led_shards", "Shards that this server leads", report.led_count),
+        ("followed_shards", "In-sync replicas that it does not lead", replicas.followed_count),
+        ("catching_up_replicas", "Its replicas that are not in sync", replicas.catching_up_count),
+        ("damaged_replicas", "Its replicas that are unusable", replicas.damaged_count),
+        ("degraded_shards", "Shards of the cluster that lack a replica", replicas.degraded_count),
+        ("single_copy_shards", "Degraded shards with one replica", replicas.single_copy_count),
+        ("replication_lag_bytes", "Log that a follower lacks", replicas.lag_bytes as usize),
+        ("quorum_lost", "1 while it hears too few voters", replicas.lacks_quorum.into()),
+        ("disk_slow", "1 while its disk is much slower than others", replicas.is_disk_slow.into()),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as u64));
     }
 }
 

@@ -2,17 +2,59 @@
 
 use varve_core::{LatencyHistogram, Server};
 use varve_proto::{ServerCounters, ServerStatus};
+use varve_replica::{ReplicaRole, Replicator};
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Report {
     pub status: ServerStatus,
     pub is_serving: bool,
     pub client_connection_count: usize,
+    pub led_count: usize,
     pub latencies: Vec<LatencyHistogram>,
+    pub redundancy: Redundancy,
+}
+
+/// What one server knows of the replicas. All values are zero in a cluster without them.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Redundancy {
+    pub followed_count: usize,
+    pub catching_up_count: usize,
+    pub damaged_count: usize,
+    /// Shards of the whole cluster with fewer in-sync replicas than they should have.
+    pub degraded_count: usize,
+    /// Those of them that have only one.
+    pub single_copy_count: usize,
+    pub lag_bytes: u64,
+    pub lacks_quorum: bool,
+    pub is_disk_slow: bool,
+}
+
+impl Redundancy {
+    pub(crate) fn from_replicator(replicator: &Replicator) -> Self {
+        if !replicator.is_active() {
+            return Self::default();
+        }
+        let status = replicator.get_status();
+        let count_role = |role| status.replicas.iter().filter(|it| it.role == role).count();
+        let member_counts = status.map.groups.iter().map(|entry| entry.members.len());
+        let degraded = member_counts.filter(|&count| count < status.map.replica_count);
+        Self {
+            followed_count: count_role(ReplicaRole::Follower),
+            catching_up_count: count_role(ReplicaRole::OutOfSync)
+                + count_role(ReplicaRole::Copying),
+            damaged_count: count_role(ReplicaRole::Damaged),
+            degraded_count: degraded.clone().count(),
+            single_copy_count: degraded.filter(|&count| count == 1).count(),
+            lag_bytes: status.replicas.iter().map(|it| it.lag_bytes).max().unwrap_or(0),
+            lacks_quorum: !status.has_quorum,
+            is_disk_slow: status.is_disk_slow,
+        }
+    }
 }
 
 impl Report {
     pub(crate) fn add_shard(&mut self, server: &Server) {
+        self.led_count += 1;
         add_status(&mut self.status, &server.get_status());
         self.add_latencies(server);
     }

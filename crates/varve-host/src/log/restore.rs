@@ -180,3 +180,91 @@ fn skip_prefix(
     }
     Ok(batches)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHARD: ServerId = ServerId(3);
+    const FORMATTED: StoreId = StoreId { shard: SHARD, generation: 0 };
+    const COPIED: StoreId = StoreId { shard: SHARD, generation: 9 };
+
+    fn create_records(epoch: u64, position: u64, text: &str) -> LogEntry<'_> {
+        LogEntry::Records {
+            shard: SHARD,
+            epoch,
+            position: LogPosition(position),
+            records: text.as_bytes(),
+        }
+    }
+
+    fn create_base(store: StoreId, epoch: u64, position: u64) -> LogEntry<'static> {
+        let point = LogPoint { epoch, position: LogPosition(position) };
+        LogEntry::Base {
+            shard: SHARD,
+            base: Some(ReplicaBase { generation: store.generation, point }),
+        }
+    }
+
+    fn read_entries(entries: &[LogEntry<'_>]) -> LogRestorer {
+        let mut restorer = LogRestorer::new(HostId(SHARD.0), LogPosition(0), 64);
+        for entry in entries {
+            let mut batch = Vec::new();
+            entry.append_encoded(&mut batch);
+            restorer.add_batch(&batch).unwrap();
+        }
+        restorer
+    }
+
+    /// Returns the epoch at `checkpoint`, the records after it, and the obsolete stores.
+    fn restore_replica(
+        restorer: LogRestorer,
+        checkpoint: u64,
+    ) -> Result<(u64, String, Vec<StoreId>), RestoreError> {
+        let mut log =
+            restorer.match_stores(vec![FORMATTED, COPIED], |_| Ok(LogPosition(checkpoint)));
+        let replica = log.replicas.remove(&SHARD).unwrap();
+        let bytes = replica.batches?.into_iter().flat_map(|batch| batch.bytes).collect();
+        Ok((replica.base.point.epoch, String::from_utf8(bytes).unwrap(), log.obsolete_stores))
+    }
+
+    #[test]
+    fn later_records_replace_the_suffix_and_the_checkpoint_may_split_a_batch() {
+        let entries =
+            [create_records(1, 0, "abcd"), create_records(1, 4, "ef"), create_records(2, 3, "XY")];
+        for (checkpoint, epoch, text) in [(0, 0, "abcXY"), (2, 1, "cXY"), (3, 1, "XY"), (5, 2, "")]
+        {
+            let restored = restore_replica(read_entries(&entries), checkpoint).unwrap();
+            assert_eq!(restored, (epoch, text.into(), vec![COPIED]));
+        }
+    }
+
+    #[test]
+    fn installed_copy_voids_the_old_store_and_its_records() {
+        let entries =
+            [create_records(1, 0, "abcdef"), create_records(2, 4, ""), create_base(COPIED, 2, 4)];
+        assert_eq!(
+            restore_replica(read_entries(&entries), 4).unwrap(),
+            (2, "".into(), vec![FORMATTED])
+        );
+    }
+
+    #[test]
+    fn store_that_is_older_or_newer_than_the_log_is_refused() {
+        let entries = [create_base(FORMATTED, 1, 4), create_records(1, 4, "ef")];
+        for checkpoint in [3, 7] {
+            let result = restore_replica(read_entries(&entries), checkpoint);
+            assert!(matches!(result, Err(RestoreError::MissingPosition { .. })), "{result:?}");
+        }
+    }
+
+    #[test]
+    fn bare_records_of_disk_version_1_are_continued_by_entries() {
+        let mut restorer = LogRestorer::new(HostId(SHARD.0), LogPosition(100), 64);
+        restorer.add_batch(b"old").unwrap();
+        let mut batch = Vec::new();
+        create_records(0, 103, "new").append_encoded(&mut batch);
+        restorer.add_batch(&batch).unwrap();
+        assert_eq!(restore_replica(restorer, 100).unwrap(), (0, "oldnew".into(), vec![COPIED]));
+    }
+}

@@ -9,7 +9,7 @@ use varve_net::Faults;
 
 use crate::harness::Cluster;
 
-async fn fetch_page(cluster: &Cluster, path: &str) -> String {
+pub(crate) async fn fetch_page(cluster: &Cluster, path: &str) -> String {
     let address = cluster.config.metadata_servers[0].metrics_address.as_ref().unwrap();
     let mut socket = TcpStream::connect(address).await.unwrap();
     socket
