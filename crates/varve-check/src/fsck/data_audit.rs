@@ -14,28 +14,40 @@ use varve_proto::InodeId;
 use super::data::{find_damaged_objects, read_written_objects};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Another audit finds further lost files once those of the last sample are removed.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
+/// The interval between audits doubles up to this. The early ones find the files that no checkpoint
+/// had stored yet, and the later ones further lost files once those of a sample are removed.
+const MAX_AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
 const PAGE_INODE_COUNT: usize = 256;
+
+struct Schedule {
+    incarnation: u64,
+    next_time: Instant,
+    interval: Duration,
+}
 
 /// Audits each data server after each of its starts, forever. The data server records the damage
 /// that this finds, and reports it in its status.
 pub async fn audit_data_servers(client: &Client, store: &(dyn StoreReader + Sync)) -> Infallible {
-    let mut audits = BTreeMap::<u16, (u64, Instant)>::new();
+    let mut schedules = BTreeMap::<u16, Schedule>::new();
     loop {
         let mut due_servers = BTreeSet::new();
         for (server, status) in (0..).zip(client.get_data_server_statuses().await) {
             let Ok(status) = status else { continue };
-            let is_current = |(incarnation, time): &(u64, Instant)| {
-                *incarnation == status.incarnation && time.elapsed() < AUDIT_INTERVAL
+            let now = Instant::now();
+            let interval = match schedules.get(&server) {
+                Some(last) if last.incarnation != status.incarnation => POLL_INTERVAL,
+                Some(last) if now < last.next_time => continue,
+                Some(last) => MAX_AUDIT_INTERVAL.min(last.interval * 2),
+                None => POLL_INTERVAL,
             };
-            if !audits.get(&server).is_some_and(is_current) {
-                audits.insert(server, (status.incarnation, Instant::now()));
-                due_servers.insert(server);
-            }
+            schedules.insert(
+                server,
+                Schedule { incarnation: status.incarnation, next_time: now + interval, interval },
+            );
+            due_servers.insert(server);
         }
         if !due_servers.is_empty() && audit_sample(client, store, &due_servers).await.is_err() {
-            audits.retain(|server, _| !due_servers.contains(server));
+            schedules.retain(|server, _| !due_servers.contains(server));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
