@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use varve_proto::{
-    Attributes, ClientMessage, DirectoryEntry, DirectoryHandle, Listing, ListingCursor, ListingId,
-    Name, Node, Query, QueryOutput,
+    Attributes, ClientMessage, DirectoryEntry, DirectoryHandle, Errno, Listing, ListingCursor,
+    ListingId, Name, Node, Query, QueryOutput,
 };
 
 use crate::engine::{CallRequest, Engine, PendingCall};
@@ -28,8 +28,8 @@ struct Stripe {
 /// The entries of a directory at one instant, without `.` and `..`, in the order of [`Name`].
 ///
 /// It holds at most two pages per stripe. After a retryable error, reading again continues at the
-/// same entry. `ESTALE` means that a server lost its snapshot and the directory has changed since.
-/// Dropping the reader releases the snapshots.
+/// same entry. `ESTALE` means that a server lost its snapshot and the directory has changed since;
+/// [`Self::into_resumable`] avoids it. Dropping the reader releases the snapshots.
 pub struct DirectoryReader {
     client: Client,
     attributes: Attributes,
@@ -41,6 +41,11 @@ pub struct DirectoryReader {
     heads: BinaryHeap<Reverse<(Name, usize, Node)>>,
     /// Stripes whose next entry has to be read before the merge can continue.
     unread_stripes: Vec<usize>,
+    /// The position of the next entry.
+    cursor: ListingCursor,
+    is_resumable: bool,
+    /// The request for a snapshot that replaces a lost one.
+    reopening: Option<PendingCall<Arc<Engine>>>,
 }
 
 impl Client {
@@ -53,16 +58,28 @@ impl Client {
     }
 }
 
+fn start_query(client: &Client, query: Query) -> Result<PendingCall<Arc<Engine>>, Error> {
+    let engine = client.shared.engine.clone();
+    PendingCall::start_call(
+        engine,
+        CallRequest::Query(query),
+        &client.credentials,
+        client.compute_deadline(),
+    )
+}
+
+fn extract_listing(output: QueryOutput) -> Result<Listing, Error> {
+    match output {
+        QueryOutput::Listing(listing) => Ok(*listing),
+        output => Err(Error::from_unexpected_reply(output)),
+    }
+}
+
 impl Stripe {
     fn request_page(&mut self, client: &Client) -> Result<(), Error> {
         if let (None, Some(cursor)) = (&self.next_page, &self.next_cursor) {
-            let request = CallRequest::Query(Query::ReadListing {
-                listing: self.listing,
-                cursor: cursor.clone(),
-            });
-            let (engine, deadline) = (client.shared.engine.clone(), client.compute_deadline());
-            self.next_page =
-                Some(PendingCall::start_call(engine, request, &client.credentials, deadline)?);
+            let query = Query::ReadListing { listing: self.listing, cursor: cursor.clone() };
+            self.next_page = Some(start_query(client, query)?);
         }
         Ok(())
     }
@@ -96,42 +113,73 @@ impl Stripe {
 
 impl DirectoryReader {
     pub(crate) fn from_output(client: &Client, output: QueryOutput) -> Result<Self, Error> {
-        let QueryOutput::Listing(listing) = output else {
-            return Err(Error::from_unexpected_reply(output));
+        let listing = extract_listing(output)?;
+        let mut reader = Self {
+            client: client.clone(),
+            attributes: listing.attributes,
+            small_entries: Vec::new(),
+            small_index: 0,
+            stripes: Vec::new(),
+            heads: BinaryHeap::new(),
+            unread_stripes: Vec::new(),
+            cursor: ListingCursor::AtHash(0),
+            is_resumable: false,
+            reopening: None,
         };
-        let Listing { attributes, entries, listings } = *listing;
-        let create_stripe = |listing| Stripe {
+        reader.replace_snapshot(listing.entries, listing.listings);
+        Ok(reader)
+    }
+
+    /// Returns a reader that never gives `ESTALE`. If a server loses its snapshot, it continues in
+    /// a newer one after the last name. As with POSIX `readdir`, it returns each name at most once,
+    /// and may omit only names that were added or removed since the first snapshot.
+    #[must_use]
+    pub fn into_resumable(mut self) -> Self {
+        self.is_resumable = true;
+        self
+    }
+
+    fn replace_snapshot(&mut self, small_entries: Vec<DirectoryEntry>, listings: Vec<ListingId>) {
+        self.close_stripes();
+        self.small_entries = small_entries;
+        self.stripes.extend(listings.into_iter().map(|listing| Stripe {
             listing,
             page: Vec::new().into_iter(),
             next_cursor: None,
             next_page: None,
-        };
-        let mut reader = Self {
-            client: client.clone(),
-            attributes,
-            small_entries: entries,
-            small_index: 0,
-            stripes: listings.into_iter().map(create_stripe).collect(),
-            heads: BinaryHeap::new(),
-            unread_stripes: Vec::new(),
-        };
-        reader.seek_to_hash(0);
-        Ok(reader)
+        }));
+        self.seek_to_cursor();
     }
 
-    /// Returns the directory's attributes at the snapshot's instant. `size` is the entry count.
+    fn close_stripes(&mut self) {
+        for Stripe { listing, next_page, .. } in self.stripes.drain(..) {
+            drop(next_page);
+            let message = ClientMessage::CloseListing { listing };
+            self.client.get_engine().send_message(listing.server, &message);
+        }
+    }
+
+    /// Returns the directory's attributes in the first snapshot. `size` is the entry count.
     pub fn get_attributes(&self) -> &Attributes {
         &self.attributes
     }
 
     /// Continues, in the same snapshot, at the first name whose hash is `hash` or more.
     pub fn seek_to_hash(&mut self, hash: u64) {
-        self.small_index = self.small_entries.partition_point(|entry| entry.name.get_hash() < hash);
+        self.cursor = ListingCursor::AtHash(hash);
+        self.seek_to_cursor();
+    }
+
+    fn seek_to_cursor(&mut self) {
+        self.small_index = self.small_entries.partition_point(|entry| match &self.cursor {
+            ListingCursor::AtHash(hash) => entry.name.get_hash() < *hash,
+            ListingCursor::After(name) => entry.name <= *name,
+        });
         self.heads.clear();
         self.unread_stripes = (0..self.stripes.len()).collect();
         for stripe in &mut self.stripes {
             stripe.page = Vec::new().into_iter();
-            stripe.next_cursor = Some(ListingCursor::AtHash(hash));
+            stripe.next_cursor = Some(self.cursor.clone());
             stripe.next_page = None;
         }
     }
@@ -155,6 +203,41 @@ impl DirectoryReader {
     }
 
     fn poll_entry(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Option<DirectoryEntry>, Error>> {
+        loop {
+            ready!(self.poll_reopening(context))?;
+            match ready!(self.poll_merge(context)) {
+                Err(error) if error == Errno::ESTALE && self.is_resumable => {
+                    let directory = self.stripes[0].listing.directory;
+                    self.reopening =
+                        Some(start_query(&self.client, Query::OpenListing { directory })?);
+                }
+                Ok(Some(entry)) => {
+                    self.cursor = ListingCursor::After(entry.name.clone());
+                    return Poll::Ready(Ok(Some(entry)));
+                }
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    /// After an error, the lost snapshot stays, and the next read finds it stale again.
+    fn poll_reopening(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Error>> {
+        let Some(call) = &mut self.reopening else { return Poll::Ready(Ok(())) };
+        let result = ready!(Pin::new(call).poll(context));
+        self.reopening = None;
+        match result.and_then(|answer| extract_listing(answer.into_output()?)) {
+            Ok(listing) => self.replace_snapshot(listing.entries, listing.listings),
+            // The directory was removed, and so were its remaining entries.
+            Err(error) if error == Errno::ENOENT => self.replace_snapshot(Vec::new(), Vec::new()),
+            Err(error) => return Poll::Ready(Err(error)),
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_merge(
         &mut self,
         context: &mut Context<'_>,
     ) -> Poll<Result<Option<DirectoryEntry>, Error>> {
@@ -198,10 +281,6 @@ impl std::fmt::Debug for DirectoryReader {
 
 impl Drop for DirectoryReader {
     fn drop(&mut self) {
-        for Stripe { listing, next_page, .. } in self.stripes.drain(..) {
-            drop(next_page);
-            let message = ClientMessage::CloseListing { listing };
-            self.client.get_engine().send_message(listing.server, &message);
-        }
+        self.close_stripes();
     }
 }

@@ -7,7 +7,7 @@
 use std::time::{Duration, SystemTime};
 
 use varve_client::{Client, Error};
-use varve_proto::{Attributes, DirectoryHandle, Node, Permissions};
+use varve_proto::{Attributes, DirectoryHandle, LayoutKind, Node, Permissions, Query, QueryOutput};
 
 use crate::convert::convert_system_time;
 
@@ -20,6 +20,21 @@ pub(crate) async fn read_attributes(client: &Client, node: Node) -> Result<Attri
     let mut attributes = client.get_attributes_of(node).await?;
     client.overlay_attributes(&mut attributes);
     Ok(attributes)
+}
+
+/// Returns the exact attributes of `directory` if one lease has them. Using the leases of all
+/// stripes would make each path walk renew them.
+pub(crate) fn find_leased_attributes(
+    client: &Client,
+    directory: DirectoryHandle,
+) -> Option<Attributes> {
+    if directory.get_layout_kind() == LayoutKind::Striped {
+        return None;
+    }
+    match client.query_cache(&Query::GetAttributes { node: Node::Directory(directory) })? {
+        Ok(QueryOutput::Attributes(attributes)) => Some(attributes),
+        _ => None,
+    }
 }
 
 /// Reads the permissions of `directory` from one stripe. The rest is from `last_known`.
@@ -43,6 +58,9 @@ pub(crate) async fn read_directory_entry(
     directory: DirectoryHandle,
     last_known: Option<Attributes>,
 ) -> Result<Attributes, Error> {
+    if let Some(attributes) = find_leased_attributes(client, directory) {
+        return Ok(attributes);
+    }
     let unreachable_servers = client.get_unreachable_servers();
     if directory.servers.iter().any(|server| !unreachable_servers.contains(server)) {
         let client = client.with_timeout(ENTRY_PERMISSIONS_TIMEOUT);

@@ -65,7 +65,10 @@ impl OpenDirectory {
         let reader = match &mut self.reader {
             Some(_) if offset > 0 && is_in_window => None,
             Some(reader) if offset > 0 => Some(reader),
-            reader => Some(reader.insert(self.client.read_directory_of(self.directory).await?)),
+            reader => Some(
+                reader
+                    .insert(self.client.read_directory_of(self.directory).await?.into_resumable()),
+            ),
         };
         if let Some(reader) = reader {
             reader.seek_to_hash(offset.saturating_sub(NAMES_OFFSET));

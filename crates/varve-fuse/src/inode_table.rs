@@ -5,6 +5,7 @@
 //! move its dentry, and it fails the call with `ESTALE` whenever the mount's rename lock or the old
 //! parent's lock is held, even by the caller itself. `stat` and listings show the inode number.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
@@ -24,6 +25,12 @@ pub struct DentryKey {
     /// The directory's node number.
     pub parent: INodeNo,
     pub name: Name,
+}
+
+impl DentryKey {
+    fn get_index(&self) -> (u64, u64) {
+        (self.parent.0, self.name.get_hash())
+    }
 }
 
 /// A lookup with which the mount's own thread moves the dentry of the directory `number`.
@@ -59,8 +66,8 @@ impl CachedInode {
 /// never names an inode that it has forgotten, so each absent number is a regular file.
 pub(crate) struct InodeTable {
     inodes: FxHashMap<INodeNo, Box<CachedInode>>,
-    /// The latest directory at each dentry. Its `dentry` is the key.
-    directories: FxHashMap<DentryKey, INodeNo>,
+    /// The latest directory at each dentry. The key is `DentryKey::get_index` of its `dentry`.
+    directories: BTreeMap<(u64, u64), INodeNo>,
     last_alias: u64,
     pending_move: Option<PendingMove>,
 }
@@ -72,7 +79,7 @@ impl InodeTable {
                 INodeNo::ROOT,
                 CachedInode::new(Node::Directory(root)),
             )]),
-            directories: FxHashMap::default(),
+            directories: BTreeMap::new(),
             last_alias: FIRST_ALIAS,
             pending_move: None,
         }
@@ -82,7 +89,7 @@ impl InodeTable {
     pub(crate) fn add_lookup(&mut self, key: DentryKey, contents: EntryContents) -> INodeNo {
         let node = contents.attributes.node;
         let number = convert_inode(node.get_inode());
-        match self.directories.get(&key) {
+        match self.directories.get(&key.get_index()) {
             Some(&known) if self.get_node(known) == node => self.count_lookup(known, key, contents),
             _ if node.is_directory() && self.inodes.contains_key(&number) => {
                 self.add_alias(key, contents)
@@ -105,10 +112,10 @@ impl InodeTable {
     ) -> INodeNo {
         let node = contents.attributes.node;
         if node.is_directory() {
-            self.directories.insert(key.clone(), number);
+            self.directories.insert(key.get_index(), number);
         } else {
             // Otherwise a rename of this file would move the directory that it replaced.
-            self.directories.remove(&key);
+            self.directories.remove(&key.get_index());
         }
         if node != create_regular_file(number) {
             let inode = self.inodes.entry(number).or_insert_with(|| CachedInode::new(node));
@@ -122,11 +129,11 @@ impl InodeTable {
 
     /// Follows the kernel, which moves its dentry after a rename through this mount.
     pub(crate) fn move_entry(&mut self, source: &DentryKey, target: DentryKey) {
-        if let Some(number) = self.directories.remove(source)
+        if let Some(number) = self.directories.remove(&source.get_index())
             && let Some(inode) = self.inodes.get_mut(&number)
         {
             inode.dentry = Some(target.clone());
-            self.directories.insert(target, number);
+            self.directories.insert(target.get_index(), number);
         }
     }
 
@@ -163,12 +170,12 @@ impl InodeTable {
         {
             let key = DentryKey { parent, name: pending.name };
             if let Some(old_key) = inode.dentry.replace(key.clone())
-                && self.directories.get(&old_key) == Some(&pending.number)
+                && self.directories.get(&old_key.get_index()) == Some(&pending.number)
             {
-                self.directories.remove(&old_key);
+                self.directories.remove(&old_key.get_index());
             }
             if key.name == pending.kernel_name {
-                self.directories.insert(key, pending.number);
+                self.directories.insert(key.get_index(), pending.number);
             }
         }
     }
@@ -179,13 +186,12 @@ impl InodeTable {
             inode.get_mut().lookup_count -= lookup_count;
         } else if number != INodeNo::ROOT {
             if let Some(key) = inode.remove().dentry
-                && self.directories.get(&key) == Some(&number)
+                && self.directories.get(&key.get_index()) == Some(&number)
             {
-                self.directories.remove(&key);
+                self.directories.remove(&key.get_index());
             }
             if self.inodes.len() * 8 < self.inodes.capacity() {
                 self.inodes.shrink_to(self.inodes.len() * 2);
-                self.directories.shrink_to(self.directories.len() * 2);
             }
         }
     }
@@ -201,8 +207,15 @@ impl InodeTable {
 
     /// Returns the directory that the kernel may have at `key`.
     pub(crate) fn find_directory(&self, key: &DentryKey) -> Option<(INodeNo, Attributes)> {
-        let number = *self.directories.get(key)?;
+        let number = *self.directories.get(&key.get_index())?;
         Some((number, self.find_attributes(number)?))
+    }
+
+    /// Returns whether the kernel may have a subdirectory of `parent`, with `name_hash` if set.
+    pub(crate) fn has_subdirectory(&self, parent: InodeId, name_hash: Option<u64>) -> bool {
+        let parent = convert_inode(parent).0;
+        let range = (parent, name_hash.unwrap_or(0))..=(parent, name_hash.unwrap_or(u64::MAX));
+        self.directories.range(range).next().is_some()
     }
 
     pub(crate) fn find_dentry(&self, number: INodeNo) -> Option<&DentryKey> {
@@ -212,7 +225,7 @@ impl InodeTable {
     /// Returns the cached directories along `path`, which starts at the root.
     pub(crate) fn resolve_path(&self, path: &[Name]) -> impl Iterator<Item = INodeNo> {
         path.iter().scan(INodeNo::ROOT, |parent, name| {
-            *parent = *self.directories.get(&DentryKey { parent: *parent, name: name.clone() })?;
+            *parent = *self.directories.get(&(parent.0, name.get_hash()))?;
             Some(*parent)
         })
     }

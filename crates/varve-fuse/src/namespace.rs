@@ -13,8 +13,8 @@ use varve_proto::{
 };
 
 use crate::attributes::{
-    create_partial_attributes, create_placeholder, read_attributes, read_directory_entry,
-    read_directory_permissions,
+    create_partial_attributes, create_placeholder, find_leased_attributes, read_attributes,
+    read_directory_entry, read_directory_permissions,
 };
 use crate::call_stack::{CallClassifier, KernelCall};
 use crate::caller::Caller;
@@ -68,8 +68,9 @@ impl Namespace {
     }
 
     pub(crate) fn enable_relocation(&self, mount_point: MountPoint) {
-        self.relocator
-            .get_or_init(|| Relocator::new(&self.client, self.inodes.clone(), mount_point));
+        let relocator = Relocator::new(&self.client, self.inodes.clone(), mount_point);
+        tokio::spawn(relocator.clone().follow_revocations());
+        self.relocator.get_or_init(|| relocator);
     }
 
     pub(crate) fn get_node(&self, number: INodeNo) -> Node {
@@ -306,6 +307,11 @@ impl Namespace {
             .relocator
             .get()
             .filter(|relocator| !follows_lookup && relocator.needs_check(number));
+        if relocator.is_none()
+            && let Some(attributes) = find_leased_attributes(client, directory)
+        {
+            return Ok(attributes);
+        }
         let call = self.classifier.wait_for_call(caller.thread_id).await;
         // A walk starts or continues here without a lookup, and its next component may be `..`.
         if let Some(relocator) = relocator

@@ -10,7 +10,7 @@ use std::time::Duration;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use varve_client::{Client, Error};
 use varve_proto::{DirectoryHandle, Errno, InodeId, Name, Node};
 
@@ -26,6 +26,9 @@ const MAX_MOVE_ATTEMPT_COUNT: usize = 50;
 const MOVE_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// How long a directory is not checked again after a failure.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
+/// A revocation precedes its rename: by milliseconds, or by a lease term if another holder is silent.
+const REVOCATION_CHECK_DELAYS: [Duration; 2] =
+    [Duration::from_millis(10), Duration::from_millis(1500)];
 
 pub(crate) struct Relocator {
     client: Client,
@@ -58,6 +61,31 @@ impl Relocator {
             tasks: Mutex::default(),
             move_order: Mutex::default(),
         })
+    }
+
+    /// Checks the working directories whenever a server revokes the entry of a cached directory.
+    pub(crate) async fn follow_revocations(self: Arc<Self>) {
+        let signal = Arc::new(Notify::new());
+        let listener_signal = signal.clone();
+        let inodes = self.inodes.clone();
+        self.client.set_entry_revocation_listener(Box::new(move |parent, name_hash| {
+            // This runs under the client's mutex, so no holder of `inodes` may call the client.
+            if inodes.lock().has_subdirectory(parent, name_hash) {
+                listener_signal.notify_one();
+            }
+        }));
+        loop {
+            signal.notified().await;
+            let relocator = self.clone();
+            let scan = tokio::task::spawn_blocking(move || relocator.list_entered_directories());
+            let numbers = scan.await.unwrap_or_default();
+            for delay in REVOCATION_CHECK_DELAYS {
+                tokio::time::sleep(delay).await;
+                for &number in numbers.iter().filter(|&&number| self.needs_check(number)) {
+                    self.start_update(number, Duration::ZERO);
+                }
+            }
+        }
     }
 
     fn find_entry(&self, number: INodeNo) -> Option<CachedEntry> {
@@ -175,7 +203,7 @@ impl Relocator {
         {
             return Ok(name);
         }
-        let mut reader = self.client.read_directory_of(parent).await?;
+        let mut reader = self.client.read_directory_of(parent).await?.into_resumable();
         while let Some(entry) = reader.read_entry().await? {
             if entry.node.get_inode() == inode {
                 return Ok(entry.name);

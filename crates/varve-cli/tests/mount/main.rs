@@ -6,6 +6,7 @@ mod data;
 mod errors;
 mod failure;
 mod fixture;
+mod listings;
 mod locks;
 mod moved_directories;
 mod permissions;

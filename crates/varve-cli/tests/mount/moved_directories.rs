@@ -2,8 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
+use std::process::{Command, Stdio};
 
 use rustix::fs::{AtFlags, statat};
+use varve_cluster::testing::wait_until;
 
 use crate::fixture::MountedCluster;
 
@@ -57,4 +59,18 @@ fn removed_directory_is_empty_and_has_no_link() {
     );
     assert_eq!(output, "file\n2\n");
     assert_eq!(directory.metadata().unwrap().nlink(), 0);
+}
+
+#[test]
+fn getcwd_follows_a_rename_without_any_other_call() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("old");
+    fs::create_dir(&other_path).unwrap();
+    let mut process =
+        Command::new("/bin/cat").current_dir(path).stdin(Stdio::piped()).spawn().unwrap();
+    fs::rename(other_path, mounts.second.join("new")).unwrap();
+    wait_until("the working directory has its new path", || {
+        fs::read_link(format!("/proc/{}/cwd", process.id())).unwrap() == mounts.first.join("new")
+    });
+    process.wait().unwrap();
 }
