@@ -92,7 +92,7 @@ impl Changed {
 /// What all handles of one client share. The driver holds the engine but not this.
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
-    /// Set by the [`crate::Connector`]: the data path needs tokio.
+    /// Set by [`Client::attach_data_engine`].
     pub(crate) data_service: OnceLock<Arc<crate::file::DataService>>,
 }
 
@@ -125,12 +125,12 @@ impl fmt::Debug for Client {
 impl Client {
     /// Returns the client of an engine that the caller drives, with root's credentials.
     pub fn from_engine(engine: Arc<Engine>) -> Self {
-        let timeout = engine.get_config().options.timeout;
-        Self {
-            shared: Arc::new(Shared { engine, data_service: OnceLock::new() }),
-            credentials: Arc::default(),
-            timeout,
-        }
+        Self::from_shared(Arc::new(Shared { engine, data_service: OnceLock::new() }))
+    }
+
+    pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
+        let timeout = shared.engine.get_config().options.timeout;
+        Self { shared, credentials: Arc::default(), timeout }
     }
 
     /// Returns a handle that acts as `credentials`.

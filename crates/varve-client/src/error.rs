@@ -22,7 +22,8 @@ pub enum Error {
     /// never executed again.
     #[error("outcome unknown: the request ID has expired on metadata server {server}")]
     Expired { server: ServerId },
-    /// A read got no data, or buffered writes are not durable yet. The call may be repeated.
+    /// A read got no data, buffered writes are not durable yet, or a write or truncation of a
+    /// write-shared file has an unknown outcome. The call may be repeated.
     #[error("data server {server} {cause}")]
     DataUnavailable { server: u16, cause: Cause },
     /// Nothing changed, and a retry cannot succeed: wrong credentials, a wrong cluster file, a
@@ -80,6 +81,24 @@ impl Error {
             Self::Errno(errno) => *errno,
             Self::NotApplied { .. } => Errno::EAGAIN,
             _ => Errno::EIO,
+        }
+    }
+
+    /// Like [`Self::to_errno`], for a call on an open file's data. It never gives `EAGAIN`, which
+    /// callers take to mean that no data is available yet.
+    pub fn to_data_errno(&self) -> Errno {
+        match self.to_errno() {
+            Errno::EAGAIN => Errno::EIO,
+            errno => errno,
+        }
+    }
+
+    /// Converts the error of a preparatory change, whose outcome does not matter to the caller.
+    pub(crate) fn into_not_applied(self) -> Self {
+        match self {
+            Self::OutcomeUnknown { server, cause } => Self::NotApplied { server, cause },
+            Self::Expired { server } => Self::NotApplied { server, cause: Cause::Timeout },
+            error => error,
         }
     }
 

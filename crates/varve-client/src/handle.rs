@@ -55,7 +55,10 @@ impl Client {
             .await?
         {
             QueryOutput::Entry { node, .. } => Ok((node, None)),
-            output => extract_attributes(output).map(|found| (found.node, Some(found))),
+            output => {
+                let attributes = self.try_complete_attributes(extract_attributes(output)?).await;
+                Ok((attributes.node, Some(attributes)))
+            }
         }
     }
 
@@ -94,12 +97,14 @@ impl Client {
 
     /// Reads an entry and its inode at one instant.
     pub async fn stat_at(&self, parent: DirectoryHandle, name: Name) -> Result<Attributes, Error> {
-        extract_attributes(self.query(Query::Stat { parent, name }).await?)
+        let output = self.query(Query::Stat { parent, name }).await?;
+        self.complete_attributes(extract_attributes(output)?).await
     }
 
     /// For a directory, reads all stripes at one instant.
     pub async fn get_attributes_of(&self, node: Node) -> Result<Attributes, Error> {
-        extract_attributes(self.query(Query::GetAttributes { node }).await?)
+        let output = self.query(Query::GetAttributes { node }).await?;
+        self.complete_attributes(extract_attributes(output)?).await
     }
 
     /// Reads owner and mode, from any one stripe of a directory.
@@ -175,7 +180,7 @@ impl Client {
         node: Node,
         changes: AttributeChanges,
     ) -> Result<Changed, Error> {
-        self.change(Change::SetAttributes { node, changes }).await
+        self.change_attributes(node, changes, self.compute_deadline()).await
     }
 
     pub async fn change_xattr_of(

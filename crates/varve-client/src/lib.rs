@@ -26,6 +26,8 @@
 
 mod cache;
 mod client;
+pub mod data_engine;
+mod data_transport;
 pub mod engine;
 mod error;
 mod file;

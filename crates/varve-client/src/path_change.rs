@@ -100,7 +100,14 @@ impl Client {
             if node.is_some() && node == missing_node {
                 return Err(Errno::ENOENT.into());
             }
-            match self.change_until(resolved, resolver.get_deadline()).await {
+            let deadline = resolver.get_deadline();
+            let result = match resolved {
+                Change::SetAttributes { node, changes } => {
+                    Box::pin(self.change_attributes(node, changes, deadline)).await
+                }
+                change => self.change_until(change, deadline).await,
+            };
+            match result {
                 // A rename may have replaced the inode after the lookup, while the path existed.
                 Err(Error::Errno(Errno::ENOENT)) if node.is_some() => missing_node = node,
                 Ok(Changed { output: ChangeOutput::SourceFound { node }, .. }) => {

@@ -16,8 +16,8 @@ use varve_net::{
 };
 use varve_proto::{ChannelHeader, Credentials, MonotonicTime, SectionKind};
 
+use crate::data_transport::create_data_engine;
 use crate::engine::{Clock, ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
-use crate::file::DataService;
 use crate::{Client, ClientOptions};
 
 /// `CLOCK_BOOTTIME`, which also counts the time that the machine was suspended.
@@ -85,7 +85,6 @@ impl Connector {
     /// # Panics
     /// Outside a tokio runtime that has I/O and time enabled.
     pub fn create_client(&self, options: ClientOptions) -> Client {
-        let data_service = Arc::new(DataService::new(self.clone(), options.clone()));
         let cluster = self.servers.get_config();
         let config = EngineConfig {
             cluster_id: cluster.cluster_id.0,
@@ -93,12 +92,12 @@ impl Connector {
             server_count: cluster.get_shard_count(),
             root_squash: cluster.root_squash,
             seed: ClusterId::generate_random().0,
-            options,
+            options: options.clone(),
         };
         let engine = Engine::new(config, BootClock);
         tokio::spawn(self.clone().drive_engine(engine.clone()));
         let client = Client::from_engine(engine).with_credentials(get_process_credentials());
-        client.shared.data_service.get_or_init(|| data_service);
+        client.attach_data_engine(create_data_engine(self, client.get_client_id(), options));
         client
     }
 

@@ -139,7 +139,7 @@ impl<'a> Walk<'a> {
                 extract_attributes(self.client.query_until(query, self.get_deadline()).await?)?;
             match self.find_link_to_follow(attributes.node, symlinks)? {
                 Some(link) => Box::pin(self.follow_symlink(link)).await?,
-                None => return Ok(attributes),
+                None => return self.client.complete_attributes(attributes).await,
             }
         }
     }

@@ -27,6 +27,7 @@ mod participant;
 mod placement;
 mod query;
 mod rank_update;
+mod recall;
 mod record;
 mod replay;
 mod server;

@@ -14,6 +14,7 @@ use crate::latency::RequestTimer;
 use crate::lease::GrantBuilder;
 use crate::listing::Listings;
 use crate::message::ReadFailure;
+use crate::recall::Recalls;
 use crate::stripe_read::StripeReads;
 use crate::task::Task;
 use crate::watch::Watch;
@@ -160,6 +161,7 @@ pub(crate) struct Reads {
     pub(crate) directories: DirectoryReads,
     pub(crate) stripes: StripeReads,
     pub(crate) listings: Listings,
+    pub(crate) recalls: Recalls,
 }
 
 impl Reads {
@@ -198,6 +200,10 @@ impl Reads {
             };
         }
         let result = match step {
+            Ok(QueryStep::Done(QueryOutput::FileUse(file_use))) => {
+                let policy = context.get_read_policy(&locks);
+                return self.recalls.answer_query(context, task, file_use, policy);
+            }
             Ok(QueryStep::Done(output)) => Ok(output),
             Ok(QueryStep::FetchAttributes(node)) => {
                 return start_remote_stat(context, task, node, locks);
@@ -302,6 +308,16 @@ impl Reads {
             }
             Query::RenewOpenLeases { holder, inodes, .. } => {
                 context.database.namespace.holds.renew_open_leases(*holder, inodes);
+                self.recalls.resend_notices(context, *holder);
+                QueryOutput::Done
+            }
+            Query::UseFile { inode, holder, intent } => {
+                add_read(*inode);
+                let file_use = context.database.namespace.use_file(*inode, *holder, *intent)?;
+                QueryOutput::FileUse(file_use.into())
+            }
+            Query::ReportWrites { holder, tag, report, .. } => {
+                self.recalls.handle_report(context, *holder, WaiterId(*tag), *report);
                 QueryOutput::Done
             }
             Query::LocateDirectory { inode } => {

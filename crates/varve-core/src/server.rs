@@ -153,6 +153,7 @@ impl Server {
             self.next_sweep = now + SWEEP_INTERVAL;
             self.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);
             self.context.leases.remove_expired(now, &mut self.context.outbox);
+            self.reads.recalls.remove_expired(now);
             self.reads.listings.expire_listings(&mut self.context);
         }
         self.advance_checkpoint();
@@ -497,6 +498,7 @@ impl Server {
                 reads.stripes.run_stripe_task(context, &mut reads.listings, *task)
             }
             Task::DirectoryRead(directory) => reads.directories.end_round(context, directory),
+            Task::Recall(holder) => reads.recalls.handle_timeout(context, holder, waiter),
             Task::Thaw(directory) => reads.stripes.thaw_stripe(context, directory),
         }
     }

@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_namespace::StoreKey;
-use varve_proto::{InodeId, MonotonicTime, ServerId};
+use varve_proto::{ClientId, InodeId, MonotonicTime, ServerId};
 use varve_txn::{LockKey, LockTable, WaiterId};
 
 use crate::coordinator::ChangeTask;
@@ -29,6 +29,8 @@ pub(crate) enum Task {
     /// The current round or pause of this directory's `DirectoryRead`.
     DirectoryRead(InodeId),
     Thaw(InodeId),
+    /// The timeout of a notice to this holder of an exclusive lease.
+    Recall(ClientId),
 }
 
 #[derive(Default)]

@@ -229,7 +229,11 @@ impl OpenFiles {
             // The kernel extends its size from `offset`, which ignores other nodes' appends.
             (file.append(data).await?.min(offset), 0)
         } else {
-            file.write_at(offset, data).await?;
+            if !file.try_write_at(offset, data)? {
+                // The adapter drops this future after its first poll, so that poll sends nothing.
+                tokio::task::yield_now().await;
+                file.write_at(offset, data).await?;
+            }
             (offset, data.len())
         };
         // Not every kernel drops the pages that other handles have of a direct write's range.
@@ -250,7 +254,7 @@ impl OpenFiles {
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
     pub(crate) async fn flush_file(&self, handle: HandleNumber, owner: u64) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let sync_result = if open_file.is_writable { open_file.file.sync().await } else { Ok(()) };
+        let sync_result = if open_file.is_writable { open_file.file.flush().await } else { Ok(()) };
         let unlock_result = open_file.file.release_locks(LockClass::Range, owner).await;
         sync_result.and(unlock_result)
     }

@@ -1,5 +1,5 @@
-//! Which clients have renewed holds on which files. This is not durable, so for one term after a
-//! start, every file and every lock counts as held.
+//! Which clients have renewed open leases on which files. This is not durable, so for one term
+//! after a start, every file and every lock counts as held.
 
 use std::time::Duration;
 
@@ -31,7 +31,11 @@ impl OpenFileLeases {
         self.now = now;
     }
 
-    /// Extends the locks of `holder`, and the holds on `inodes`, by one term.
+    pub(crate) fn get_time(&self) -> MonotonicTime {
+        self.now
+    }
+
+    /// Extends the locks and exclusive leases of `holder`, and the open leases on `inodes`, by one term.
     pub fn renew_open_leases(&mut self, holder: ClientId, inodes: &[InodeId]) {
         let (now, expiry) = (self.now, self.now + self.term);
         if now >= self.next_purge {

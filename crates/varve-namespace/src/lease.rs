@@ -1,8 +1,8 @@
 //! What leases cover: the keys that an action invalidates, and the values that grants carry.
 
 use varve_proto::{
-    Grant, InodeId, LeaseKey, LeasedFile, LeasedFileExtension, Node, ServerId, StripeHeader,
-    Timestamp, TransactionId, Xattrs,
+    Grant, InodeId, LeaseKey, LeasedFile, LeasedFileExtension, Node, ServerId, Sharing,
+    StripeHeader, Timestamp, TransactionId, Xattrs,
 };
 
 use crate::{Action, Inode, Repair, Stripe};
@@ -75,7 +75,7 @@ impl Inode {
         self.link_count > 0
             && self
                 .get_data()
-                .is_none_or(|data| data.locks.is_empty() && data.pending_appends.is_empty())
+                .is_none_or(|data| data.locks.is_empty() && data.sharing == Sharing::None)
     }
 
     pub fn create_grant(&self, id: InodeId) -> Grant {

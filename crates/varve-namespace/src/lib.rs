@@ -4,6 +4,7 @@
 mod action;
 mod apply;
 mod cache;
+mod file_usage;
 mod hold;
 mod key;
 mod lease;

@@ -9,6 +9,7 @@ use varve_proto::{
 };
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
+use crate::file_usage::FileUsage;
 use crate::{
     Action, CacheLimits, Generation, Inode, LoadedValue, OpenFileLeases, ParentLink, StoreKey,
     Stripe, StripeSnapshot, Xattrs,
@@ -47,11 +48,18 @@ pub struct Namespace {
     pub(crate) counts: InodeCounts,
     /// Read by planning only, so replay does not depend on it.
     pub holds: OpenFileLeases,
+    pub(crate) file_usage: FileUsage,
 }
 
 impl Namespace {
     pub fn new(server: ServerId, counts: InodeCounts) -> Self {
-        Self { server, cache: Cache::default(), counts, holds: OpenFileLeases::default() }
+        Self {
+            server,
+            cache: Cache::default(),
+            counts,
+            holds: OpenFileLeases::default(),
+            file_usage: FileUsage::default(),
+        }
     }
 
     pub fn get_counts(&self) -> InodeCounts {

@@ -14,7 +14,7 @@ use varve_proto::{Change, ChangeOutput};
 use crate::PlanError;
 use crate::planner::Planner;
 
-pub(crate) type PlanResult = Result<ChangeOutput, PlanError>;
+pub(crate) type PlanResult<T = ChangeOutput> = Result<T, PlanError>;
 
 impl<'a> Planner<'a> {
     #[inline]

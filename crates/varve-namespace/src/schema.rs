@@ -5,8 +5,8 @@ mod format1;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    Attributes, DataState, DirectoryEntry, DirectoryHandle, FileHandle, FileKind, InodeId, Node,
-    Permissions, QueueReason, Timestamp,
+    Attributes, ContentState, DataState, DirectoryEntry, DirectoryHandle, FileHandle, FileKind,
+    InodeId, Node, Permissions, QueueReason, Sharing, Timestamp,
 };
 
 use self::encoding::{deserialize_extension, serialize_extension};
@@ -81,6 +81,8 @@ impl Inode {
         let data = self.get_data()?;
         if self.link_count == 0 {
             return Some(QueueReason::Unlinked);
+        } else if data.sharing.is_shared() {
+            return Some(QueueReason::WriteShared);
         }
         (data.confirmed_epoch < data.epoch).then_some(QueueReason::Truncation)
     }
@@ -96,7 +98,12 @@ impl Inode {
             access_time: self.times.access,
             modify_time: self.times.modify,
             change_time: self.times.change,
-            contents: Default::default(),
+            contents: self.get_data().map_or_else(ContentState::default, |data| {
+                match data.sharing {
+                    Sharing::None => ContentState::Stable(data.generation),
+                    _ => ContentState::Provisional,
+                }
+            }),
         }
     }
 }

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeChanges, DataChange, DataLayout, DirectoryHandle, Errno, FileHandle, FileKind,
-    InodeId, Name, Node, Permissions, ServerId, ServerSet, Timestamp,
+    AttributeChanges, ClientId, DataChange, DataLayout, DataState, DirectoryHandle, Errno,
+    FileHandle, FileKind, InodeId, Name, Node, Permissions, ServerId, ServerSet, Sharing,
+    Timestamp,
 };
 
 /// The layout of a new directory.
@@ -38,12 +39,37 @@ pub enum NewFile {
     OpenRegular {
         layout: DataLayout,
     },
+    /// Like `OpenRegular`, with an exclusive lease of generation 0 for `holder`. With `is_mappable`,
+    /// that client is also the `DataState::mapping_holder`.
+    LeasedRegular {
+        layout: DataLayout,
+        holder: ClientId,
+        is_mappable: bool,
+    },
 }
 
 impl NewFile {
+    /// Returns the data state that the file starts with.
+    pub fn create_data_state(&self) -> Option<DataState> {
+        match *self {
+            Self::OpenRegular { ref layout } => {
+                Some(DataState { layout: layout.clone(), ..DataState::default() })
+            }
+            Self::LeasedRegular { ref layout, holder, is_mappable } => Some(DataState {
+                layout: layout.clone(),
+                sharing: Sharing::Exclusive(holder),
+                mapping_holder: is_mappable.then_some(holder),
+                ..DataState::default()
+            }),
+            _ => None,
+        }
+    }
+
     pub fn get_kind(&self) -> FileKind {
         match self {
-            Self::Regular | Self::OpenRegular { .. } => FileKind::Regular,
+            Self::Regular | Self::OpenRegular { .. } | Self::LeasedRegular { .. } => {
+                FileKind::Regular
+            }
             Self::Symlink { .. } => FileKind::Symlink,
             Self::Fifo => FileKind::Fifo,
             Self::Socket => FileKind::Socket,
@@ -159,14 +185,13 @@ pub enum ChangeOutput {
         permissions: Permissions,
         time: Timestamp,
     },
-    /// From `CommitSize`: the file's size, and its modification and change time.
+    /// Only in stored replies of disk format 1.
     Committed {
         size: u64,
-        /// See [`crate::DataState::get_readable_size`].
         readable_size: u64,
         time: Timestamp,
     },
-    /// From `ReserveAppend`.
+    /// Only in stored replies of disk format 1.
     Reserved {
         offset: u64,
         readable_size: u64,
@@ -175,6 +200,16 @@ pub enum ChangeOutput {
     SourceFound {
         node: Node,
     },
+    /// The sender has the file's exclusive lease.
+    Leased {
+        generation: u64,
+    },
+    /// From `ReserveAppend`.
+    AppendReserved {
+        offset: u64,
+    },
+    /// The file is write-shared, and the change takes effect with its [`crate::Barrier`].
+    BarrierRaised,
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

@@ -1,4 +1,5 @@
 //! What a metadata server keeps about a regular file's data, and the operations on it.
+//! `docs/data.md` describes the protocol.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,55 +13,159 @@ pub const MAX_TRUNCATION_COUNT: usize = 16;
 /// Inodes in one `RenewOpenLeases`.
 pub const MAX_RENEWAL_INODE_COUNT: usize = 4096;
 
+/// Which clients may write a file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Sharing {
+    /// No client. The inode's size and times are exact.
+    #[default]
+    None,
+    /// The holder of the exclusive lease, which buffers its writes.
+    Exclusive(ClientId),
+    /// Any client, directly on the data servers, whose objects then determine size and times.
+    Shared,
+    /// Like `Shared`, and clients may reserve appends, which readers must wait for.
+    SharedAppend,
+    /// No client. The confirmation of the current epoch commits the shared writes, and leads to
+    /// `None`.
+    Ending,
+}
+
+impl Sharing {
+    /// Returns whether the data servers may have acknowledged writes that the inode lacks.
+    pub fn is_shared(self) -> bool {
+        matches!(self, Self::Shared | Self::SharedAppend | Self::Ending)
+    }
+}
+
+/// Forbids the use of a write-shared file until all its data servers have applied the current
+/// epoch. Every request of an earlier epoch therefore precedes every request of this one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Barrier {
+    KeepsWriteTimes,
+    /// The inode's modification time was set, and replaces the times of the earlier writes.
+    ReplacesWriteTimes,
+}
+
 /// The data state of a regular file. A file has none until it is first opened.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataState {
     pub layout: DataLayout,
-    /// The stripes whose object a committed write has created.
+    /// The stripes that hold committed bytes.
     pub written_stripes: StripeVersions,
-    /// Incremented by each truncation.
+    /// A data server that has applied an epoch refuses the requests of earlier ones.
     pub epoch: u64,
-    /// Every data server of the layout has durably applied the truncations up to this epoch.
+    /// Every data server of the layout has durably applied this epoch and its truncations.
     pub confirmed_epoch: u64,
     /// Confirmed truncations up to this epoch may be missing from `truncations`.
     pub forgotten_epoch: u64,
-    /// In file offsets, with increasing epochs and sizes: a cut replaces all larger ones.
+    /// In file offsets, with increasing epochs and sizes: a truncation replaces all larger ones.
     pub truncations: Vec<Truncation>,
     /// The end of the last range that an append reserved.
     pub reserved_size: u64,
     /// At most one for each client.
     pub pending_appends: Vec<PendingAppend>,
     pub locks: Vec<FileLock>,
-    /// The file has no links and no holds, and its objects may be gone.
+    /// The file has no links and no open leases, and its objects may be gone.
     pub is_reclaiming: bool,
+    pub sharing: Sharing,
+    pub barrier: Option<Barrier>,
+    /// Raised with each change of `epoch`, `sharing` or `barrier`. It identifies an exclusive
+    /// lease and, with `Sharing::None`, the file's contents.
+    pub generation: u64,
+    /// Writes up to this time do not change the modification time, which was set later.
+    pub time_floor: Option<Timestamp>,
+    /// The only client that may have shared writable mappings.
+    pub mapping_holder: Option<ClientId>,
+    /// Counts the calls of [`Self::evict_holder`]. A client that sees it change checks its locks.
+    pub eviction_count: u64,
+    /// That of the latest exclusive lease that ended without its holder's commit.
+    pub aborted_generation: Option<u64>,
 }
 
-/// A range that contains all of one client's reserved and uncommitted appends.
+/// A range that an append has reserved and may not have written yet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PendingAppend {
     pub holder: ClientId,
+    pub sequence: u64,
     pub start: u64,
-    pub end: u64,
 }
 
 impl DataState {
-    /// Returns the offset below which no client but `reader` has an append in flight. Such an
-    /// append would read as zeros. Within an epoch, an earlier result stays valid.
-    pub fn get_readable_size(&self, reader: ClientId, file_size: u64) -> u64 {
-        let foreign_appends = self.pending_appends.iter().filter(|append| append.holder != reader);
-        foreign_appends.map(|append| append.start).fold(file_size.max(self.reserved_size), u64::min)
-    }
-
     /// Returns the truncations that a data server may not have applied yet.
     pub fn get_unconfirmed_truncations(&self) -> impl Iterator<Item = &Truncation> {
-        self.truncations.iter().filter(|cut| cut.epoch > self.confirmed_epoch)
+        self.truncations.iter().filter(|truncation| truncation.epoch > self.confirmed_epoch)
     }
 
-    /// Returns the offset from which bytes written in `epoch` have been cut (`u64::MAX` if none
-    /// have), or `None` if that is forgotten.
+    /// Returns the offset from which bytes written in `epoch` have been truncated (`u64::MAX` if
+    /// none have), or `None` if that is forgotten.
     pub fn get_surviving_size(&self, epoch: u64) -> Option<u64> {
         (epoch >= self.forgotten_epoch)
             .then(|| get_size_after_truncations(&self.truncations, epoch).unwrap_or(u64::MAX))
+    }
+
+    pub fn set_sharing(&mut self, sharing: Sharing) {
+        self.sharing = sharing;
+        self.generation += 1;
+    }
+
+    pub fn raise_epoch(&mut self) {
+        self.epoch += 1;
+        self.generation += 1;
+        if self.layout.is_empty() {
+            self.confirmed_epoch = self.epoch;
+        }
+    }
+
+    /// Starts an epoch behind `barrier`.
+    pub fn raise_barrier(&mut self, barrier: Barrier) {
+        assert!(self.sharing.is_shared(), "a barrier requires a write-shared file");
+        self.raise_epoch();
+        self.barrier = self.barrier.max(Some(barrier));
+    }
+
+    /// Starts an epoch in which the objects' bytes from file offset `size` on are discarded.
+    pub fn truncate_objects(&mut self, size: u64) {
+        self.truncations.retain(|truncation| truncation.size < size);
+        while self.truncations.len() >= MAX_TRUNCATION_COUNT
+            && self.truncations[0].epoch <= self.confirmed_epoch
+        {
+            self.forgotten_epoch = self.truncations.remove(0).epoch;
+        }
+        self.raise_epoch();
+        self.truncations.push(Truncation { epoch: self.epoch, size });
+        self.reserved_size = self.reserved_size.min(size);
+        self.pending_appends.retain(|append| append.start < size);
+        for stripe_index in 0..self.layout.stripes.len() {
+            if self.layout.get_object_size(stripe_index, size) == 0 {
+                self.written_stripes.remove_version(stripe_index);
+            }
+        }
+    }
+
+    /// Ends the exclusive lease, and fences the writes that its holder has not committed. Those
+    /// beyond `committed_size` are discarded.
+    pub fn abort_lease(&mut self, committed_size: u64) {
+        self.aborted_generation = Some(self.generation);
+        self.truncate_objects(committed_size);
+        self.set_sharing(Sharing::None);
+    }
+
+    /// Fences `holder`, whose open lease has expired, and takes its exclusive lease and mapping.
+    pub fn evict_holder(&mut self, holder: ClientId, committed_size: u64) {
+        self.eviction_count += 1;
+        self.mapping_holder.take_if(|mapping_holder| *mapping_holder == holder);
+        match self.sharing {
+            // Fails the holder's `AcquireLease`.
+            Sharing::None => self.generation += 1,
+            Sharing::Exclusive(writer) if writer == holder => self.abort_lease(committed_size),
+            Sharing::Exclusive(_) => {}
+            Sharing::Shared | Sharing::SharedAppend | Sharing::Ending => self.raise_epoch(),
+        }
+    }
+
+    /// Returns the time that a write must exceed to change the inode's `modify_time`.
+    pub fn get_time_floor(&self, modify_time: Timestamp, change_time: Timestamp) -> Timestamp {
+        self.time_floor.unwrap_or(modify_time.min(change_time))
     }
 }
 
@@ -74,34 +179,134 @@ pub struct FileState {
     pub data: Option<DataState>,
 }
 
-/// A change to a regular file, at its home. The permission check was that of
-/// the open. A reclaimed file gives `ENOENT`, and an old `epoch` gives `ESTALE`.
+/// The effect of any number of writes on their inode.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriteSummary {
+    /// The file has at least this size.
+    pub size: u64,
+    /// That of the latest write, on the writer's clock.
+    pub time: Timestamp,
+    pub written_stripes: StripeVersions,
+}
+
+impl WriteSummary {
+    pub fn merge_summary(&mut self, other: &Self) {
+        self.size = self.size.max(other.size);
+        self.time = self.time.max(other.time);
+        self.written_stripes.merge_versions(&other.written_stripes);
+    }
+}
+
+/// A change to a regular file, at its home. The permission check was that of the open. A reclaimed
+/// file gives `ENOENT`. A state that differs from the one that the sender assumed gives `ESTALE`.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DataChange {
     /// Creates the data state if there is none, and sets its layout if that is empty.
-    Initialize { layout: DataLayout },
-    /// Raises the size to at least `size`, adds `written_stripes`, and sets the modification time.
-    /// The appends of `holder` below `append_end` are no longer pending.
-    CommitSize {
-        epoch: u64,
-        size: u64,
-        written_stripes: StripeVersions,
-        holder: ClientId,
-        append_end: u64,
+    Initialize {
+        layout: DataLayout,
     },
-    /// Starts a new epoch. Gives `EBUSY` if `MAX_TRUNCATION_COUNT` truncations are unconfirmed.
-    Truncate { size: u64 },
-    /// States that all data servers of the layout have applied the truncations up to `epoch`.
-    ConfirmTruncations { epoch: u64 },
-    /// Reserves `length` bytes at the end of the file, and at or after `minimum_offset`.
-    ReserveAppend { epoch: u64, minimum_offset: u64, length: u64, holder: ClientId },
-    /// Gives `EAGAIN` on a conflict with a lock whose holder still holds the file.
-    SetLock { holder: ClientId, request: LockRequest },
-    /// Closes a file without links to all holders, so that its objects may be deleted. Gives
-    /// `EBUSY` while a renewal holds it. The sender has waited one term since the last unlink.
+    /// Makes a file of `generation` writable. Returns `Leased` with an exclusive lease, or `Done`
+    /// if another client has just used the file, which is then write-shared.
+    AcquireLease {
+        holder: ClientId,
+        generation: u64,
+        is_append: bool,
+    },
+    /// Commits durable writes under the exclusive lease of `generation`.
+    CommitExclusive {
+        holder: ClientId,
+        generation: u64,
+        writes: Option<WriteSummary>,
+        releases_lease: bool,
+        releases_mapping: bool,
+    },
+    /// See [`DataState::abort_lease`].
+    AbortLease {
+        holder: ClientId,
+        generation: u64,
+    },
+    /// Commits acknowledged writes of `epoch`, unless a later change supersedes them, and ends the
+    /// pending append of `holder` if its sequence is at most `append_sequence`.
+    CommitShared {
+        holder: ClientId,
+        epoch: u64,
+        writes: WriteSummary,
+        append_sequence: u64,
+    },
+    /// Evicts the expired holder of the exclusive lease, or starts `Sharing::Ending`.
+    EndWriting {
+        generation: u64,
+    },
+    /// Sets the size. With `acquires_lease`, it may return `Leased`. `generation` identifies the
+    /// sender's exclusive lease, if there is one. Gives `EBUSY` if `MAX_TRUNCATION_COUNT`
+    /// truncations are unconfirmed.
+    Truncate {
+        holder: ClientId,
+        generation: u64,
+        eviction_count: u64,
+        size: u64,
+        acquires_lease: bool,
+    },
+    /// Fences shared writes whose outcome is unknown.
+    RaiseEpoch,
+    /// States that all data servers of the layout have applied `epoch`, and hold `writes`.
+    ConfirmEpoch {
+        epoch: u64,
+        writes: WriteSummary,
+    },
+    /// Reserves `length` bytes at the end of a write-shared file, and returns `AppendReserved`.
+    /// This ends the earlier append of `holder`. With `Sharing::Shared`, it only starts `SharedAppend`.
+    ReserveAppend {
+        holder: ClientId,
+        epoch: u64,
+        sequence: u64,
+        length: u64,
+    },
+    /// Makes `holder` the `mapping_holder`. Gives `EBUSY` if another client is, or is the writer.
+    ClaimMapping {
+        holder: ClientId,
+    },
+    ReleaseMapping {
+        holder: ClientId,
+    },
+    /// Gives `EAGAIN` on a conflict with a lock whose holder's open lease is valid.
+    SetLock {
+        holder: ClientId,
+        request: LockRequest,
+    },
+    /// Closes a file without links to all clients, so that its objects may be deleted. Gives
+    /// `EBUSY` while it has an open lease. The sender has waited one term since the last unlink.
     BeginReclaim,
     /// Removes the inode of a file whose objects are deleted.
     FinishReclaim,
+}
+
+/// What a client is about to do with a file that has a writer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileIntent {
+    Stat,
+    Read,
+    Write,
+}
+
+/// The reply to `Query::UseFile`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileUse {
+    /// As it was before the holder of an exclusive lease was notified.
+    pub state: FileState,
+    /// The holder of the exclusive lease has expired, or the file need not be write-shared any
+    /// longer. The client sends `DataChange::EndWriting`.
+    pub can_end_writing: bool,
+    /// The holder's answer, if it gave one in time and still had the lease.
+    pub report: Option<WriteReport>,
+}
+
+/// The size and the time of the last write under the exclusive lease of `generation`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteReport {
+    pub generation: u64,
+    pub size: u64,
+    pub time: Timestamp,
 }
 
 /// Why a file is in its home server's queue of background work.
@@ -109,8 +314,10 @@ pub enum DataChange {
 pub enum QueueReason {
     /// It has no links, so its objects are to be deleted.
     Unlinked,
-    /// It has unconfirmed truncations.
+    /// Its epoch is unconfirmed.
     Truncation,
+    /// It is write-shared, which ends when the writes have stopped.
+    WriteShared,
 }
 
 /// From a file's home to one client. It is lost if the client is not connected.

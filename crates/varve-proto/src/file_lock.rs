@@ -8,7 +8,7 @@ use crate::Errno;
 pub const MAX_FILE_LOCK_COUNT: usize = 4096;
 
 /// The random identity of one client, which its holds and locks belong to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Locks of different classes never conflict, as in Linux.

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileState,
-    InodeId, Name, Node, Permissions, ServerId, ServerSet, ServerStatus,
+    Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileIntent,
+    FileState, FileUse, InodeId, Name, Node, Permissions, ServerId, ServerSet, ServerStatus,
+    WriteReport,
 };
 
 /// A snapshot of one large stripe, held by its server while clients page through it.
@@ -66,6 +67,11 @@ pub enum Query {
     GetActivity { server: ServerId },
     /// Returns `Location`.
     LocateDirectory { inode: InodeId },
+    /// Announces that `holder` uses a file that may have a writer. Returns `FileUse`. If the file
+    /// has an exclusive lease, the home first sends a `Notice`, and waits briefly for the report.
+    UseFile { inode: InodeId, holder: ClientId, intent: FileIntent },
+    /// Answers the `Notice` with `tag`. Returns `Done`.
+    ReportWrites { server: ServerId, holder: ClientId, tag: u64, report: Option<WriteReport> },
 }
 
 impl Query {
@@ -83,11 +89,12 @@ impl Query {
             Self::ReadLink { file } => file.inode.get_home().into(),
             Self::OpenListing { directory } => Node::Directory(*directory).get_home_servers(),
             Self::ReadListing { listing, .. } => listing.server.into(),
-            Self::GetFileState { inode, .. } | Self::LocateDirectory { inode } => {
-                inode.get_home().into()
-            }
+            Self::GetFileState { inode, .. }
+            | Self::UseFile { inode, .. }
+            | Self::LocateDirectory { inode } => inode.get_home().into(),
             Self::GetStatus { server }
             | Self::GetActivity { server }
+            | Self::ReportWrites { server, .. }
             | Self::RenewOpenLeases { server, .. } => (*server).into(),
         }
     }
@@ -127,4 +134,5 @@ pub enum QueryOutput {
         directory: DirectoryHandle,
         parent: InodeId,
     },
+    FileUse(Box<FileUse>),
 }

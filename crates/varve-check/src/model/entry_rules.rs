@@ -121,7 +121,11 @@ impl Model {
             NewFile::CharacterDevice { .. } | NewFile::BlockDevice { .. } => {
                 errnos.insert_if(caller.uid != 0, Errno::EPERM);
             }
-            NewFile::Regular | NewFile::OpenRegular { .. } | NewFile::Fifo | NewFile::Socket => {}
+            NewFile::Regular
+            | NewFile::OpenRegular { .. }
+            | NewFile::LeasedRegular { .. }
+            | NewFile::Fifo
+            | NewFile::Socket => {}
         }
         let slot = self.find_free_slot(caller, location, errnos)?;
         let gid = slot.get_child_gid(caller);

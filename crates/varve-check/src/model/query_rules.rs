@@ -173,6 +173,7 @@ impl Model {
                 }
                 NewFile::Regular
                 | NewFile::OpenRegular { .. }
+                | NewFile::LeasedRegular { .. }
                 | NewFile::Fifo
                 | NewFile::Socket => (*link_count, 0, 0, 0),
             },

@@ -228,7 +228,9 @@ impl LinuxDirectory {
                     NewFile::Symlink { ref target } => {
                         return run_as(caller, || fs::symlinkat(&target[..], parent, name));
                     }
-                    NewFile::Regular | NewFile::OpenRegular { .. } => (FileType::RegularFile, 0),
+                    NewFile::Regular
+                    | NewFile::OpenRegular { .. }
+                    | NewFile::LeasedRegular { .. } => (FileType::RegularFile, 0),
                     NewFile::Fifo => (FileType::Fifo, 0),
                     NewFile::Socket => (FileType::Socket, 0),
                     NewFile::CharacterDevice { device } => (FileType::CharacterDevice, device),

@@ -153,4 +153,10 @@ async fn emptied_data_server_gives_an_error_and_never_zeros() {
     assert!(!error.is_retryable() && error.to_string().contains("now has disk"), "{error}");
     write_file(&client, "/new", b"contents").await.unwrap();
     assert_eq!(read_file(&client, "/new").await.unwrap(), b"contents");
+
+    let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
+    let file = client.open("/old", options).await.unwrap();
+    file.write_at(0, b"replaced").await.unwrap();
+    file.close().await.unwrap();
+    assert_eq!(read_file(&create_client(&cluster), "/old").await.unwrap(), b"replaced");
 }

@@ -118,5 +118,5 @@ async fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
     wait_until("the server stops", async || cluster.get_pid(server).is_none()).await;
     let log = fs::read_to_string(cluster.get_log_path(server)).unwrap();
     assert!(log.contains("fsync of object"), "{log}");
-    assert_eq!(client.stat("/file").await.unwrap().size, 6);
+    assert_eq!(client.get_file_state(file.get_handle().inode, 0).await.unwrap().size, 6);
 }

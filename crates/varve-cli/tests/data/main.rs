@@ -1,5 +1,6 @@
 //! File data, end to end: real server processes, and clients in this process.
 
+mod coherence;
 mod commands;
 mod connections;
 mod crashes;

@@ -231,14 +231,21 @@ async fn abandoned_append_becomes_a_hole_after_the_hold_term() {
     let cluster = start_cluster(1);
     let client = connect_client(&cluster).await;
     let file = client.create_and_open("/log", 0o644).await.unwrap();
+    let other_file = create_client(&cluster).open("/log", OpenOptions::WRITE).await.unwrap();
+    let inode = file.get_handle().inode;
+    let get_data = async || client.get_file_state(inode, 0).await.unwrap().data.unwrap();
+    wait_until("both clients append", async || {
+        other_file.append(b"x").await.unwrap();
+        file.append(b"x").await.unwrap();
+        file.truncate(0).await.unwrap();
+        get_data().await.sharing == varve_proto::Sharing::SharedAppend
+    })
+    .await;
     let holder = varve_proto::ClientId(1);
-    let change =
-        varve_proto::DataChange::ReserveAppend { epoch: 0, minimum_offset: 0, length: 3, holder };
+    let epoch = get_data().await.epoch;
+    let change = varve_proto::DataChange::ReserveAppend { holder, epoch, sequence: 1, length: 3 };
     let start_time = std::time::Instant::now();
-    client
-        .change(varve_proto::Change::Data { inode: file.get_handle().inode, change })
-        .await
-        .unwrap();
+    client.change(varve_proto::Change::Data { inode, change }).await.unwrap();
     assert_eq!(file.append(b"abc").await.unwrap(), 3);
     file.close().await.unwrap();
     assert_eq!(read_file(&client, "/log").await.unwrap(), b"\0\0\0abc");

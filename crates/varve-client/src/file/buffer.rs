@@ -1,6 +1,8 @@
 //! Writes that are not committed yet.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use varve_proto::{
@@ -11,23 +13,35 @@ use varve_proto::{
 const EXTENT_OVERHEAD_BYTES: usize = 128;
 /// A shorter request continues past a boundary, so that scattered writes share it.
 const MIN_SPLIT_BYTES: usize = 256 << 10;
+/// Estimated memory of a file's state and flush task, which its buffer keeps alive.
+const BUFFER_OVERHEAD_BYTES: usize = 8 << 10;
 
-#[derive(Debug, Clone)]
-struct Extent {
-    data: Bytes,
-    /// An append is ordered at its reservation, so a later truncation truncations it. Any other write is
-    /// repeated after the truncation.
-    is_append: bool,
+/// The estimated memory of all of one client's buffers.
+#[derive(Debug, Default)]
+pub(super) struct BufferUsage(AtomicUsize);
+
+impl BufferUsage {
+    pub(super) fn get_bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
 }
 
 /// Disjoint extents by file offset.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Default)]
 pub(super) struct WriteBuffer {
-    extents: BTreeMap<u64, Extent>,
+    extents: BTreeMap<u64, Bytes>,
     /// Includes overwritten bytes, whose memory a remaining slice may keep.
     memory_bytes: usize,
-    /// The end of the last append, even if it was overwritten.
-    append_end: u64,
+    /// Includes `memory_bytes` until the buffer is dropped.
+    usage: Option<Arc<BufferUsage>>,
+}
+
+impl Drop for WriteBuffer {
+    fn drop(&mut self) {
+        if let Some(usage) = &self.usage {
+            usage.0.fetch_sub(self.memory_bytes, Relaxed);
+        }
+    }
 }
 
 /// The ranges and payload of one request to a data server.
@@ -44,48 +58,33 @@ impl WriteBuffer {
     }
 
     pub(super) fn get_end_offset(&self) -> u64 {
-        self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.data.len() as u64)
+        self.extents.last_key_value().map_or(0, |(start, extent)| start + extent.len() as u64)
     }
 
-    pub(super) fn get_append_end(&self) -> u64 {
-        self.append_end
-    }
-
-    pub(super) fn has_appends(&self) -> bool {
-        self.extents.values().any(|extent| extent.is_append)
-    }
-
-    /// Adds the non-empty `data`, and returns the increase of the memory estimate.
-    pub(super) fn insert_data(&mut self, offset: u64, data: Bytes, is_append: bool) -> usize {
+    /// Adds the non-empty `data`, and counts its memory in `usage`.
+    pub(super) fn insert_data(&mut self, offset: u64, data: Bytes, usage: &Arc<BufferUsage>) {
         let end = offset + data.len() as u64;
         if offset < self.get_end_offset() {
             self.split_extent(offset);
             self.split_extent(end);
             self.extents.extract_if(offset..end, |_, _| true).for_each(drop);
         }
-        if is_append {
-            self.append_end = end;
+        let mut memory_bytes = data.len() + EXTENT_OVERHEAD_BYTES;
+        if self.usage.is_none() {
+            self.usage = Some(usage.clone());
+            memory_bytes += BUFFER_OVERHEAD_BYTES;
         }
-        let memory_bytes = data.len() + EXTENT_OVERHEAD_BYTES;
-        self.extents.insert(offset, Extent { data, is_append });
+        self.extents.insert(offset, data);
         self.memory_bytes += memory_bytes;
-        memory_bytes
-    }
-
-    /// Discards appended bytes from offset `size` on.
-    pub(super) fn truncate_appends(&mut self, size: u64) {
-        self.append_end = self.append_end.min(size);
-        self.split_extent(size);
-        self.extents.retain(|&start, extent| start < size || !extent.is_append);
+        usage.0.fetch_add(memory_bytes, Relaxed);
     }
 
     fn split_extent(&mut self, offset: u64) {
         if let Some((&start, extent)) = self.extents.range_mut(..offset).next_back()
-            && offset - start < extent.data.len() as u64
+            && offset - start < extent.len() as u64
         {
-            let data = extent.data.split_off((offset - start) as usize);
-            let is_append = extent.is_append;
-            self.extents.insert(offset, Extent { data, is_append });
+            let data = extent.split_off((offset - start) as usize);
+            self.extents.insert(offset, data);
         }
     }
 
@@ -93,10 +92,9 @@ impl WriteBuffer {
     pub(super) fn find_extents(&self, start: u64, end: u64) -> impl Iterator<Item = (u64, Bytes)> {
         let first = self.extents.range(..=start).next_back().map_or(start, |(&first, _)| first);
         self.extents.range(first..end).filter_map(move |(&offset, extent)| {
-            let (from, to) = (offset.max(start), (offset + extent.data.len() as u64).min(end));
-            (from < to).then(|| {
-                (from, extent.data.slice((from - offset) as usize..(to - offset) as usize))
-            })
+            let (from, to) = (offset.max(start), (offset + extent.len() as u64).min(end));
+            (from < to)
+                .then(|| (from, extent.slice((from - offset) as usize..(to - offset) as usize)))
         })
     }
 
@@ -104,9 +102,9 @@ impl WriteBuffer {
     pub(super) fn plan_writes(&self, layout: &DataLayout) -> Vec<Vec<ObjectWrite>> {
         let mut stripes = vec![Vec::<ObjectWrite>::new(); layout.stripes.len()];
         for (&start, extent) in &self.extents {
-            for (offset, length) in split_into_units(start, start + extent.data.len() as u64) {
+            for (offset, length) in split_into_units(start, start + extent.len() as u64) {
                 let (stripe_index, object_offset) = layout.locate_offset(offset);
-                let data = extent.data.slice((offset - start) as usize..).slice(..length);
+                let data = extent.slice((offset - start) as usize..).slice(..length);
                 let writes = &mut stripes[stripe_index];
                 if !writes.last().is_some_and(|write| write.has_space(object_offset, length)) {
                     writes.push(ObjectWrite::default());
@@ -119,6 +117,10 @@ impl WriteBuffer {
 }
 
 impl ObjectWrite {
+    pub(super) fn from_range(range: ObjectRange, data: Bytes) -> Self {
+        Self { ranges: vec![range], byte_count: data.len(), payload: vec![data] }
+    }
+
     fn has_space(&self, offset: u64, length: usize) -> bool {
         // Requests that start on a boundary are whole blocks, which servers write fastest.
         let is_boundary = offset.is_multiple_of(MAX_DATA_PAYLOAD_BYTES as u64)
@@ -163,25 +165,19 @@ mod tests {
     #[test]
     fn overlapping_writes_match_a_byte_array() {
         let mut random = fastrand::Rng::with_seed(1);
-        let (mut buffer, mut expected) = (WriteBuffer::default(), vec![0; 300]);
+        let usage = Arc::default();
+        let mut buffer = WriteBuffer::default();
+        let mut expected = vec![0; 300];
         for value in 1..=255 {
             let (offset, length) = (random.usize(..250), random.usize(1..50));
-            buffer.insert_data(offset as u64, vec![value; length].into(), false);
+            buffer.insert_data(offset as u64, vec![value; length].into(), &usage);
             expected[offset..][..length].fill(value);
             let start = random.usize(..300);
             let end = random.usize(start..=300);
             assert_eq!(read_bytes(&buffer, start, end), expected[start..end]);
         }
-    }
-
-    #[test]
-    fn cut_discards_appends_only() {
-        let mut buffer = WriteBuffer::default();
-        buffer.insert_data(0, Bytes::from("aaaa"), true);
-        buffer.insert_data(4, Bytes::from("ww"), false);
-        buffer.insert_data(6, Bytes::from("bb"), true);
-        buffer.truncate_appends(2);
-        assert_eq!(read_bytes(&buffer, 0, 8), b"aa\0\0ww\0\0");
-        assert_eq!(buffer.get_end_offset(), 6);
+        assert_eq!(usage.get_bytes(), buffer.get_memory_bytes());
+        drop(buffer);
+        assert_eq!(usage.get_bytes(), 0);
     }
 }

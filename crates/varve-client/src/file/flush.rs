@@ -1,32 +1,33 @@
-//! Buffers writes, sends them to the data servers, and commits the size.
+//! Sends buffered writes to the data servers, commits them at the home, and releases leases.
 //!
 //! One task per file flushes one batch at a time, so a file's writes take effect in order.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use varve_proto::{
-    ChangeOutput, DataChange, DataError, DataOutput, DataRequest, DataState, DiskVersion, Errno,
-    ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, StripeVersions, Timestamp,
+    DataChange, DataError, DataRequest, DataState, DiskVersion, Errno, MonotonicTime, ObjectRange,
+    ObjectReference, STRIPE_UNIT_BYTES, Sharing, StripeVersions, Timestamp, WriteSummary,
 };
 
 use super::buffer::{ObjectWrite, WriteBuffer};
-use super::connection::{DataConnection, RequestFailure};
-use super::open_file::{OpenFile, State};
-use super::pool::{convert_refusal, sleep_until_deadline};
+use super::open_file::{ObjectTarget, OpenFile};
+use super::state::{LeaseEnd, MappingClaim, SharedCommit, State};
+use super::write::send_write;
+use crate::data_engine::{DataConnection, RequestFailure, convert_data_error};
 use crate::{Cause, Client, Error};
 
 /// A flush starts at this size.
 const MIN_BATCH_BYTES: usize = 8 << 20;
 /// Writers wait at this size, until the previous batch is committed.
 const MAX_BATCH_BYTES: usize = 64 << 20;
-/// Above this total, a client buffers one stripe unit per file. That allowance keeps the files of
-/// a dead server from blocking all others.
-const MAX_CLIENT_BUFFER_BYTES: usize = 512 << 20;
+/// Above this total, a client buffers one stripe unit per file, and only while the file's servers
+/// are reachable. The files of a dead server therefore do not block the others.
+const SOFT_CLIENT_BUFFER_BYTES: usize = 512 << 20;
+/// Above this total, all writers wait.
+const MAX_CLIENT_BUFFER_BYTES: usize = 1 << 30;
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns whether background work should try again after `error`.
@@ -41,36 +42,102 @@ pub(super) fn is_transient(error: &Error) -> bool {
     }
 }
 
-/// The stripes that hold the current batch durably in `epoch`.
-#[derive(Default)]
-struct SyncedStripes {
-    epoch: u64,
-    versions: StripeVersions,
+/// The writes up to number `last_write`. Their bytes are in `State::flushing`.
+struct Batch {
+    last_write: u64,
+    writer: Client,
+    write_time: Timestamp,
+    shared_commit: Option<SharedCommit>,
+    /// The stripes that hold their part of the batch durably.
+    written_stripes: StripeVersions,
+    /// An earlier attempt to commit the batch and release the lease may have succeeded.
+    may_have_released: bool,
 }
 
 impl OpenFile {
+    pub(super) fn has_buffer_space(&self, state: &State) -> bool {
+        let client_bytes = self.service.buffer_usage.get_bytes();
+        if client_bytes < SOFT_CLIENT_BUFFER_BYTES {
+            return state.active.get_memory_bytes() < MAX_BATCH_BYTES;
+        }
+        client_bytes < MAX_CLIENT_BUFFER_BYTES
+            && state.get_buffered_bytes() < STRIPE_UNIT_BYTES as usize
+            && self.find_unreachable_server(&state.data).is_none()
+    }
+
+    /// Returns the error for a server that a flush of the file would wait for.
+    fn find_unreachable_server(&self, data: &DataState) -> Option<Error> {
+        let server = self.inode.get_home();
+        let mut stripes = data.layout.stripes.iter();
+        stripes.find_map(|stripe| self.service.engine.get_status(stripe.server).err()).or_else(
+            || {
+                let is_unreachable = self.client.get_unreachable_servers().contains(server);
+                is_unreachable.then_some(Error::NotApplied { server, cause: Cause::Timeout })
+            },
+        )
+    }
+
     /// Waits until the buffers may take another write.
     pub(super) async fn wait_for_buffer_space(
         self: &Arc<Self>,
         client: &Client,
     ) -> Result<(), Error> {
-        let has_space = |state: &mut State| {
-            let is_client_full = self.service.buffered_bytes.load(Relaxed)
-                >= MAX_CLIENT_BUFFER_BYTES
-                && state.get_buffered_bytes() >= STRIPE_UNIT_BYTES as usize;
-            let is_full = is_client_full || state.active.get_memory_bytes() >= MAX_BATCH_BYTES;
-            if is_full {
-                self.request_flush(state);
+        let engine = &self.service.engine;
+        let start_time = self.get_time();
+        let deadline = client.compute_deadline();
+        loop {
+            let is_flush_useless = |state: &mut State| {
+                let is_useless = self.has_buffer_space(state) || state.get_buffered_bytes() == 0;
+                if !is_useless {
+                    self.request_flush(state);
+                }
+                is_useless
+            };
+            self.wait_for_progress(client, is_flush_useless).await?;
+            if self.has_buffer_space(&self.state.lock()) {
+                return Ok(());
             }
-            !is_full
-        };
-        self.wait_for_progress(client, has_space).await
+            // Other files occupy the buffers.
+            let error = self.find_unreachable_server(&self.get_data());
+            let failure_time = match error {
+                Some(Error::DataUnavailable { server, .. }) => engine.get_failure_time(server),
+                _ => engine.add_unreachable_timeout(start_time),
+            };
+            if let Err(timeout) = client.check_file_deadline(self.inode, deadline.min(failure_time))
+            {
+                return Err(error.unwrap_or(timeout));
+            }
+            engine.sleep(engine.add_jitter(RETRY_DELAY)).await;
+        }
+    }
+
+    pub(super) fn flush_full_batch(self: &Arc<Self>, state: &mut State) {
+        if state.active.get_memory_bytes() >= MIN_BATCH_BYTES {
+            self.request_flush(state);
+        }
     }
 
     /// Waits until all earlier writes are committed or discarded.
     pub(super) async fn wait_for_flush(self: &Arc<Self>, client: &Client) -> Result<(), Error> {
         let last_write = self.request_flush(&mut self.state.lock());
-        self.wait_for_progress(client, |state| state.finished_write >= last_write).await
+        self.wait_for_write(client, last_write).await
+    }
+
+    /// Waits until write `number`, whose flush was requested, is committed or discarded.
+    pub(super) async fn wait_for_write(&self, client: &Client, number: u64) -> Result<(), Error> {
+        self.wait_for_progress(client, |state| state.finished_write >= number || state.is_stale)
+            .await
+    }
+
+    /// Waits until a lease or mapping claim that is ending has ended.
+    pub(super) async fn wait_for_release(self: &Arc<Self>, client: &Client) -> Result<(), Error> {
+        let is_released = |state: &mut State| {
+            if state.is_release_pending() {
+                self.request_flush(state);
+            }
+            !state.is_release_pending()
+        };
+        self.wait_for_progress(client, is_released).await
     }
 
     async fn wait_for_progress(
@@ -85,7 +152,8 @@ impl OpenFile {
             }
             state.stalls.count
         };
-        let mut timer = pin!(sleep_until_deadline(client.get_data_deadline()));
+        let engine = &self.service.engine;
+        let mut timer = pin!(engine.sleep_until(client.compute_deadline()));
         loop {
             let progress = self.progress.notified();
             {
@@ -94,11 +162,12 @@ impl OpenFile {
                     return Ok(());
                 }
                 // The flush has no timeout, so it stalls when `unreachable_timeout` has passed.
-                if client.get_engine().get_config().options.unreachable_timeout.is_some() {
+                if engine.get_config().options.unreachable_timeout.is_some() {
                     state.stalls.check_since(stall_count)?;
                 }
             }
             tokio::select! {
+                biased;
                 () = progress => {}
                 () = &mut timer => return Err(self.describe_timeout(stall_count)),
             }
@@ -108,165 +177,200 @@ impl OpenFile {
     /// Names the server that a flush most likely waits for.
     fn describe_timeout(&self, stall_count: u64) -> Error {
         let state = self.state.lock();
-        let get_error =
-            |stripe: &varve_proto::DataStripe| self.service.pool.get_link_error(stripe.server);
-        let error = state.stalls.check_since(stall_count).err();
-        error.or_else(|| state.data.layout.stripes.iter().find_map(get_error)).unwrap_or(
-            Error::OutcomeUnknown { server: self.inode.get_home(), cause: Cause::Timeout },
-        )
-    }
-
-    /// Buffers `data`. `append_epoch` is that of the reservation, if it is an append.
-    pub(super) fn buffer_write(
-        self: &Arc<Self>,
-        client: &Client,
-        offset: u64,
-        mut data: Bytes,
-        append_epoch: Option<u64>,
-    ) -> Result<(), Error> {
-        let mut state = self.state.lock();
-        if state.is_stale {
-            return Err(Errno::ESTALE.into());
-        }
-        if let Some(epoch) = append_epoch {
-            let size = state.data.get_surviving_size(epoch).ok_or(Errno::ESTALE)?;
-            data.truncate(size.saturating_sub(offset).min(data.len() as u64) as usize);
-        }
-        if data.is_empty() {
-            return Ok(());
-        }
-        let is_first = state.active.get_memory_bytes() == 0;
-        if is_first {
-            state.dirty_time = client.get_engine().get_time();
-        }
-        let is_root = |client: &Client| client.get_credentials().is_root();
-        if is_first || (is_root(&state.writer) && !is_root(client)) {
-            state.writer = client.with_timeout(None);
-        }
-        state.read_ahead.remove_range(offset, offset + data.len() as u64);
-        let memory_bytes = state.active.insert_data(offset, data, append_epoch.is_some());
-        self.service.buffered_bytes.fetch_add(memory_bytes, Relaxed);
-        state.last_write += 1;
-        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        state.last_write_time = Timestamp(wall_time.as_nanos() as i64);
-        // Until an append is committed, readers of later appends from other nodes wait for it.
-        if append_epoch.is_some() || state.active.get_memory_bytes() >= MIN_BATCH_BYTES {
-            self.request_flush(&mut state);
-        }
-        Ok(())
+        let stall = state.stalls.check_since(stall_count).err();
+        let timeout =
+            Error::OutcomeUnknown { server: self.inode.get_home(), cause: Cause::Timeout };
+        stall.or_else(|| self.find_unreachable_server(&state.data)).unwrap_or(timeout)
     }
 
     /// Starts flushing all writes so far, and returns the number of the last.
     pub(super) fn request_flush(self: &Arc<Self>, state: &mut State) -> u64 {
         state.requested_write = state.last_write;
-        if state.finished_write < state.last_write && !state.is_flush_running {
+        if is_flush_due(state) && !state.is_flush_running {
             state.is_flush_running = true;
-            self.service.pool.runtime.spawn(self.clone().flush_batches());
+            self.service.engine.spawn_task(self.clone().flush_batches());
         }
         state.last_write
     }
 
     async fn flush_batches(self: Arc<Self>) {
-        while let Some((last_write, writer)) = self.take_batch() {
-            let mut synced_stripes = SyncedStripes::default();
-            while self.state.lock().finished_write < last_write {
-                match self.flush_batch(&writer, last_write, &mut synced_stripes).await {
-                    Ok(()) => {}
-                    Err(error) if is_transient(&error) => {
-                        self.state.lock().stalls.record_error(error);
-                        self.progress.notify_waiters();
-                        tokio::time::sleep(RETRY_DELAY).await;
-                    }
-                    Err(error) => self.discard_writes(&mut self.state.lock(), error),
-                }
+        while let Some(mut batch) = self.take_batch() {
+            while let Err(error) = self.flush_batch(&mut batch).await {
+                self.state.lock().stalls.record_error(error);
+                self.progress.notify_waiters();
+                self.service.engine.sleep(RETRY_DELAY).await;
             }
+            self.state.lock().finished_write = batch.last_write;
         }
     }
 
-    fn take_batch(&self) -> Option<(u64, Client)> {
+    fn take_batch(&self) -> Option<Batch> {
         let mut state = self.state.lock();
-        state.is_flush_running = state.finished_write < state.requested_write;
-        let batch = state.is_flush_running.then(|| {
-            state.flushing = Some(Arc::new(std::mem::take(&mut state.active)));
-            (state.last_write, state.writer.clone())
-        });
+        assert!(state.flushing.is_none(), "the previous batch of {} is unfinished", self.inode);
         self.progress.notify_waiters();
-        batch
+        state.is_flush_running = is_flush_due(&state);
+        if !state.is_flush_running {
+            return None;
+        } else if state.active.get_memory_bytes() > 0 {
+            state.flushing = Some(Arc::new(std::mem::take(&mut state.active)));
+        }
+        state.requested_write = state.last_write;
+        Some(Batch {
+            last_write: state.last_write,
+            writer: self.client.with_credentials(state.writer.take().unwrap_or_default()),
+            write_time: state.lease.as_ref().and_then(|lease| lease.write_time).unwrap_or_default(),
+            shared_commit: state.shared_commit.take(),
+            written_stripes: StripeVersions::default(),
+            may_have_released: false,
+        })
     }
 
-    /// Makes one attempt at the batch that ends with `last_write`. It returns `Ok` without
-    /// finishing the batch if it has only learned a layout or a newer epoch.
-    async fn flush_batch(
-        &self,
-        writer: &Client,
-        last_write: u64,
-        synced_stripes: &mut SyncedStripes,
-    ) -> Result<(), Error> {
-        self.ensure_open_lease(writer).await?;
-        let (Some(batch), data) = ({
-            let state = self.state.lock();
-            (state.flushing.clone(), state.data.clone())
-        }) else {
-            return Ok(());
+    /// Commits or discards `batch`, and makes the releases that are due. An error is transient.
+    async fn flush_batch(&self, batch: &mut Batch) -> Result<(), Error> {
+        let keep_transient = |result| match result {
+            Err(error) if is_transient(&error) => Err(error),
+            result => Ok(result),
         };
-        if data.layout.is_empty() {
-            let layout = self.service.pool.choose_layout().await?;
-            self.change_data(writer, DataChange::Initialize { layout }).await?;
-            return self.refresh_state(writer).await.map(drop);
+        if let Some(commit) = &batch.shared_commit {
+            // These writes are durable. Without this commit, the end of sharing commits them.
+            let _ = keep_transient(self.commit_shared(&batch.writer, commit).await)?;
+            batch.shared_commit = None;
         }
-        let epoch = data.epoch;
-        if !self.write_stripes(writer, &batch, &data, synced_stripes).await? {
-            return self.refresh_epoch(writer, epoch).await;
-        }
-        let change = DataChange::CommitSize {
-            epoch,
-            size: batch.get_end_offset(),
-            written_stripes: synced_stripes.versions.clone(),
-            holder: self.service.pool.holder,
-            append_end: batch.get_append_end(),
-        };
-        let (size, readable_size, time) = match self.change_data(writer, change).await {
-            Ok(ChangeOutput::Committed { size, readable_size, time }) => {
-                (size, readable_size, time)
+        if let Err(error) = keep_transient(self.commit_exclusive(batch).await)? {
+            let mut state = self.state.lock();
+            if state.flushing.is_some() {
+                state.discard_writes(error);
+            } else {
+                // The home refuses the release. A recall ends the lease, if it still exists.
+                state.lose_lease();
             }
-            Ok(output) => return Err(Error::from_unexpected_reply(output)),
-            Err(error) if error == Errno::ESTALE => return self.refresh_epoch(writer, epoch).await,
-            Err(error) => return Err(error),
-        };
-        let mut state = self.state.lock();
-        if state.data.epoch == epoch {
-            state.committed_size = state.committed_size.max(size);
         }
-        state.raise_readable_size(epoch, readable_size);
-        Arc::make_mut(&mut state.data).written_stripes.merge_versions(&synced_stripes.versions);
-        if time > state.change_time {
-            (state.modify_time, state.change_time) = (time, time);
-        }
-        if let Some(batch) = state.flushing.take() {
-            self.service.buffered_bytes.fetch_sub(batch.get_memory_bytes(), Relaxed);
-            state.finished_write = last_write;
+        if self.state.lock().mapping == MappingClaim::Releasing && !self.has_lease() {
+            let change = DataChange::ReleaseMapping { holder: self.service.holder };
+            let _ = keep_transient(self.change_data(&self.client, change).await.map(|_| ()))?;
+            self.state.lock().mapping = MappingClaim::Absent;
         }
         Ok(())
     }
 
-    /// Makes `batch` durable on its data servers. Returns false if `data.epoch` is old.
+    fn has_lease(&self) -> bool {
+        self.state.lock().lease.is_some()
+    }
+
+    async fn commit_shared(&self, writer: &Client, commit: &SharedCommit) -> Result<(), Error> {
+        let SharedCommit { epoch, writes, append_sequence, raises_epoch } = commit.clone();
+        if raises_epoch {
+            self.change_data(writer, DataChange::RaiseEpoch).await?;
+            self.expire_state();
+        }
+        let holder = self.service.holder;
+        let change = DataChange::CommitShared { holder, epoch, writes, append_sequence };
+        self.change_data(writer, change).await?;
+        self.state.lock().record_commit(epoch, &commit.writes);
+        Ok(())
+    }
+
+    /// Writes and commits `State::flushing`, and ends the lease if that is due.
+    async fn commit_exclusive(&self, batch: &mut Batch) -> Result<(), Error> {
+        let writes = self.write_buffer(batch).await?;
+        let holder = self.service.holder;
+        let (change, generation, epoch) = {
+            let state = self.state.lock();
+            let Some(lease) = &state.lease else { return Ok(()) };
+            let generation = lease.generation;
+            let releases_lease = lease.end.is_some() && state.active.get_memory_bytes() == 0;
+            let releases_mapping = state.mapping == MappingClaim::Releasing;
+            let change = if lease.end == Some(LeaseEnd::Abort) {
+                DataChange::AbortLease { holder, generation }
+            } else if writes.is_some() || releases_lease || releases_mapping {
+                DataChange::CommitExclusive {
+                    holder,
+                    generation,
+                    writes,
+                    releases_lease,
+                    releases_mapping,
+                }
+            } else {
+                return Ok(());
+            };
+            (change, generation, state.data.epoch)
+        };
+        let is_release = matches!(change, DataChange::CommitExclusive { releases_lease: true, .. });
+        let is_repetition = std::mem::replace(&mut batch.may_have_released, is_release);
+        if let Err(error) = self.change_data(&batch.writer, change.clone()).await {
+            if error != Errno::ESTALE {
+                return Err(error);
+            }
+            // Only a release or an eviction ends a lease, and an eviction is recorded.
+            let data = self.refresh_state(&batch.writer).await?;
+            if !is_repetition || data.aborted_generation >= Some(generation) {
+                self.state.lock().lose_lease();
+                return Ok(());
+            }
+        }
+        let mut state = self.state.lock();
+        let DataChange::CommitExclusive { writes, releases_mapping, .. } = change else {
+            state.lease = None;
+            state.expiration_count += 1;
+            return Ok(());
+        };
+        state.record_commit(epoch, &writes.unwrap_or_default());
+        state.flushing = None;
+        if releases_mapping {
+            state.mapping = MappingClaim::Absent;
+        }
+        if is_release {
+            state.lease = None;
+            state.apply_transition(generation, Sharing::None);
+        }
+        Ok(())
+    }
+
+    /// Makes `State::flushing` durable on the data servers. Returns `None` if there is no buffer.
+    async fn write_buffer(&self, batch: &mut Batch) -> Result<Option<WriteSummary>, Error> {
+        if self.state.lock().flushing.is_none() {
+            return Ok(None);
+        }
+        self.ensure_open_lease(&batch.writer).await?;
+        if self.get_data().layout.is_empty() {
+            self.assign_layout(&batch.writer).await?;
+        }
+        let (buffer, data, generation) = {
+            let state = self.state.lock();
+            let Some(buffer) = state.flushing.clone() else { return Ok(None) };
+            let lease = state.lease.as_ref().expect("buffers require the lease");
+            (buffer, state.data.clone(), lease.generation)
+        };
+        // The writes must never carry the epoch of a later generation, which would not fence them.
+        let is_written = batch.may_have_released
+            || (data.generation == generation && self.write_stripes(batch, &buffer, &data).await?);
+        if !is_written {
+            return Err(self.mark_stale());
+        }
+        Ok(Some(WriteSummary {
+            size: buffer.get_end_offset(),
+            time: batch.write_time,
+            written_stripes: batch.written_stripes.clone(),
+        }))
+    }
+
+    /// Writes the stripes that earlier attempts have not. Returns false if `data.epoch` is old.
     async fn write_stripes(
         &self,
-        writer: &Client,
-        batch: &WriteBuffer,
+        batch: &mut Batch,
+        buffer: &WriteBuffer,
         data: &DataState,
-        synced_stripes: &mut SyncedStripes,
     ) -> Result<bool, Error> {
-        if synced_stripes.epoch != data.epoch {
-            *synced_stripes = SyncedStripes { epoch: data.epoch, ..Default::default() };
-        }
-        let stripes = batch.plan_writes(&data.layout).into_iter().enumerate();
+        let Batch { writer, written_stripes, .. } = batch;
+        let writer = &*writer;
+        let stripes = buffer.plan_writes(&data.layout).into_iter().enumerate();
         let stripes = stripes.filter(|(index, writes)| {
-            !writes.is_empty() && synced_stripes.versions.get_version(*index).is_none()
+            !writes.is_empty() && written_stripes.get_version(*index).is_none()
         });
         let write_stripe = |(index, writes): (usize, Vec<ObjectWrite>)| async move {
             let exchange = |connection, object| write_object(connection, object, &writes);
-            (index, self.run_object_exchange(writer, data, index, None, exchange).await)
+            let target = ObjectTarget { data, stripe_index: index, is_deduplicated: false };
+            (index, self.run_object_exchange(writer, target, MonotonicTime::NEVER, exchange).await)
         };
         // No write is left running, or it could overwrite a later one.
         let results = join_all(stripes.map(write_stripe).collect::<Vec<_>>()).await;
@@ -274,59 +378,38 @@ impl OpenFile {
         for (index, result) in results {
             let server = data.layout.stripes[index].server;
             match result {
-                Ok(Ok(version)) => synced_stripes.versions.raise_version(index, version),
+                Ok(Ok(version)) => written_stripes.raise_version(index, version),
                 Ok(Err(DataError::StaleEpoch { .. })) => outcome = outcome.map(|_| false),
-                Ok(Err(refusal)) => outcome = Err(convert_refusal(server, refusal)),
+                Ok(Err(error)) => outcome = Err(convert_data_error(server, error)),
                 Err(error) => outcome = outcome.and(Err(error)),
             }
         }
         outcome
     }
+}
 
-    pub(super) async fn change_data(
-        &self,
-        client: &Client,
-        change: DataChange,
-    ) -> Result<ChangeOutput, Error> {
-        client.change_file_data(self.inode, change).await.map_err(|error| self.convert_error(error))
-    }
+fn is_flush_due(state: &State) -> bool {
+    state.finished_write < state.requested_write || state.is_release_pending()
 }
 
 /// Makes the non-empty `writes` durable, and returns the version of the last.
 async fn write_object(
-    connection: Arc<DataConnection>,
+    connection: DataConnection<'_>,
     object: ObjectReference,
     writes: &[ObjectWrite],
 ) -> Result<DiskVersion, RequestFailure> {
-    let send_write = |ObjectWrite { ranges, payload, .. }| {
-        let checksum = varve_proto::compute_payload_checksum(&payload);
-        let time = Timestamp::default();
-        let request =
-            DataRequest::Write { object: object.clone(), ranges, checksum, time, id: None };
-        let connection = &connection;
-        async move { convert_write_output(connection.send_request(&request, payload).await?.0) }
-    };
     if let Some(range) = find_contiguous_range(writes).filter(|_| writes.len() > 1) {
         let request = DataRequest::Allocate { object: object.clone(), range };
         connection.send_request(&request, Vec::new()).await?;
     }
-    let results = join_all(writes.iter().cloned().map(send_write).collect::<Vec<_>>()).await;
+    let sends = writes.iter().map(|write| send_write(connection, object.clone(), write, None));
+    let results = join_all(sends.collect::<Vec<_>>()).await;
     if results.contains(&Err(RequestFailure::Disconnected)) {
         return Err(RequestFailure::Disconnected);
     }
-    let versions = results.into_iter().collect::<Result<Vec<_>, _>>()?;
-    Ok(versions.into_iter().max().expect("there is a write"))
-}
-
-fn convert_write_output(output: DataOutput) -> Result<DiskVersion, RequestFailure> {
-    match output {
-        DataOutput::Written(varve_proto::ObjectStatus { version: Some(version), .. }) => {
-            Ok(version)
-        }
-        output => Err(RequestFailure::Refused(DataError::Failed(format!(
-            "expected Written, received {output:?}"
-        )))),
-    }
+    let statuses = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let version = statuses.iter().filter_map(|status| status.version).max();
+    version.ok_or(RequestFailure::Refused(DataError::MissingObject))
 }
 
 /// Returns the range that `writes` cover, if they leave no gap in it.

@@ -1,4 +1,4 @@
-//! Holds, which keep an open file's data and locks while its client is alive.
+//! Open leases, which keep an open file's data, locks and exclusive lease while its client is alive.
 //!
 //! A home server reclaims a file no sooner than one term after its last unlink and its last
 //! renewal. So a client that saw a link, or renewed, in a request sent at time `t` may use the
@@ -9,31 +9,39 @@ use std::sync::Arc;
 use varve_proto::{Errno, InodeId, MAX_RENEWAL_INODE_COUNT, Query, ServerId};
 
 use super::open_file::OpenFile;
+use super::state::MappingClaim;
 use crate::{Client, Error};
 
 impl OpenFile {
     /// Returns once the file is certain not to have been reclaimed, and to have kept its locks.
     pub(super) async fn ensure_open_lease(&self, client: &Client) -> Result<(), Error> {
-        let send_time = client.get_engine().get_time();
-        let had_locks = {
+        if self.state.lock().has_open_lease(self.get_time()) {
+            return Ok(());
+        }
+        Box::pin(self.revalidate_open_lease(client)).await
+    }
+
+    async fn revalidate_open_lease(&self, client: &Client) -> Result<(), Error> {
+        let send_time = self.get_time();
+        let had_mapping = {
             let state = self.state.lock();
             if state.is_stale {
                 return Err(Errno::ESTALE.into());
-            } else if send_time < state.open_lease_expiry {
-                return Ok(());
             }
-            !state.granted_locks.is_empty()
+            state.mapping == MappingClaim::Held
         };
-        let holder = self.service.pool.holder;
         self.send_renewal(client, self.inode.get_home(), vec![self.inode]).await?;
-        let locks = self.refresh_state(client).await?;
+        let data = self.refresh_state(client).await?;
+        let has_locks = self.verify_locks(client).await?;
         let mut state = self.state.lock();
-        // A server takes all of a holder's locks on a file at once.
-        let has_locks = locks.iter().any(|lock| lock.holder == holder);
-        if had_locks && !state.granted_locks.is_empty() && !has_locks {
+        let has_lost_mapping = had_mapping
+            && state.mapping == MappingClaim::Held
+            && data.mapping_holder != Some(self.service.holder);
+        if state.is_stale || has_lost_mapping || !has_locks {
             drop(state);
             return Err(self.mark_stale());
         }
+        state.verified_eviction_count = state.verified_eviction_count.max(data.eviction_count);
         state.open_lease_expiry = state.open_lease_expiry.max(send_time + self.service.hold_term);
         Ok(())
     }
@@ -44,12 +52,14 @@ impl OpenFile {
         server: ServerId,
         inodes: Vec<InodeId>,
     ) -> Result<(), Error> {
-        let holder = self.service.pool.holder;
-        client.query(Query::RenewOpenLeases { server, holder, inodes }).await.map(drop)
+        client
+            .query(Query::RenewOpenLeases { server, holder: self.service.holder, inodes })
+            .await?;
+        Ok(())
     }
 }
 
-/// Renews the holds of `files`, whose home is `server`.
+/// Renews the open leases of `files`, whose home is `server`.
 pub(super) async fn renew_open_leases(server: ServerId, files: Vec<Arc<OpenFile>>) {
     for files in files.chunks(MAX_RENEWAL_INODE_COUNT) {
         let term = files[0].service.hold_term;
@@ -62,7 +72,7 @@ pub(super) async fn renew_open_leases(server: ServerId, files: Vec<Arc<OpenFile>
         let reply_time = client.get_engine().get_time();
         for file in files {
             let mut state = file.state.lock();
-            // A hold that lapsed before the reply is revalidated at its next use.
+            // A lease that lapsed before the reply is revalidated at its next use.
             if reply_time < state.open_lease_expiry {
                 state.open_lease_expiry = state.open_lease_expiry.max(send_time + term);
             }

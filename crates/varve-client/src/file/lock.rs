@@ -11,8 +11,8 @@ use super::flush::{RETRY_DELAY, is_transient};
 use super::open_file::OpenFile;
 use crate::{Client, Error};
 
-pub(super) const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
-pub(super) const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
+const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
+const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
 
 fn create_release(class: LockClass, owner: u64) -> LockRequest {
     LockRequest { class, owner, pid: 0, start: 0, end: u64::MAX, mode: None }
@@ -53,7 +53,8 @@ impl File {
                 // As in Linux. Otherwise two conversions to exclusive would wait for each other.
                 self.release_locks(request.class, request.owner).await?;
             }
-            tokio::time::sleep(self.shared.service.pool.add_jitter(delay)).await;
+            let engine = &self.shared.service.engine;
+            engine.sleep(engine.add_jitter(delay)).await;
             delay = (2 * delay).min(MAX_POLL_DELAY);
         }
         Ok(())
@@ -64,8 +65,8 @@ impl File {
         &self,
         request: LockRequest,
     ) -> Result<Option<FileLock>, Error> {
-        let holder = self.shared.service.pool.holder;
-        let locks = self.shared.refresh_state(&self.client).await?;
+        let holder = self.shared.service.holder;
+        let locks = self.shared.refresh_state(&self.client).await?.locks;
         Ok(locks.into_iter().find(|lock| lock.is_conflicting(holder, &request)))
     }
 
@@ -79,6 +80,16 @@ impl File {
 }
 
 impl OpenFile {
+    /// Returns false if the home has taken this client's locks, which it does all at once.
+    pub(super) async fn verify_locks(&self, client: &Client) -> Result<bool, Error> {
+        if self.state.lock().granted_locks.is_empty() {
+            return Ok(true);
+        }
+        let locks = self.refresh_state(client).await?.locks;
+        Ok(locks.iter().any(|lock| lock.holder == self.service.holder)
+            || self.state.lock().granted_locks.is_empty())
+    }
+
     /// The caller holds `lock_order`.
     async fn change_lock(
         self: &Arc<Self>,
@@ -86,7 +97,7 @@ impl OpenFile {
         file_number: u64,
         request: LockRequest,
     ) -> Result<(), Error> {
-        let (holder, key) = (self.service.pool.holder, (request.class, request.owner));
+        let (holder, key) = (self.service.holder, (request.class, request.owner));
         if request.mode.is_none() && !self.state.lock().lock_owners.contains_key(&key) {
             return Ok(());
         }
@@ -108,8 +119,7 @@ impl OpenFile {
         self.change_data(client, DataChange::SetLock { holder, request }).await?;
         if request.mode.is_some() {
             record_result();
-            self.state.lock().read_ahead.clear();
-            self.refresh_state(client).await?;
+            self.expire_state();
         } else if request.start == 0 && request.end >= i64::MAX as u64 {
             self.state.lock().lock_owners.remove(&key);
         }
@@ -141,7 +151,7 @@ impl OpenFile {
             .await
             .is_err_and(|e| is_transient(&e))
         {
-            tokio::time::sleep(RETRY_DELAY).await;
+            self.service.engine.sleep(RETRY_DELAY).await;
         }
     }
 }

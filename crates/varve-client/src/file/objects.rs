@@ -6,7 +6,7 @@ use varve_proto::{
 };
 
 use super::open_file::locate_object;
-use super::pool::convert_refusal;
+use crate::data_engine::convert_data_error;
 use crate::{Client, Error};
 
 impl Client {
@@ -56,11 +56,11 @@ impl Client {
     ) -> Result<bool, Error> {
         let (server, object) = locate_object(inode, data, stripe_index);
         let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
-        let pool = &self.get_data_service()?.pool;
-        match pool.send_request(server, self.get_data_deadline(), &request).await? {
+        let engine = &self.get_data_service()?.engine;
+        match engine.send_request(server, self.compute_deadline(), &request).await? {
             Ok(_) | Err(DataError::StaleEpoch { .. }) => {}
             Err(error) if error.is_data_loss() => return Ok(true),
-            Err(error) => return Err(convert_refusal(server, error)),
+            Err(error) => return Err(convert_data_error(server, error)),
         }
         let objects = self.inspect_objects(data.layout.stripes[stripe_index], vec![(inode, None)]);
         Ok(objects.await?.iter().any(|object| object.is_damaged))
@@ -79,8 +79,8 @@ impl Client {
         server: u16,
         request: DataRequest,
     ) -> Result<DataOutput, Error> {
-        let pool = &self.get_data_service()?.pool;
-        let reply = pool.send_request(server, self.get_data_deadline(), &request).await?;
-        reply.map(|(output, _)| output).map_err(|error| convert_refusal(server, error))
+        let engine = &self.get_data_service()?.engine;
+        let reply = engine.send_request(server, self.compute_deadline(), &request).await?;
+        reply.map(|(output, _)| output).map_err(|error| convert_data_error(server, error))
     }
 }

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use varve_proto::{
-    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, DataChange,
-    DataLayout, DataServerStatus, DataState, DirectoryHandle, Errno, FileHandle, FileKind,
+    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
+    DataChange, DataLayout, DataServerStatus, DirectoryHandle, Errno, FileHandle, FileKind,
     FileState, InodeId, MonotonicTime, Name, NewFile, Node, Query, QueryOutput,
 };
 
 use super::File;
-use super::pool::Deadline;
+use super::open_file::OpenFile;
+use super::placement::{choose_layout, fetch_statuses};
 use super::service::DataService;
+use super::state::MappingClaim;
 use crate::{Client, Error, Symlinks};
 
 /// How a file is opened.
@@ -70,8 +72,7 @@ impl Client {
         Ok(self.create_open_file(parent, name, mode, OpenOptions::READ_WRITE).await?.0)
     }
 
-    /// Opens a regular file. Reads see every write that was synced before, on any client. A file
-    /// without links gives `ENOENT`, unless this client has it open.
+    /// Opens a regular file. A file without links gives `ENOENT`, unless this client has it open.
     pub async fn open_file(&self, file: FileHandle, options: OpenOptions) -> Result<File, Error> {
         self.open_linked_file(file, options, None).await
     }
@@ -84,10 +85,25 @@ impl Client {
         options: OpenOptions,
         link_time: Option<MonotonicTime>,
     ) -> Result<File, Error> {
+        let shared = self.open_inode(file, options.get_access(), link_time).await?;
+        let file = File::new(self.clone(), shared, options);
+        if options.truncate {
+            Box::pin(file.shared.truncate_file(self, 0)).await?;
+        }
+        Ok(file)
+    }
+
+    async fn open_inode(
+        &self,
+        file: FileHandle,
+        access: u16,
+        link_time: Option<MonotonicTime>,
+    ) -> Result<Arc<OpenFile>, Error> {
         if file.kind != FileKind::Regular {
             return Err(Errno::EINVAL.into());
         }
-        let (service, inode) = (self.get_data_service()?, file.inode);
+        let service = self.get_data_service()?;
+        let inode = file.inode;
         let mut known_file = service.find_file(inode);
         if let Some(file) = &known_file {
             match file.ensure_open_lease(self).await {
@@ -96,27 +112,19 @@ impl Client {
             }
         }
         let send_time = self.get_engine().get_time();
-        let mut file_state = self.get_file_state(inode, options.get_access()).await?;
+        let mut file_state = self.get_file_state(inode, access).await?;
         if file_state.data.is_none() {
-            let layout = service.pool.choose_layout().await.unwrap_or_default();
+            let layout = choose_layout(&service.engine).await.unwrap_or_default();
             self.change_file_data(inode, DataChange::Initialize { layout }).await?;
             file_state = self.get_file_state(inode, 0).await?;
         }
-        let shared = match known_file {
-            Some(file) => file,
-            None if file_state.link_count == 0 => {
-                let is_held = |&time: &_| self.get_engine().get_time() < time + service.hold_term;
-                service.register_file(self, inode, link_time.filter(is_held).ok_or(Errno::ENOENT)?)
-            }
-            None => service.register_file(self, inode, send_time),
+        let link_time = if known_file.is_none() && file_state.link_count == 0 {
+            let is_recent = |&time: &_| self.get_engine().get_time() < time + service.hold_term;
+            link_time.filter(is_recent).ok_or(Errno::ENOENT)?
+        } else {
+            send_time
         };
-        shared.merge_state(file_state, send_time);
-        shared.state.lock().read_ahead.clear();
-        let file = File::new(self.clone(), shared, options);
-        if options.truncate {
-            file.set_size(0).await?;
-        }
-        Ok(file)
+        Ok(service.register_file(self, inode, (file_state, send_time), link_time))
     }
 
     /// Creates a regular file exclusively and opens it, in one round trip.
@@ -129,15 +137,37 @@ impl Client {
     ) -> Result<(File, Attributes), Error> {
         let service = self.get_data_service()?;
         // Without a usable data server, the layout is left to the first flush.
-        let layout: DataLayout = service.pool.choose_layout().await.unwrap_or_default();
+        let layout: DataLayout = choose_layout(&service.engine).await.unwrap_or_default();
         let send_time = self.get_engine().get_time();
-        let new_file = NewFile::OpenRegular { layout: layout.clone() };
+        let home = parent.get_entry_server(&name);
+        let _pending = service.pending_creates.start_create(home, service.allocate_sequence());
+        let new_file = match options.write {
+            true => {
+                NewFile::LeasedRegular { layout, holder: service.holder, is_mappable: options.read }
+            }
+            false => NewFile::OpenRegular { layout },
+        };
+        let data = new_file.create_data_state().expect("the file is regular");
         let created = self.create_at(parent, name, new_file, mode).await?;
-        let shared = service.register_file(self, created.handle.inode, send_time);
-        let (time, data) = (created.time, Some(DataState { layout, ..DataState::default() }));
+        let time = created.time;
+        let contents = ContentState::Stable(data.generation);
+        let data = Some(data);
         let file_state =
             FileState { size: 0, link_count: 1, modify_time: time, change_time: time, data };
-        shared.merge_state(file_state, send_time);
+        let inode = created.handle.inode;
+        let shared = service.register_file(self, inode, (file_state, send_time), send_time);
+        let file = File::new(self.clone(), shared, options);
+        if options.write {
+            // Another task of this client may already have opened the file and replaced the lease.
+            let _order = file.shared.lease_order.write().await;
+            let mut state = file.shared.state.lock();
+            if state.lease.is_none() && state.expiration_count == 0 {
+                state.accept_lease(0);
+            }
+            if options.read && state.mapping == MappingClaim::Absent {
+                state.mapping = MappingClaim::Held;
+            }
+        }
         let attributes = Attributes {
             node: Node::File(created.handle),
             permissions: created.permissions,
@@ -148,18 +178,17 @@ impl Client {
             access_time: time,
             modify_time: time,
             change_time: time,
-            contents: Default::default(),
+            contents,
         };
-        Ok((File::new(self.clone(), shared, options), attributes))
+        Ok((file, attributes))
     }
 
     /// Sets the size of a regular file, which requires write permission.
     pub async fn truncate_file(&self, file: FileHandle, size: u64) -> Result<(), Error> {
-        self.open_file(file, OpenOptions::WRITE).await?.truncate(size).await
+        self.open_inode(file, ACCESS_WRITE, None).await?.truncate_file(self, size).await
     }
 
-    /// Commits this client's buffered writes to `inode`, if there are any. Call it before setting
-    /// the modification time, which a later commit would overwrite.
+    /// Commits this client's buffered writes to `inode`, if there are any.
     pub async fn sync_file(&self, inode: InodeId) -> Result<(), Error> {
         match self.get_data_service()?.find_file(inode) {
             Some(file) => file.wait_for_flush(self).await,
@@ -167,21 +196,11 @@ impl Client {
         }
     }
 
-    /// Adds the size and the times of this client's uncommitted writes to `attributes`.
-    pub fn overlay_attributes(&self, attributes: &mut Attributes) {
-        let service = self.get_data_service().ok();
-        if let Some(file) =
-            service.and_then(|service| service.find_file(attributes.node.get_inode()))
-        {
-            file.overlay_attributes(attributes);
-        }
-    }
-
     /// Returns each data server's status, in index order. It is current unless the server takes
     /// over 250 ms to answer.
     pub async fn get_data_server_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
         let Ok(service) = self.get_data_service() else { return Vec::new() };
-        service.pool.fetch_statuses().await
+        fetch_statuses(&service.engine).await
     }
 
     pub async fn get_data_space(&self) -> DataSpace {
@@ -210,11 +229,7 @@ impl Client {
     }
 
     pub(super) fn get_data_service(&self) -> Result<&Arc<DataService>, Error> {
-        let message = "file data needs a client that a Connector created";
+        let message = "file data needs a client with a data engine";
         self.shared.data_service.get().ok_or_else(|| Error::Rejected(message.into()))
-    }
-
-    pub(super) fn get_data_deadline(&self) -> Deadline {
-        tokio::time::Instant::now().checked_add(self.get_timeout()?)
     }
 }

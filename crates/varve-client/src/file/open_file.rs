@@ -1,82 +1,25 @@
-//! The state that all of a client's [`super::File`]s of one inode share.
+//! What all of a client's [`super::File`]s of one inode share, and how they gain access to it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use varve_proto::{
-    Attributes, DataError, DataState, Errno, FileLock, FileState, InodeId, LockClass,
-    MonotonicTime, ObjectReference, Timestamp, Truncation,
+    ChangeOutput, DataChange, DataError, DataState, Errno, FileIntent, FileState, InodeId,
+    MonotonicTime, ObjectReference, Sharing, Truncation,
 };
 
-use super::buffer::WriteBuffer;
-use super::connection::{DataConnection, RequestFailure};
-use super::pool::Deadline;
-use super::read::ReadAheadUnits;
 use super::service::DataService;
+use super::state::{AccessMode, MappingClaim, QueryStart, State};
+use crate::data_engine::{DataConnection, RequestFailure};
 use crate::{Client, Error};
 
-/// An error, and how many have occurred, so that each caller can tell a new one.
-#[derive(Default)]
-pub(super) struct ErrorSequence {
-    pub(super) count: u64,
-    latest: Option<Error>,
-}
-
-impl ErrorSequence {
-    pub(super) fn record_error(&mut self, error: Error) {
-        (self.count, self.latest) = (self.count + 1, Some(error));
-    }
-
-    pub(super) fn check_since(&self, count: u64) -> Result<(), Error> {
-        self.latest.clone().filter(|_| self.count > count).map_or(Ok(()), Err)
-    }
-}
-
-pub(super) struct State {
-    /// The committed size in `data.epoch`, as last seen.
-    pub(super) committed_size: u64,
-    /// The highest [`DataState::get_readable_size`] seen in `data.epoch`.
-    pub(super) readable_size: u64,
-    /// Has no locks and no pending appends.
-    pub(super) data: Arc<DataState>,
-    /// `data` includes all changes that were committed before this time.
-    pub(super) query_time: MonotonicTime,
-    pub(super) modify_time: Timestamp,
-    pub(super) change_time: Timestamp,
-
-    /// Takes new writes.
-    pub(super) active: WriteBuffer,
-    /// Older writes, kept until their size is committed.
-    pub(super) flushing: Option<Arc<WriteBuffer>>,
-    /// Writes are numbered from 1. These are the latest, the latest that should be flushed, and
-    /// the latest that is committed or discarded.
-    pub(super) last_write: u64,
-    pub(super) requested_write: u64,
-    pub(super) finished_write: u64,
-    pub(super) last_write_time: Timestamp,
-    /// When `active` received its first write.
-    pub(super) dirty_time: MonotonicTime,
-    /// Commits under this identity, which decides whether setuid is cleared.
-    pub(super) writer: Client,
-    pub(super) is_flush_running: bool,
-    /// Errors that discarded writes.
-    pub(super) losses: ErrorSequence,
-    /// Errors after which the flush tries again.
-    pub(super) stalls: ErrorSequence,
-
-    pub(super) read_ahead: ReadAheadUnits,
-
-    pub(super) open_lease_expiry: MonotonicTime,
-    /// The hold lapsed, and the file was reclaimed or its locks were taken.
-    pub(super) is_stale: bool,
-    /// The locks that this client certainly holds.
-    pub(super) granted_locks: Vec<FileLock>,
-    /// The owners that may hold locks, with the number of the `File` that each used last.
-    pub(super) lock_owners: FxHashMap<(LockClass, u64), u64>,
-}
+/// The kernel reports the last close after `close` has returned, so another mount's claim may be
+/// about to end. These are the delays before it is checked again.
+const CLAIM_DELAYS: [Duration; 3] =
+    [Duration::from_millis(5), Duration::from_millis(25), Duration::from_millis(125)];
 
 pub(super) struct OpenFile {
     pub(super) inode: InodeId,
@@ -86,10 +29,21 @@ pub(super) struct OpenFile {
     pub(super) state: Mutex<State>,
     /// Signalled when a flush takes a batch, ends or stalls.
     pub(super) progress: Notify,
+    /// Held exclusively during a request that may grant the exclusive lease, so that a recall
+    /// cannot overtake the grant. Held shared while a write is buffered.
+    pub(super) lease_order: tokio::sync::RwLock<()>,
     /// Orders this client's lock requests.
     pub(super) lock_order: tokio::sync::Mutex<()>,
-    /// Appends are buffered in the order of their offsets, so a commit covers all below its last.
+    /// A client has one pending append at a time.
     pub(super) append_order: tokio::sync::Mutex<()>,
+}
+
+/// The object that an exchange addresses.
+pub(super) struct ObjectTarget<'a> {
+    pub(super) data: &'a DataState,
+    pub(super) stripe_index: usize,
+    /// The exchange is repeated even in an old epoch, to learn whether its first copy was applied.
+    pub(super) is_deduplicated: bool,
 }
 
 impl Drop for OpenFile {
@@ -98,168 +52,220 @@ impl Drop for OpenFile {
     }
 }
 
-impl State {
-    pub(super) fn new(client: Client, open_lease_expiry: MonotonicTime) -> Self {
-        Self {
-            committed_size: 0,
-            readable_size: 0,
-            data: Arc::default(),
-            query_time: MonotonicTime::default(),
-            modify_time: Timestamp::default(),
-            change_time: Timestamp::default(),
-            active: WriteBuffer::default(),
-            flushing: None,
-            last_write: 0,
-            requested_write: 0,
-            finished_write: 0,
-            last_write_time: Timestamp::default(),
-            dirty_time: MonotonicTime::default(),
-            writer: client,
-            is_flush_running: false,
-            losses: ErrorSequence::default(),
-            stalls: ErrorSequence::default(),
-            read_ahead: ReadAheadUnits::default(),
-            open_lease_expiry,
-            is_stale: false,
-            granted_locks: Vec::new(),
-            lock_owners: FxHashMap::default(),
-        }
-    }
-
-    /// Returns the buffers, oldest first.
-    pub(super) fn get_buffers(&self) -> impl Iterator<Item = &WriteBuffer> {
-        self.flushing.as_deref().into_iter().chain([&self.active])
-    }
-
-    pub(super) fn get_buffered_bytes(&self) -> usize {
-        self.get_buffers().map(WriteBuffer::get_memory_bytes).sum()
-    }
-
-    fn get_buffered_end(&self) -> u64 {
-        self.get_buffers().map(WriteBuffer::get_end_offset).max().unwrap_or(0)
-    }
-
-    pub(super) fn get_size(&self) -> u64 {
-        self.committed_size.max(self.get_buffered_end())
-    }
-
-    /// Returns whether another client's append below `end` may still be in flight.
-    pub(super) fn has_foreign_append(&self, end: u64) -> bool {
-        let append_ends = self.get_buffers().map(WriteBuffer::get_append_end);
-        self.readable_size < end.min(append_ends.fold(self.committed_size, u64::max))
-    }
-
-    pub(super) fn raise_readable_size(&mut self, epoch: u64, readable_size: u64) {
-        if self.data.epoch == epoch {
-            self.readable_size = self.readable_size.max(readable_size);
-        }
-    }
-}
-
 impl OpenFile {
-    /// Merges the home's reply to a request sent at `send_time`. Replies may arrive out of order,
-    /// but the epoch only grows, and so does the size within an epoch.
-    pub(super) fn merge_state(&self, file_state: FileState, send_time: MonotonicTime) {
-        let Some(mut data) = file_state.data else { return };
-        let readable_size = data.get_readable_size(self.service.pool.holder, file_state.size);
-        (data.locks, data.pending_appends) = Default::default();
-        let mut state = self.state.lock();
-        state.query_time = state.query_time.max(send_time);
-        let known = state.data.clone();
-        if data.epoch < known.epoch {
-            return;
-        } else if data.epoch > known.epoch {
-            (state.committed_size, state.readable_size) = (0, 0);
-            state.read_ahead.clear();
-            match data.get_surviving_size(known.epoch) {
-                Some(size) => {
-                    state.active.truncate_appends(size);
-                    state
-                        .flushing
-                        .iter_mut()
-                        .for_each(|old| Arc::make_mut(old).truncate_appends(size));
+    pub(super) fn get_time(&self) -> MonotonicTime {
+        self.service.engine.get_time()
+    }
+
+    pub(super) fn get_data(&self) -> Arc<DataState> {
+        self.state.lock().data.clone()
+    }
+
+    /// Makes the next access read the file's state from its home.
+    pub(super) fn expire_state(&self) {
+        self.state.lock().expiration_count += 1;
+    }
+
+    fn start_query(&self) -> QueryStart {
+        QueryStart { time: self.get_time(), expiration_count: self.state.lock().expiration_count }
+    }
+
+    /// Rereads the file's state, and returns the reply's data state. It recalls no lease.
+    pub(super) async fn refresh_state(&self, client: &Client) -> Result<DataState, Error> {
+        let start = self.start_query();
+        self.merge_reply(client.get_file_state(self.inode, 0).await, start)
+    }
+
+    fn merge_reply(
+        &self,
+        reply: Result<FileState, Error>,
+        start: QueryStart,
+    ) -> Result<DataState, Error> {
+        let file_state = reply.map_err(|error| self.convert_error(error))?;
+        let data = file_state.data.clone().filter(|data| !data.is_reclaiming);
+        let data = data.ok_or_else(|| self.mark_reclaimed())?;
+        self.state.lock().merge_file_state(file_state, start);
+        Ok(data)
+    }
+
+    /// Waits until no other client buffers writes, and calls `use_state` on a state that permits
+    /// `intent` in the given mode. A write in `AccessMode::ReadOnly` must acquire a lease.
+    pub(super) async fn gain_access<T>(
+        self: &Arc<Self>,
+        client: &Client,
+        intent: FileIntent,
+        deadline: MonotonicTime,
+        use_state: impl FnOnce(AccessMode, &mut State) -> T,
+    ) -> Result<T, Error> {
+        loop {
+            {
+                let mut state = self.state.lock();
+                let mode = state.get_access_mode(self.service.holder, intent, self.get_time());
+                if let Some(mode) = mode {
+                    return Ok(use_state(mode, &mut state));
                 }
-                None if state.get_buffers().any(WriteBuffer::has_appends) => {
-                    self.discard_writes(&mut state, Errno::ESTALE.into());
-                }
-                None => {}
             }
-        }
-        data.written_stripes.merge_versions(&known.written_stripes);
-        state.readable_size = state.readable_size.max(readable_size);
-        state.committed_size = state.committed_size.max(file_state.size);
-        if file_state.change_time >= state.change_time {
-            (state.modify_time, state.change_time) =
-                (file_state.modify_time, file_state.change_time);
-        }
-        if known.layout.is_empty() || !data.layout.is_empty() {
-            state.data = Arc::new(data);
+            client.check_file_deadline(self.inode, deadline)?;
+            Box::pin(self.request_access(client, intent, deadline)).await?;
         }
     }
 
-    /// Rereads size and data state, and returns the file's locks.
-    pub(super) async fn refresh_state(&self, client: &Client) -> Result<Vec<FileLock>, Error> {
-        let send_time = client.get_engine().get_time();
-        match client.get_file_state(self.inode, 0).await {
-            Ok(file_state) => match &file_state.data {
-                Some(data) if !data.is_reclaiming => {
-                    let locks = data.locks.clone();
-                    self.merge_state(file_state, send_time);
-                    Ok(locks)
-                }
-                _ => Err(self.mark_reclaimed()),
-            },
-            Err(error) => Err(self.convert_error(error)),
+    async fn request_access(
+        self: &Arc<Self>,
+        client: &Client,
+        intent: FileIntent,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        if !self.state.lock().has_open_lease(self.get_time()) {
+            return self.ensure_open_lease(client).await;
+        } else if self.state.lock().is_lease_ending() {
+            return self.wait_for_release(client).await.map_err(Error::into_not_applied);
         }
+        if intent == FileIntent::Write && self.get_data().sharing == Sharing::SharedAppend {
+            // This client's last append would otherwise be pending, and prevent the end of sharing.
+            self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
+        }
+        let start = self.start_query();
+        let data = self.merge_reply(client.use_file(self.inode, intent, deadline).await, start)?;
+        if data.sharing.is_shared() {
+            self.state.lock().record_usage_report(intent, self.get_time());
+        }
+        Ok(())
     }
 
-    /// Refreshes the state after a server refused `epoch`.
-    pub(super) async fn refresh_epoch(&self, client: &Client, epoch: u64) -> Result<(), Error> {
-        if self.state.lock().data.epoch == epoch {
-            self.refresh_state(client).await?;
-        }
-        if self.state.lock().data.epoch > epoch {
-            return Ok(());
-        }
-        let message = format!("data epoch {epoch} of inode {} was refused as old", self.inode);
-        Err(Error::Rejected(message.into()))
-    }
-
-    /// Runs `exchange` with the object of `data` on `stripe_index`, again on each new connection.
-    ///
-    /// A server that started after the last query of the inode may have an old copy of its disk.
-    /// It can tell that only from the inode's current version and epoch, so they are reread first.
-    pub(super) async fn run_object_exchange<T, Exchange>(
+    /// Tries to make the file of `data` writable. The caller checks the state again.
+    pub(super) async fn acquire_lease(
         &self,
         client: &Client,
         data: &DataState,
-        stripe_index: usize,
-        deadline: Deadline,
-        exchange: impl Fn(Arc<DataConnection>, ObjectReference) -> Exchange,
+        is_append: bool,
+    ) -> Result<(), Error> {
+        if data.layout.is_empty() {
+            return self.assign_layout(client).await;
+        }
+        let _order = self.lease_order.write().await;
+        let holder = self.service.holder;
+        let generation = {
+            let state = self.state.lock();
+            match state.get_access_mode(holder, FileIntent::Write, self.get_time()) {
+                Some(AccessMode::ReadOnly) => state.data.generation,
+                _ => return Ok(()),
+            }
+        };
+        let change = DataChange::AcquireLease { holder, generation, is_append };
+        match self.change_data(client, change).await {
+            Ok(ChangeOutput::Leased { generation: granted_generation }) => {
+                let mut state = self.state.lock();
+                if granted_generation == generation + 1 {
+                    state.apply_transition(generation, Sharing::Exclusive(holder));
+                }
+                state.accept_lease(granted_generation);
+            }
+            Err(error) if error != Errno::ESTALE => return Err(error.into_not_applied()),
+            _ => self.expire_state(),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn assign_layout(&self, client: &Client) -> Result<(), Error> {
+        let layout = super::placement::choose_layout(&self.service.engine).await?;
+        let result = self.change_data(client, DataChange::Initialize { layout }).await;
+        result.map_err(Error::into_not_applied)?;
+        self.refresh_state(client).await?;
+        Ok(())
+    }
+
+    /// See [`super::File::claim_mapping`].
+    pub(super) async fn claim_mapping(self: &Arc<Self>, client: &Client) -> Result<bool, Error> {
+        self.wait_for_release(client).await?;
+        if self.state.lock().mapping == MappingClaim::Held {
+            return Ok(true);
+        }
+        let holder = self.service.holder;
+        for delay in CLAIM_DELAYS {
+            let data = self.get_data();
+            let has_foreign_lease = matches!(data.sharing, Sharing::Exclusive(it) if it != holder);
+            if !has_foreign_lease && data.mapping_holder.is_none_or(|it| it == holder) {
+                break;
+            }
+            self.service.engine.sleep(delay).await;
+            self.refresh_state(client).await?;
+        }
+        let _order = self.lease_order.write().await;
+        {
+            let mut state = self.state.lock();
+            match state.mapping {
+                MappingClaim::Held => return Ok(true),
+                MappingClaim::Releasing => return Ok(false),
+                _ => state.mapping = MappingClaim::Unknown,
+            }
+        }
+        let mapping = match self.change_data(client, DataChange::ClaimMapping { holder }).await {
+            Ok(_) => MappingClaim::Held,
+            Err(error) if error == Errno::EBUSY => MappingClaim::Absent,
+            Err(error) => return Err(error),
+        };
+        self.state.lock().mapping = mapping;
+        Ok(mapping == MappingClaim::Held)
+    }
+
+    /// Refreshes the state after a data server refused `epoch`.
+    pub(super) async fn refresh_epoch(&self, client: &Client, epoch: u64) -> Result<(), Error> {
+        if self.get_data().epoch > epoch || self.refresh_state(client).await?.epoch > epoch {
+            return Ok(());
+        }
+        Err(create_epoch_error(self.inode, epoch))
+    }
+
+    /// Runs `exchange` with the object of `target`, again on each new connection.
+    ///
+    /// A server that started after the last query of the inode may have an old copy of its disk.
+    /// It can tell that only from the inode's current version, so that is reread first.
+    pub(super) async fn run_object_exchange<'a, T, Exchange>(
+        &'a self,
+        client: &Client,
+        target: ObjectTarget<'_>,
+        deadline: MonotonicTime,
+        exchange: impl Fn(DataConnection<'a>, ObjectReference) -> Exchange,
     ) -> Result<Result<T, DataError>, Error>
     where
         Exchange: Future<Output = Result<T, RequestFailure>>,
     {
+        let ObjectTarget { data, stripe_index, is_deduplicated } = target;
         let exchange = &exchange;
-        let refresh_and_exchange = |connection: Arc<DataConnection>| async move {
-            let state_age = client.get_engine().get_time() - self.state.lock().query_time;
-            if state_age > connection.get_min_uptime()
-                && let Err(error) = self.refresh_state(client).await
+        let is_sent = &AtomicBool::new(false);
+        let refresh_and_exchange = |connection: DataConnection<'a>| async move {
+            let state_age = self.get_time() - self.state.lock().query_time;
+            if state_age > connection.min_uptime
+                && let Err(error) = Box::pin(self.refresh_state(client)).await
             {
                 return Ok(Err(error));
             }
-            let current = self.state.lock().data.clone();
-            if current.epoch != data.epoch {
-                let refusal = DataError::StaleEpoch { current: current.epoch };
-                return Err(RequestFailure::Refused(refusal));
-            }
-            exchange(connection, locate_object(self.inode, &current, stripe_index).1).await.map(Ok)
+            let current = self.get_data();
+            let data = if current.epoch == data.epoch {
+                &current
+            } else if is_deduplicated && is_sent.load(Relaxed) {
+                data
+            } else {
+                let error = DataError::StaleEpoch { current: current.epoch };
+                return Err(RequestFailure::Refused(error));
+            };
+            is_sent.store(true, Relaxed);
+            exchange(connection, locate_object(self.inode, data, stripe_index).1).await.map(Ok)
         };
         let server = data.layout.stripes[stripe_index].server;
-        match self.service.pool.run_exchange(server, deadline, refresh_and_exchange).await? {
+        match self.service.engine.run_exchange(server, deadline, refresh_and_exchange).await? {
             Ok(output) => output.map(Ok),
-            Err(refusal) => Ok(Err(refusal)),
+            Err(error) => Ok(Err(error)),
         }
+    }
+
+    pub(super) async fn change_data(
+        &self,
+        client: &Client,
+        change: DataChange,
+    ) -> Result<ChangeOutput, Error> {
+        client.change_file_data(self.inode, change).await.map_err(|error| self.convert_error(error))
     }
 
     /// At the inode's home, `ENOENT` means that the open file was reclaimed.
@@ -269,51 +275,25 @@ impl OpenFile {
 
     fn mark_reclaimed(&self) -> Error {
         // A request that was delayed past the deletion has created its object again.
-        let (service, inode) = (self.service.clone(), self.inode);
-        let layout = self.state.lock().data.layout.clone();
-        let deadline = Some(tokio::time::Instant::now() + service.hold_term);
-        self.service.pool.runtime.spawn(async move {
-            service.pool.delete_objects(&[(inode, layout)], deadline).await;
+        let engine = self.service.engine.clone();
+        let files = [(self.inode, self.get_data().layout.clone())];
+        let deadline = self.get_time() + self.service.hold_term;
+        self.service.engine.spawn_task(async move {
+            super::reclaim::delete_objects(&engine, &files, deadline).await;
         });
         self.mark_stale()
     }
 
     pub(super) fn mark_stale(&self) -> Error {
-        let mut state = self.state.lock();
-        state.is_stale = true;
-        state.read_ahead.clear();
-        self.discard_writes(&mut state, Errno::ESTALE.into());
+        self.state.lock().mark_stale();
+        self.progress.notify_waiters();
         Errno::ESTALE.into()
     }
+}
 
-    /// Discards all buffered writes, and reports `error` to each `File` at its next call.
-    pub(super) fn discard_writes(&self, state: &mut State, error: Error) {
-        if state.finished_write == state.last_write {
-            return;
-        }
-        tracing::warn!(inode = self.inode.0, %error, "discarding writes that were not synced");
-        self.service.buffered_bytes.fetch_sub(state.get_buffered_bytes(), Relaxed);
-        (state.active, state.flushing) = Default::default();
-        state.finished_write = state.last_write;
-        state.read_ahead.clear();
-        state.losses.record_error(error);
-        self.progress.notify_waiters();
-    }
-
-    pub(super) fn overlay_attributes(&self, attributes: &mut Attributes) {
-        let state = self.state.lock();
-        if attributes.change_time < state.change_time {
-            // A commit overtook the reply.
-            attributes.size = state.committed_size;
-            (attributes.modify_time, attributes.change_time) =
-                (state.modify_time, state.change_time);
-        }
-        if state.finished_write < state.last_write {
-            attributes.size = attributes.size.max(state.get_buffered_end());
-            attributes.modify_time = state.last_write_time;
-            attributes.change_time = attributes.change_time.max(state.last_write_time);
-        }
-    }
+/// Returns the error for an object whose epoch exceeds that of its inode.
+pub(super) fn create_epoch_error(inode: InodeId, epoch: u64) -> Error {
+    Error::Rejected(format!("data epoch {epoch} of inode {inode} was refused as old").into())
 }
 
 /// Returns the server and the reference of the object on `stripe_index`.
@@ -323,15 +303,17 @@ pub(super) fn locate_object(
     stripe_index: usize,
 ) -> (u16, ObjectReference) {
     let stripe = data.layout.stripes[stripe_index];
-    let convert_truncation = |cut: &Truncation| Truncation {
-        size: data.layout.get_object_size(stripe_index, cut.size),
-        ..*cut
+    let convert_truncation = |truncation: &Truncation| Truncation {
+        size: data.layout.get_object_size(stripe_index, truncation.size),
+        ..*truncation
     };
-    let truncations = data.get_unconfirmed_truncations().map(convert_truncation).collect();
-    let DataState { epoch, confirmed_epoch, .. } = *data;
-    let version = data.written_stripes.get_version(stripe_index);
-    (
-        stripe.server,
-        ObjectReference { disk: stripe.disk, inode, epoch, truncations, confirmed_epoch, version },
-    )
+    let object = ObjectReference {
+        disk: stripe.disk,
+        inode,
+        epoch: data.epoch,
+        truncations: data.get_unconfirmed_truncations().map(convert_truncation).collect(),
+        confirmed_epoch: data.confirmed_epoch,
+        version: data.written_stripes.get_version(stripe_index),
+    };
+    (stripe.server, object)
 }

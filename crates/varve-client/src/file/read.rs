@@ -1,212 +1,205 @@
-//! Parallel reads and read-ahead.
+//! Reads in each access mode.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{RemoteHandle, Shared, try_join_all};
-use tokio::sync::OwnedSemaphorePermit;
+use futures::future::try_join_all;
 use varve_proto::{
-    DataError, DataRequest, DataState, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES,
+    DataError, DataRequest, DataState, FileIntent, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES,
+    Sharing,
 };
 
 use super::buffer::split_into_units;
-use super::connection::DataConnection;
-use super::lock::{MAX_POLL_DELAY, MIN_POLL_DELAY};
-use super::open_file::OpenFile;
-use super::pool::{Deadline, convert_refusal, sleep_until_deadline};
-use crate::{Cause, Client, Error};
+use super::open_file::{ObjectTarget, OpenFile};
+use super::read_ahead::{UnitRead, collect_units};
+use super::state::{AccessMode, State};
+use crate::data_engine::{DataConnection, convert_data_error};
+use crate::{Client, Error};
 
-/// Read-ahead starts after this many sequential bytes, and reaches as far as the sequence is long.
-const MIN_SEQUENCE_BYTES: u64 = 256 << 10;
-const MAX_READ_AHEAD_BYTES: u64 = 32 << 20;
-const MAX_UNIT_IDLE_TIME: Duration = Duration::from_secs(5);
+/// After this many repetitions, a read that writers keep interrupting is returned unvalidated. It
+/// includes all earlier writes, and may include parts of the concurrent ones.
+const MAX_VALIDATION_FAILURE_COUNT: u32 = 8;
+const MIN_APPEND_POLL_DELAY: Duration = Duration::from_millis(1);
+const MAX_APPEND_POLL_DELAY: Duration = Duration::from_millis(50);
 
-/// Recognizes sequential reads of one `File`.
-#[derive(Default)]
-pub(super) struct ReadPattern {
-    next_offset: u64,
-    sequence_bytes: u64,
+/// What a read uses of the file's state, at one instant.
+struct ReadPlan {
+    data: Arc<DataState>,
+    /// The requested range, up to the known size.
+    range: Range<u64>,
+    /// With their offsets. What leaves the buffers later is on the data servers by then.
+    buffered_parts: Vec<(u64, Bytes)>,
 }
 
-impl ReadPattern {
-    /// Records a read, and returns how many bytes to read ahead of it.
-    pub(super) fn record_read(&mut self, offset: u64, length: u64) -> u64 {
-        // The kernel sends a sequential reader's requests concurrently, so some overtake others.
-        let is_sequential = offset.abs_diff(self.next_offset) <= 4 * length;
-        if !is_sequential {
-            *self = Self::default();
-        }
-        let window_bytes = self.sequence_bytes.min(MAX_READ_AHEAD_BYTES);
-        self.next_offset = self.next_offset.max(offset + length);
-        self.sequence_bytes += length;
-        if window_bytes >= MIN_SEQUENCE_BYTES { window_bytes } else { 0 }
+impl ReadPlan {
+    fn new(state: &State, range: &Range<u64>) -> Self {
+        let range = limit_range(range, state.get_size());
+        let parts = state.get_buffers().flat_map(|it| it.find_extents(range.start, range.end));
+        Self { data: state.data.clone(), buffered_parts: parts.collect(), range }
     }
 }
 
-/// The bytes of a stripe unit, with the writes that were buffered when the read began.
-type UnitRead = Shared<RemoteHandle<Result<Bytes, Error>>>;
-
-struct Unit {
-    read: UnitRead,
-    last_use_time: MonotonicTime,
-    _permit: OwnedSemaphorePermit,
-}
-
-/// The stripe units that were read ahead, by index.
-#[derive(Default)]
-pub(super) struct ReadAheadUnits(BTreeMap<u64, Unit>);
-
-impl ReadAheadUnits {
-    pub(super) fn clear(&mut self) {
-        self.0.clear();
-    }
-
-    /// Removes the units that overlap `start..end`.
-    pub(super) fn remove_range(&mut self, start: u64, end: u64) {
-        let indexes = start / STRIPE_UNIT_BYTES..end.div_ceil(STRIPE_UNIT_BYTES);
-        self.0.extract_if(indexes, |_, _| true).for_each(drop);
-    }
-
-    pub(super) fn remove_idle_units(&mut self, now: MonotonicTime) {
-        self.0.retain(|_, unit| now - unit.last_use_time < MAX_UNIT_IDLE_TIME);
-    }
+fn limit_range(range: &Range<u64>, size: u64) -> Range<u64> {
+    range.start..size.clamp(range.start, range.end)
 }
 
 impl OpenFile {
-    /// Reads `start..end`, which the file's known size may cut short.
+    /// Reads `range`, up to the end of the file.
     pub(super) async fn read_range(
         self: &Arc<Self>,
         client: &Client,
-        start: u64,
-        end: u64,
+        range: Range<u64>,
         window_bytes: u64,
     ) -> Result<Bytes, Error> {
-        let deadline = client.get_data_deadline();
-        self.ensure_open_lease(client).await?;
-        // A unit extends past `end`, where it could wait for an append that this read does not need.
-        if window_bytes > 0
-            && !self.state.lock().has_foreign_append(end.next_multiple_of(STRIPE_UNIT_BYTES))
-            && let Some(reads) = self.start_read_ahead(client, start, end, window_bytes)
-        {
-            let bytes = tokio::select! {
-                biased;
-                bytes = collect_units(reads, start, end) => bytes,
-                () = sleep_until_deadline(deadline) => None,
+        let deadline = client.compute_deadline();
+        let mut validation_failure_count = 0;
+        loop {
+            let plan_read = |mode, state: &mut State| {
+                let plan = ReadPlan::new(state, &range);
+                let units = (mode != AccessMode::Shared && window_bytes > 0)
+                    .then(|| self.start_read_ahead(client, state, &plan.range, window_bytes));
+                (mode, plan, units.flatten())
             };
-            if let Some(bytes) = bytes {
+            let (mode, plan, units) =
+                self.gain_access(client, FileIntent::Read, deadline, plan_read).await?;
+            let data = plan.data.clone();
+            let result = match mode {
+                AccessMode::Shared => {
+                    Box::pin(self.read_shared(client, plan, &range, deadline)).await
+                }
+                _ => self.read_cached(client, plan, units, deadline).await,
+            };
+            if mode == AccessMode::ReadOnly
+                && validation_failure_count < MAX_VALIDATION_FAILURE_COUNT
+                && self.refresh_state(client).await?.generation != data.generation
+            {
+                validation_failure_count += 1;
+            } else if let Some(bytes) = result? {
+                // A reclaimed object reads as a hole, so the open lease must outlast the read.
+                self.ensure_open_lease(client).await?;
                 return Ok(bytes);
+            } else {
+                self.refresh_epoch(client, data.epoch).await?;
             }
-            self.state.lock().read_ahead.remove_range(start, end);
+            client.check_file_deadline(self.inode, deadline)?;
         }
-        self.fetch_range(client, start, end, deadline).await
     }
 
-    /// Starts reading the window's units. Returns those of `start..end`, if memory allows.
+    /// Starts reading the window's units. Returns those of `range`, if memory allows.
     fn start_read_ahead(
         self: &Arc<Self>,
         client: &Client,
-        start: u64,
-        end: u64,
+        state: &mut State,
+        range: &Range<u64>,
         window_bytes: u64,
     ) -> Option<Vec<UnitRead>> {
-        let now = client.get_engine().get_time();
-        let mut state = self.state.lock();
-        let window_end = state.get_size().min(end + window_bytes);
-        let first_index = start / STRIPE_UNIT_BYTES;
-        let units = &mut state.read_ahead.0;
-        // The previous unit stays for requests that were overtaken.
-        let passed_count = 2 + (end - start) / STRIPE_UNIT_BYTES * 2;
-        let passed_end = first_index.saturating_sub(1);
-        units
-            .extract_if(passed_end.saturating_sub(passed_count)..passed_end, |_, _| true)
-            .for_each(drop);
-        for index in first_index..window_end.div_ceil(STRIPE_UNIT_BYTES) {
-            if let Some(unit) = units.get_mut(&index) {
-                unit.last_use_time = now;
-                continue;
-            }
-            let Ok(permit) = self.service.read_ahead_units.clone().try_acquire_owned() else {
-                break;
+        let mut units = std::mem::take(&mut state.read_ahead);
+        let start_read = |offset| {
+            let plan = ReadPlan::new(state, &(offset..offset + STRIPE_UNIT_BYTES));
+            let file = self.clone();
+            let client = client.clone();
+            let read_unit = async move {
+                file.fetch_range(&client, plan, client.compute_deadline()).await.ok()?
             };
-            let (file, client, offset) = (self.clone(), client.clone(), index * STRIPE_UNIT_BYTES);
-            let (task, read) = async move {
-                let deadline = client.get_data_deadline();
-                file.fetch_range(&client, offset, offset + STRIPE_UNIT_BYTES, deadline).await
-            }
-            .remote_handle();
-            self.service.pool.runtime.spawn(task);
-            units.insert(index, Unit { read: read.shared(), last_use_time: now, _permit: permit });
-        }
-        let indexes = first_index..end.div_ceil(STRIPE_UNIT_BYTES);
-        indexes.map(|index| Some(units.get(&index)?.read.clone())).collect()
+            let (task, handle) = read_unit.remote_handle();
+            self.service.engine.spawn_task(task);
+            handle
+        };
+        let window_end = state.get_size().min(range.end + window_bytes);
+        let permits = &self.service.read_ahead_units;
+        let reads = units.advance_window(range, window_end, self.get_time(), permits, start_read);
+        state.read_ahead = units;
+        reads
     }
 
+    /// Reads from `units` if they succeed. Returns `None` if the plan's epoch is old.
+    async fn read_cached(
+        &self,
+        client: &Client,
+        plan: ReadPlan,
+        units: Option<Vec<UnitRead>>,
+        deadline: MonotonicTime,
+    ) -> Result<Option<Bytes>, Error> {
+        if let Some(units) = units {
+            let collect = collect_units(units, &plan.range);
+            if let Some(Some(bytes)) = self.service.engine.run_until(deadline, collect).await {
+                return Ok(Some(bytes));
+            }
+            self.state.lock().read_ahead.remove_range(plan.range.clone());
+        }
+        self.fetch_range(client, plan, deadline).await
+    }
+
+    /// Reads `range` of a write-shared file. Returns `None` if the plan's epoch is old.
+    ///
+    /// The size is determined before the bytes are read. In the other order, a write that extends
+    /// the file in between would read as zeros.
+    async fn read_shared(
+        &self,
+        client: &Client,
+        mut plan: ReadPlan,
+        range: &Range<u64>,
+        deadline: MonotonicTime,
+    ) -> Result<Option<Bytes>, Error> {
+        if plan.range.end < range.end {
+            let Some(writes) = client.summarize_objects(self.inode, &plan.data, deadline).await?
+            else {
+                return Ok(None);
+            };
+            self.state.lock().raise_stored_size(plan.data.epoch, writes.size);
+            plan.range = limit_range(range, writes.size.max(plan.range.end));
+        }
+        if plan.data.sharing == Sharing::SharedAppend && !plan.range.is_empty() {
+            self.wait_for_appends(client, &plan, deadline).await?;
+        }
+        self.fetch_range(client, plan, deadline).await
+    }
+
+    /// Waits until the appends that start before the end of `plan` are written or have expired, or
+    /// until its epoch is old.
+    async fn wait_for_appends(
+        &self,
+        client: &Client,
+        plan: &ReadPlan,
+        deadline: MonotonicTime,
+    ) -> Result<(), Error> {
+        let mut delay = MIN_APPEND_POLL_DELAY;
+        loop {
+            let data = self.refresh_state(client).await?;
+            if data.epoch > plan.data.epoch
+                || data.pending_appends.iter().all(|append| append.start >= plan.range.end)
+            {
+                return Ok(());
+            }
+            client.check_file_deadline(self.inode, deadline)?;
+            self.service.engine.sleep(delay).await;
+            delay = (2 * delay).min(MAX_APPEND_POLL_DELAY);
+        }
+    }
+
+    /// Returns `None` if the plan's epoch is old.
     async fn fetch_range(
         &self,
         client: &Client,
-        start: u64,
-        end: u64,
-        deadline: Deadline,
-    ) -> Result<Bytes, Error> {
-        // Fixed now: under continuous appends, the newest bytes always have one in flight.
-        let end = end.min(self.state.lock().get_size());
-        if end <= start {
-            return Ok(Bytes::new());
-        }
-        loop {
-            self.wait_for_foreign_appends(client, end, deadline).await?;
-            // The buffers are captured first: what leaves them later is on the servers by then.
-            let (data, end, buffered_parts) = {
-                let state = self.state.lock();
-                if state.has_foreign_append(end) {
-                    continue;
-                }
-                let end = end.min(state.get_size()).max(start);
-                let parts = state.get_buffers().flat_map(|buffer| buffer.find_extents(start, end));
-                (state.data.clone(), end, parts.collect::<Vec<_>>())
-            };
-            let is_buffered =
-                buffered_parts.iter().any(|(_, part)| part.len() as u64 == end - start);
-            let units =
-                split_into_units(start, end).filter(|_| !is_buffered && !data.layout.is_empty());
-            let reads = units
-                .map(|(offset, length)| self.fetch_unit(client, &data, offset, length, deadline));
-            let parts = try_join_all(reads.collect::<Vec<_>>()).await?;
-            let Some(mut parts) = parts.into_iter().collect::<Option<Vec<_>>>() else {
-                self.refresh_epoch(client, data.epoch).await?;
-                continue;
-            };
-            // A reclaimed object reads as a hole, so the hold must have outlasted the read.
-            self.ensure_open_lease(client).await?;
-            parts.extend(buffered_parts);
-            return Ok(assemble_parts(start, end, parts));
-        }
-    }
-
-    /// Waits until other clients' appends below `end` are committed or have expired.
-    async fn wait_for_foreign_appends(
-        &self,
-        client: &Client,
-        end: u64,
-        deadline: Deadline,
-    ) -> Result<(), Error> {
-        let mut delay = Duration::ZERO;
-        while self.state.lock().has_foreign_append(end) {
-            tokio::select! {
-                biased;
-                () = sleep_until_deadline(deadline) => {
-                    let server = self.inode.get_home();
-                    return Err(Error::NotApplied { server, cause: Cause::Timeout });
-                }
-                () = tokio::time::sleep(delay) => {}
+        plan: ReadPlan,
+        deadline: MonotonicTime,
+    ) -> Result<Option<Bytes>, Error> {
+        let ReadPlan { data, range: Range { start, end }, buffered_parts } = plan;
+        let is_buffered = buffered_parts.iter().any(|(_, part)| part.len() as u64 == end - start);
+        let mut reads = Vec::new();
+        if !is_buffered && !data.layout.is_empty() {
+            for (offset, length) in split_into_units(start, end) {
+                reads.push(self.fetch_unit(client, &data, offset, length, deadline));
             }
-            self.refresh_state(client).await?;
-            delay = (2 * delay).clamp(MIN_POLL_DELAY, MAX_POLL_DELAY);
         }
-        Ok(())
+        let parts: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
+        Ok(parts.map(|mut parts| {
+            parts.extend(buffered_parts);
+            assemble_parts(start, end, parts)
+        }))
     }
 
     /// Returns `offset` with the stored bytes there, or `None` if `data.epoch` is old.
@@ -216,32 +209,22 @@ impl OpenFile {
         data: &DataState,
         offset: u64,
         length: usize,
-        deadline: Deadline,
+        deadline: MonotonicTime,
     ) -> Result<Option<(u64, Bytes)>, Error> {
         let (stripe_index, object_offset) = data.layout.locate_offset(offset);
         let server = data.layout.stripes[stripe_index].server;
         let range = ObjectRange { offset: object_offset, length: length as u32 };
-        let read_object = |connection: Arc<DataConnection>, object| async move {
-            connection.send_request(&DataRequest::Read { object, range }, Vec::new()).await
+        let read_object = |connection, object| async move {
+            let request = DataRequest::Read { object, range };
+            DataConnection::send_request(connection, &request, Vec::new()).await
         };
-        match self.run_object_exchange(client, data, stripe_index, deadline, read_object).await? {
+        let target = ObjectTarget { data, stripe_index, is_deduplicated: false };
+        match self.run_object_exchange(client, target, deadline, read_object).await? {
             Ok((_, bytes)) => Ok(Some((offset, bytes.slice(..length.min(bytes.len()))))),
             Err(DataError::StaleEpoch { .. }) => Ok(None),
-            Err(refusal) => Err(convert_refusal(server, refusal)),
+            Err(error) => Err(convert_data_error(server, error)),
         }
     }
-}
-
-/// Returns `start..end` from its units, unless one has failed or is too short.
-async fn collect_units(reads: Vec<UnitRead>, start: u64, end: u64) -> Option<Bytes> {
-    let mut parts = Vec::with_capacity(reads.len());
-    for (read, (offset, length)) in reads.into_iter().zip(split_into_units(start, end)) {
-        let unit = read.await.ok()?;
-        parts.push(
-            unit.slice_ref(unit.get((offset % STRIPE_UNIT_BYTES) as usize..)?.get(..length)?),
-        );
-    }
-    Some(if parts.len() == 1 { parts.pop()? } else { parts.concat().into() })
 }
 
 /// Returns `start..end` with later parts over earlier ones, and zeros where there is none.

@@ -1,81 +1,118 @@
 //! One client's table of open files, and its periodic work.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{RemoteHandle, join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
-use tokio::task::JoinHandle;
-use varve_net::ClusterId;
-use varve_proto::{ClientId, InodeId, MonotonicTime, ServerId};
+use varve_proto::{ClientId, FileState, InodeId, MonotonicTime, ServerId};
 
+use super::buffer::BufferUsage;
 use super::hold::renew_open_leases;
-use super::open_file::{OpenFile, State};
-use super::pool::DataPool;
-use crate::{Client, ClientOptions, Connector};
+use super::open_file::OpenFile;
+use super::recall::PendingCreates;
+use super::state::{QueryStart, State};
+use crate::Client;
+use crate::data_engine::DataEngine;
 
 /// Stripe units that one client reads ahead, over all files.
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
-/// Age at which buffered writes are flushed without a sync.
+/// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct DataService {
-    pub(super) pool: DataPool,
+    pub(super) engine: Arc<DataEngine>,
+    pub(super) holder: ClientId,
     pub(super) hold_term: Duration,
-    pub(super) buffered_bytes: AtomicUsize,
+    pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
-    pub(super) next_file_number: AtomicU64,
+    pub(super) pending_creates: PendingCreates,
+    last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
     maintenance_start: Once,
 }
 
-impl DataService {
-    /// Starts no task and no connection, so a client that opens no file pays nothing.
-    pub(crate) fn new(connector: Connector, options: ClientOptions) -> Self {
-        let holder = ClientId(ClusterId::generate_random().0);
-        Self {
-            hold_term: connector.get_cluster_config().get_hold_term(),
-            pool: DataPool::new(connector, options, holder),
-            buffered_bytes: AtomicUsize::new(0),
+impl Client {
+    /// Enables the file calls of a client from [`Self::from_engine`].
+    ///
+    /// # Panics
+    /// If the client has a data engine.
+    pub fn attach_data_engine(&self, engine: Arc<DataEngine>) {
+        let driver = engine.get_driver().clone();
+        let service = Arc::new(DataService {
+            holder: engine.get_config().holder,
+            hold_term: engine.get_config().hold_term,
+            engine,
+            buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
-            next_file_number: AtomicU64::new(0),
+            pending_creates: PendingCreates::default(),
+            last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
             maintenance_start: Once::new(),
-        }
+        });
+        assert_eq!(service.holder, self.get_client_id(), "both engines need the same client ID");
+        assert!(self.shared.data_service.set(service).is_ok(), "the client has a data engine");
+        let shared = Arc::downgrade(&self.shared);
+        self.get_engine().set_notice_handler(Arc::new(move |server, notice| {
+            let shared = shared.clone();
+            driver.spawn_task(Box::pin(async move {
+                if let Some(client) = shared.upgrade().map(Self::from_shared)
+                    && let Ok(service) = client.get_data_service()
+                {
+                    service.handle_notice(&client, server, notice).await;
+                }
+            }));
+        }));
+    }
+}
+
+impl DataService {
+    /// Returns a number above 0 and above all that it returned before.
+    pub(super) fn allocate_sequence(&self) -> u64 {
+        self.last_sequence.fetch_add(1, Relaxed) + 1
     }
 
     pub(super) fn find_file(&self, inode: InodeId) -> Option<Arc<OpenFile>> {
         self.files.lock().get(&inode)?.upgrade()
     }
 
-    /// Returns the shared state of `inode`. `send_time` is that of a request that saw a link.
+    /// Returns the shared state of `inode`, with `file_state` from a query sent at `query_time`.
+    /// `link_time` is the send time of a request that saw a link.
     pub(super) fn register_file(
         self: &Arc<Self>,
         client: &Client,
         inode: InodeId,
-        send_time: MonotonicTime,
+        (file_state, query_time): (FileState, MonotonicTime),
+        link_time: MonotonicTime,
     ) -> Arc<OpenFile> {
         self.maintenance_start.call_once(|| {
-            self.pool.runtime.spawn(run_maintenance(Arc::downgrade(self), self.hold_term));
+            self.engine.spawn_task(run_maintenance(Arc::downgrade(self), self.engine.clone()));
         });
+        let start = QueryStart { time: query_time, expiration_count: 0 };
         // Dropping a file locks the table, so this outlives the guard.
         let known_file;
         let mut files = self.files.lock();
         known_file = files.get(&inode).and_then(Weak::upgrade);
         if let Some(file) = known_file.as_ref().filter(|file| !file.state.lock().is_stale) {
+            file.state.lock().merge_file_state(file_state, start);
             return file.clone();
         }
-        let client = client.with_timeout(None);
+        let mut state = State::default();
+        state.merge_file_state(file_state, start);
+        state.open_lease_expiry = link_time + self.hold_term;
+        state.verified_eviction_count = state.data.eviction_count;
         let file = Arc::new(OpenFile {
             inode,
             service: self.clone(),
-            state: Mutex::new(State::new(client.clone(), send_time + self.hold_term)),
-            client,
+            state: Mutex::new(state),
+            client: client.with_timeout(None),
             progress: Notify::new(),
+            lease_order: tokio::sync::RwLock::default(),
             lock_order: tokio::sync::Mutex::default(),
             append_order: tokio::sync::Mutex::default(),
         });
@@ -90,25 +127,30 @@ impl DataService {
         }
     }
 
-    fn list_files(&self) -> Vec<Arc<OpenFile>> {
+    pub(super) fn list_files(&self) -> Vec<Arc<OpenFile>> {
         self.files.lock().values().filter_map(Weak::upgrade).collect()
     }
 
-    /// Flushes the buffered writes of all files, within the timeout of `client`.
+    /// Flushes the writes and releases the leases of all files, within the timeout of `client`.
     pub(crate) async fn flush_files(&self, client: &Client) {
         let flush_file = |file: Arc<OpenFile>| async move {
-            if let Err(error) = file.wait_for_flush(client).await {
-                tracing::warn!(inode = file.inode.0, %error, "closing with unsynced writes");
+            file.state.lock().release_all();
+            let flush = futures::future::try_join(
+                file.wait_for_flush(client),
+                file.wait_for_release(client),
+            );
+            if let Err(error) = flush.await {
+                tracing::warn!(inode = file.inode.0, %error, "closing with an unfinished flush");
             }
         };
         join_all(self.list_files().into_iter().map(flush_file)).await;
     }
 
-    /// Flushes old writes and evicts idle read-ahead. Returns the files whose holds are due.
+    /// Flushes old writes and evicts idle read-ahead. Returns the files whose renewal is due.
     fn maintain_files(&self) -> BTreeMap<ServerId, Vec<Arc<OpenFile>>> {
         let mut due_files = BTreeMap::<_, Vec<_>>::new();
+        let now = self.engine.get_time();
         for file in self.list_files() {
-            let now = file.client.get_engine().get_time();
             let mut state = file.state.lock();
             state.read_ahead.remove_idle_units(now);
             if now - state.dirty_time >= WRITEBACK_DELAY {
@@ -122,16 +164,19 @@ impl DataService {
     }
 }
 
-async fn run_maintenance(service: Weak<DataService>, hold_term: Duration) {
+async fn run_maintenance(service: Weak<DataService>, engine: Arc<DataEngine>) {
     // One task per server, so that a dead one delays no other's renewals.
-    let mut renewals = BTreeMap::<ServerId, JoinHandle<()>>::new();
+    let mut renewals = BTreeMap::<ServerId, RemoteHandle<()>>::new();
     loop {
-        tokio::time::sleep((WRITEBACK_DELAY / 2).min(hold_term / 10)).await;
+        engine.sleep((WRITEBACK_DELAY / 2).min(engine.get_config().hold_term / 10)).await;
         let Some(service) = service.upgrade() else { return };
+        renewals.retain(|_, renewal| renewal.now_or_never().is_none());
         for (server, files) in service.maintain_files() {
-            if renewals.get(&server).is_none_or(JoinHandle::is_finished) {
-                renewals.insert(server, tokio::spawn(renew_open_leases(server, files)));
-            }
+            renewals.entry(server).or_insert_with(|| {
+                let (task, handle) = renew_open_leases(server, files).remote_handle();
+                engine.spawn_task(task);
+                handle
+            });
         }
     }
 }

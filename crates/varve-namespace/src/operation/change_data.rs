@@ -1,18 +1,19 @@
-//! Changes to a regular file's size, layout, epoch and locks, and its reclamation.
+//! Changes to a regular file's sharing, size, layout, epoch and locks, and its reclamation.
 
 use varve_proto::{
-    ChangeOutput, ClientId, Credentials, DataChange, DataLayout, DataState, Errno, FileHandle,
-    FileKind, FileState, InodeId, LockRequest, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID,
-    MODE_SETUID, PendingAppend, Timestamp, Truncation,
+    Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataState, Errno, FileHandle,
+    FileIntent, FileKind, FileState, FileUse, InodeId, LockRequest, MAX_FILE_BYTES,
+    MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend, Sharing, Timestamp,
+    WriteSummary,
 };
 
 use super::PlanResult;
 use super::set_attributes::MODE_GROUP_EXECUTE;
+use crate::file_usage::FileUsage;
 use crate::planner::Planner;
 use crate::{Action, Inode, Namespace, OpenFileLeases, ReadError};
 
 impl Inode {
-    /// A lease on the inode carries this, so it depends on nothing else.
     pub(crate) fn get_file_state(&self) -> FileState {
         FileState {
             size: self.size,
@@ -41,19 +42,42 @@ impl Namespace {
         }
         Ok(state)
     }
+
+    /// Answers `Query::UseFile`, without notifying the holder of an exclusive lease.
+    pub fn use_file(
+        &mut self,
+        id: InodeId,
+        client: ClientId,
+        intent: FileIntent,
+    ) -> Result<FileUse, ReadError> {
+        let state = self.get_file_state(&Credentials::default(), id, 0)?;
+        let data = state.data.as_ref().ok_or(Errno::EBADF)?;
+        let now = self.holds.get_time();
+        let is_foreign =
+            data.sharing != Sharing::None && data.sharing != Sharing::Exclusive(client);
+        if is_foreign && intent != FileIntent::Stat {
+            self.file_usage.record_use(id, client, intent, now);
+        }
+        let can_end_writing = match data.sharing {
+            Sharing::None | Sharing::Ending => false,
+            Sharing::Exclusive(holder) => is_foreign && !self.holds.is_holder_alive(holder),
+            _ if data.pending_appends.iter().any(|append| append.holder != client) => false,
+            _ if intent == FileIntent::Write => !self.file_usage.is_contended(id, client, now),
+            _ => !self.file_usage.has_writer(id, now),
+        };
+        Ok(FileUse { state, can_end_writing, report: None })
+    }
 }
 
 impl Planner<'_> {
     pub(super) fn plan_change_data(&mut self, id: InodeId, change: &DataChange) -> PlanResult {
         self.add_read(id);
-        let server = self.get_server().into();
         let file = FileHandle { inode: id, kind: FileKind::Regular };
         let mut inode = self.namespace.get_inode(file)?.clone();
-        let old_reason = inode.get_queue_reason();
         let extension = inode.extension.get_or_insert_default();
         let mut data = match (extension.data.take(), change) {
             (Some(data), DataChange::FinishReclaim) if data.is_reclaiming => {
-                self.add_step(server, Action::RemoveInode { id })?;
+                self.add_step(self.get_server().into(), Action::RemoveInode { id })?;
                 return Ok(ChangeOutput::Done);
             }
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),
@@ -61,132 +85,336 @@ impl Planner<'_> {
             (None, DataChange::Initialize { .. }) => DataState::default(),
             (None, _) => return Err(Errno::EBADF.into()),
         };
-        let output = self.apply_data_change(id, &mut inode, &mut data, change)?;
+        let mut update = FileUpdate {
+            id,
+            inode: &mut inode,
+            data: &mut data,
+            caller: self.context.validation.caller,
+            time: self.context.time,
+            open_leases: &mut self.namespace.holds,
+            usage: &mut self.namespace.file_usage,
+        };
+        let output = update.apply_change(change)?;
+        assert!(data.barrier.is_none() || data.sharing.is_shared(), "{id} has a stray barrier");
         inode.extension.get_or_insert_default().data = Some(data);
+        self.replace_inode(file, inode)?;
+        Ok(output)
+    }
+
+    /// Adds the steps that store the existing `file` as `inode`, and that update its queue entry.
+    pub(super) fn replace_inode(&mut self, file: FileHandle, inode: Inode) -> PlanResult<()> {
+        let server = self.get_server().into();
+        let id = file.inode;
+        let old_reason = self.namespace.get_inode(file)?.get_queue_reason();
         let reason = inode.get_queue_reason();
         self.add_step(server, Action::PutInode { id, inode, is_new: false })?;
         if reason != old_reason {
             self.add_step(server, Action::SetQueueEntry { id, reason })?;
         }
-        Ok(output)
+        Ok(())
     }
+}
 
-    fn apply_data_change(
-        &mut self,
-        id: InodeId,
-        inode: &mut Inode,
-        data: &mut DataState,
-        change: &DataChange,
-    ) -> Result<ChangeOutput, Errno> {
-        let (caller, time) = (self.context.validation.caller, self.context.time);
-        let holds = &mut self.namespace.holds;
-        holds.remove_expired_appends(id, &mut data.pending_appends);
+/// A copy of a file's inode and data state, while a `DataChange` is applied to it.
+struct FileUpdate<'a> {
+    id: InodeId,
+    inode: &'a mut Inode,
+    data: &'a mut DataState,
+    caller: &'a Credentials,
+    time: Timestamp,
+    open_leases: &'a mut OpenFileLeases,
+    usage: &'a mut FileUsage,
+}
+
+impl FileUpdate<'_> {
+    fn apply_change(&mut self, change: &DataChange) -> Result<ChangeOutput, Errno> {
+        self.open_leases.remove_expired_appends(self.id, &mut self.data.pending_appends);
         match *change {
-            DataChange::Initialize { ref layout } => set_layout(data, layout)?,
-            DataChange::CommitSize { epoch, .. } | DataChange::ReserveAppend { epoch, .. }
-                if epoch != data.epoch =>
+            DataChange::Initialize { ref layout } if !layout.is_valid() => {
+                return Err(Errno::EINVAL);
+            }
+            DataChange::Initialize { ref layout } => {
+                if self.data.layout.is_empty() {
+                    self.data.layout = layout.clone();
+                }
+            }
+            DataChange::AcquireLease { holder, generation, is_append } => {
+                return self.acquire_lease(holder, generation, is_append);
+            }
+            DataChange::CommitExclusive {
+                holder,
+                generation,
+                ref writes,
+                releases_lease,
+                releases_mapping,
+            } => {
+                self.check_lease(holder, generation)?;
+                if let Some(writes) = writes {
+                    self.commit_writes(writes)?;
+                    self.clear_privilege_bits();
+                }
+                if releases_lease {
+                    self.data.set_sharing(Sharing::None);
+                }
+                self.data.mapping_holder.take_if(|it| releases_mapping && *it == holder);
+            }
+            DataChange::AbortLease { holder, generation } => {
+                self.check_lease(holder, generation)?;
+                self.data.abort_lease(self.inode.size);
+            }
+            DataChange::CommitShared { holder, epoch, ref writes, append_sequence } => {
+                let appends = &mut self.data.pending_appends;
+                appends
+                    .retain(|append| append.holder != holder || append.sequence > append_sequence);
+                self.commit_shared(epoch, writes)?;
+            }
+            DataChange::EndWriting { generation } => self.end_writing(generation)?,
+            DataChange::Truncate { holder, generation, eviction_count, size, acquires_lease } => {
+                if eviction_count != self.data.eviction_count {
+                    return Err(Errno::ESTALE);
+                } else if let Sharing::Exclusive(_) = self.data.sharing {
+                    self.check_lease(holder, generation)?;
+                }
+                return self.truncate_file(size, acquires_lease.then_some(holder));
+            }
+            DataChange::RaiseEpoch => {
+                // The end of sharing has raised it otherwise.
+                if self.data.sharing.is_shared() {
+                    self.data.raise_epoch();
+                }
+            }
+            DataChange::ConfirmEpoch { epoch, ref writes } => self.confirm_epoch(epoch, writes)?,
+            DataChange::ReserveAppend { holder, epoch, sequence, length } => {
+                return self.reserve_append(holder, epoch, sequence, length);
+            }
+            DataChange::ClaimMapping { holder } => self.claim_mapping(holder)?,
+            DataChange::ReleaseMapping { holder } => {
+                self.data.mapping_holder.take_if(|it| *it == holder);
+            }
+            DataChange::SetLock { holder, ref request } => self.set_lock(holder, request)?,
+            DataChange::BeginReclaim
+                if self.inode.link_count == 0 && !self.open_leases.is_file_held(self.id) =>
             {
-                return Err(Errno::ESTALE);
-            }
-            DataChange::CommitSize { size, ref written_stripes, holder, append_end, .. } => {
-                data.written_stripes.merge_versions(written_stripes);
-                for append in data.pending_appends.iter_mut().filter(|it| it.holder == holder) {
-                    append.start = append.start.max(append_end);
-                }
-                data.pending_appends.retain(|append| append.start < append.end);
-                set_size(inode, inode.size.max(size), caller, time)?;
-                let readable_size = data.get_readable_size(holder, inode.size);
-                return Ok(ChangeOutput::Committed { size: inode.size, readable_size, time });
-            }
-            DataChange::ReserveAppend { minimum_offset, length, holder, .. } => {
-                let offset = inode.size.max(data.reserved_size).max(minimum_offset);
-                data.reserved_size = check_size(offset.saturating_add(length))?;
-                let end = data.reserved_size;
-                match data.pending_appends.iter_mut().find(|append| append.holder == holder) {
-                    Some(append) => append.end = end,
-                    None => data.pending_appends.push(PendingAppend { holder, start: offset, end }),
-                }
-                holds.renew_appends(id, holder);
-                let readable_size = data.get_readable_size(holder, inode.size);
-                return Ok(ChangeOutput::Reserved { offset, readable_size });
-            }
-            DataChange::Truncate { size } => {
-                // An extension truncations too: a crashed writer may have left bytes past the size.
-                push_truncation(data, size.min(inode.size.max(data.reserved_size)))?;
-                set_size(inode, size, caller, time)?;
-            }
-            DataChange::ConfirmTruncations { epoch } => {
-                data.confirmed_epoch = data.confirmed_epoch.max(epoch.min(data.epoch));
-            }
-            DataChange::SetLock { holder, ref request } => set_lock(data, holds, holder, request)?,
-            DataChange::BeginReclaim if inode.link_count == 0 && !holds.is_file_held(id) => {
-                data.is_reclaiming = true;
+                self.data.is_reclaiming = true;
             }
             DataChange::BeginReclaim | DataChange::FinishReclaim => return Err(Errno::EBUSY),
         }
         Ok(ChangeOutput::Done)
     }
-}
 
-pub(super) fn set_layout(data: &mut DataState, layout: &DataLayout) -> Result<(), Errno> {
-    if !layout.is_valid() {
-        return Err(Errno::EINVAL);
+    fn check_lease(&self, holder: ClientId, generation: u64) -> Result<(), Errno> {
+        let is_current =
+            self.data.sharing == Sharing::Exclusive(holder) && self.data.generation == generation;
+        if is_current { Ok(()) } else { Err(Errno::ESTALE) }
     }
-    if data.layout.is_empty() {
-        data.layout = layout.clone();
+
+    fn is_contended(&self, holder: ClientId) -> bool {
+        self.usage.is_contended(self.id, holder, self.open_leases.get_time())
     }
-    Ok(())
+
+    fn grant_lease(&mut self, holder: ClientId) -> ChangeOutput {
+        self.open_leases.renew_open_leases(holder, &[]);
+        self.data.set_sharing(Sharing::Exclusive(holder));
+        ChangeOutput::Leased { generation: self.data.generation }
+    }
+
+    fn acquire_lease(
+        &mut self,
+        holder: ClientId,
+        generation: u64,
+        is_append: bool,
+    ) -> Result<ChangeOutput, Errno> {
+        if self.check_lease(holder, generation).is_ok() {
+            self.data.abort_lease(self.inode.size);
+        } else if self.data.sharing != Sharing::None || self.data.generation != generation {
+            return Err(Errno::ESTALE);
+        }
+        if !self.is_contended(holder) || self.data.layout.is_empty() {
+            return Ok(self.grant_lease(holder));
+        }
+        self.usage.record_use(self.id, holder, FileIntent::Write, self.open_leases.get_time());
+        self.data.reserved_size = 0;
+        self.data.set_sharing(if is_append { Sharing::SharedAppend } else { Sharing::Shared });
+        Ok(ChangeOutput::Done)
+    }
+
+    fn commit_writes(&mut self, writes: &WriteSummary) -> Result<(), Errno> {
+        self.inode.size = self.inode.size.max(check_size(writes.size)?);
+        self.data.written_stripes.merge_versions(&writes.written_stripes);
+        if writes.time > self.get_time_floor() {
+            self.data.time_floor = None;
+            self.inode.times.modify = writes.time;
+            self.inode.times.change = self.inode.times.change.max(writes.time);
+        }
+        Ok(())
+    }
+
+    fn get_time_floor(&self) -> Timestamp {
+        self.data.get_time_floor(self.inode.times.modify, self.inode.times.change)
+    }
+
+    fn commit_shared(&mut self, epoch: u64, writes: &WriteSummary) -> Result<(), Errno> {
+        if writes.size > 0 {
+            self.clear_privilege_bits();
+        }
+        // The confirmation of a later epoch commits what remains of the writes.
+        let is_superseded = self.data.barrier.is_some()
+            || epoch < self.data.confirmed_epoch
+            || self.data.get_surviving_size(epoch) != Some(u64::MAX);
+        if is_superseded || !self.data.sharing.is_shared() {
+            return Ok(());
+        }
+        self.commit_writes(writes)
+    }
+
+    fn end_writing(&mut self, generation: u64) -> Result<(), Errno> {
+        match self.data.sharing {
+            _ if generation != self.data.generation => return Err(Errno::ESTALE),
+            Sharing::Exclusive(holder) if !self.open_leases.is_holder_alive(holder) => {
+                self.data.evict_holder(holder, self.inode.size);
+            }
+            Sharing::Shared | Sharing::SharedAppend if self.data.pending_appends.is_empty() => {
+                self.data.set_sharing(Sharing::Ending);
+                self.data.raise_barrier(Barrier::KeepsWriteTimes);
+            }
+            _ => return Err(Errno::ESTALE),
+        }
+        Ok(())
+    }
+
+    fn truncate_file(
+        &mut self,
+        size: u64,
+        writer: Option<ClientId>,
+    ) -> Result<ChangeOutput, Errno> {
+        let old_size = std::mem::replace(&mut self.inode.size, check_size(size)?);
+        self.inode.times.modify = self.time;
+        self.inode.times.change = self.time;
+        self.data.time_floor = None;
+        self.clear_privilege_bits();
+        let is_shared = self.data.sharing.is_shared();
+        // A failed exclusive writer may have left bytes beyond `old_size`, which must not appear.
+        self.data.truncate_objects(if is_shared { size } else { size.min(old_size) });
+        if self.data.truncations.len() > MAX_TRUNCATION_COUNT {
+            return Err(Errno::EBUSY);
+        } else if is_shared {
+            self.data.barrier = Some(Barrier::ReplacesWriteTimes);
+            return Ok(ChangeOutput::BarrierRaised);
+        }
+        self.data.set_sharing(Sharing::None);
+        match writer {
+            Some(holder) if !self.is_contended(holder) => Ok(self.grant_lease(holder)),
+            _ => Ok(ChangeOutput::Done),
+        }
+    }
+
+    fn confirm_epoch(&mut self, epoch: u64, writes: &WriteSummary) -> Result<(), Errno> {
+        if epoch > self.data.epoch {
+            return Err(Errno::EINVAL);
+        } else if epoch <= self.data.confirmed_epoch {
+            return Ok(());
+        }
+        if self.data.sharing.is_shared() {
+            // `writes` may include bytes that a later epoch has truncated.
+            if epoch < self.data.epoch {
+                return Ok(());
+            }
+            if self.data.barrier == Some(Barrier::ReplacesWriteTimes) {
+                self.data.time_floor = Some(self.get_time_floor().max(writes.time));
+            }
+            self.commit_writes(writes)?;
+            if self.data.barrier.take().is_some() {
+                let is_ending = self.data.sharing == Sharing::Ending;
+                self.data.set_sharing(if is_ending { Sharing::None } else { self.data.sharing });
+            }
+        }
+        self.data.confirmed_epoch = epoch;
+        Ok(())
+    }
+
+    fn reserve_append(
+        &mut self,
+        holder: ClientId,
+        epoch: u64,
+        sequence: u64,
+        length: u64,
+    ) -> Result<ChangeOutput, Errno> {
+        let data = &mut *self.data;
+        let is_delayed_copy =
+            data.pending_appends.iter().any(|it| it.holder == holder && it.sequence >= sequence);
+        if epoch != data.epoch || data.barrier.is_some() || is_delayed_copy {
+            return Err(Errno::ESTALE);
+        } else if data.sharing == Sharing::Shared {
+            // The barrier commits the size, and makes all clients learn of the appends.
+            data.set_sharing(Sharing::SharedAppend);
+            data.raise_barrier(Barrier::KeepsWriteTimes);
+            return Ok(ChangeOutput::BarrierRaised);
+        } else if data.sharing != Sharing::SharedAppend {
+            return Err(Errno::ESTALE);
+        }
+        let start = self.inode.size.max(data.reserved_size);
+        data.reserved_size = check_size(start.saturating_add(length))?;
+        data.pending_appends.retain(|append| append.holder != holder);
+        data.pending_appends.push(PendingAppend { holder, sequence, start });
+        self.open_leases.renew_appends(self.id, holder);
+        Ok(ChangeOutput::AppendReserved { offset: start })
+    }
+
+    fn claim_mapping(&mut self, holder: ClientId) -> Result<(), Errno> {
+        self.open_leases.renew_open_leases(holder, &[]);
+        let writer = match self.data.sharing {
+            Sharing::Exclusive(writer) => Some(writer),
+            _ => None,
+        };
+        for other in [writer, self.data.mapping_holder].into_iter().flatten() {
+            if !self.open_leases.is_holder_alive(other) {
+                self.data.evict_holder(other, self.inode.size);
+            } else if other != holder {
+                return Err(Errno::EBUSY);
+            }
+        }
+        self.data.mapping_holder = Some(holder);
+        Ok(())
+    }
+
+    fn set_lock(&mut self, holder: ClientId, request: &LockRequest) -> Result<(), Errno> {
+        self.open_leases.renew_open_leases(holder, &[]);
+        let data = &mut *self.data;
+        let is_expired = |holder: &ClientId| !self.open_leases.is_holder_alive(*holder);
+        while let Some(expired) = data.locks.iter().map(|lock| lock.holder).find(is_expired) {
+            data.locks.retain(|lock| lock.holder != expired);
+            data.evict_holder(expired, self.inode.size);
+        }
+        data.locks = request.apply_to_locks(holder, &data.locks)?;
+        Ok(())
+    }
+
+    /// As in Linux, a change of contents by anyone but root clears setuid and setgid.
+    fn clear_privilege_bits(&mut self) {
+        let permissions = &mut self.inode.permissions;
+        if !self.caller.is_root() {
+            let clears_setgid = permissions.mode & MODE_GROUP_EXECUTE != 0
+                || !self.caller.is_in_group(permissions.gid);
+            permissions.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });
+        }
+    }
 }
 
 fn check_size(size: u64) -> Result<u64, Errno> {
     if size <= MAX_FILE_BYTES { Ok(size) } else { Err(Errno::EFBIG) }
 }
 
-/// As in Linux, a change of contents by anyone but root clears setuid and setgid.
-fn set_size(
-    inode: &mut Inode,
-    size: u64,
-    caller: &Credentials,
-    time: Timestamp,
-) -> Result<(), Errno> {
-    inode.size = check_size(size)?;
-    (inode.times.modify, inode.times.change) = (time, time);
-    let permissions = &mut inode.permissions;
-    if !caller.is_root() {
-        let clears_setgid =
-            permissions.mode & MODE_GROUP_EXECUTE != 0 || !caller.is_in_group(permissions.gid);
-        permissions.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });
-    }
-    Ok(())
-}
-
-fn push_truncation(data: &mut DataState, size: u64) -> Result<(), Errno> {
-    data.truncations.retain(|cut| cut.size < size);
-    if data.truncations.len() >= MAX_TRUNCATION_COUNT {
-        if data.truncations[0].epoch > data.confirmed_epoch {
-            return Err(Errno::EBUSY);
+/// Orders a modification time that is set at `time` after the file's uncommitted writes.
+pub(super) fn replace_write_times(data: &mut DataState, time: Timestamp) -> ChangeOutput {
+    data.time_floor = Some(time);
+    match data.sharing {
+        // Fails an `AcquireLease` whose sender does not know `time_floor`.
+        Sharing::None => data.generation += 1,
+        Sharing::Exclusive(_) => {}
+        Sharing::Shared | Sharing::SharedAppend | Sharing::Ending => {
+            data.raise_barrier(Barrier::ReplacesWriteTimes);
+            return ChangeOutput::BarrierRaised;
         }
-        data.forgotten_epoch = data.truncations.remove(0).epoch;
     }
-    data.epoch += 1;
-    data.truncations.push(Truncation { epoch: data.epoch, size });
-    data.reserved_size = data.reserved_size.min(size);
-    data.pending_appends.iter_mut().for_each(|append| append.end = append.end.min(size));
-    data.pending_appends.retain(|append| append.start < append.end);
-    if data.layout.is_empty() {
-        data.confirmed_epoch = data.epoch;
-    }
-    Ok(())
-}
-
-fn set_lock(
-    data: &mut DataState,
-    holds: &mut OpenFileLeases,
-    holder: ClientId,
-    request: &LockRequest,
-) -> Result<(), Errno> {
-    holds.renew_open_leases(holder, &[]);
-    data.locks.retain(|lock| holds.is_holder_alive(lock.holder));
-    data.locks = request.apply_to_locks(holder, &data.locks)?;
-    Ok(())
+    ChangeOutput::Done
 }

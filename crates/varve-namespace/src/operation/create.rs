@@ -1,12 +1,11 @@
 //! create, mknod and symlink. The inode is made on the server of its entry.
 
 use varve_proto::{
-    ChangeOutput, DataState, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID,
-    Name, NewFile, Node, Permissions, check_symlink_target,
+    ChangeOutput, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID, Name,
+    NewFile, Node, Permissions, check_symlink_target,
 };
 
 use super::PlanResult;
-use super::change_data::set_layout;
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::planner::{EntryState, Planner};
 use crate::{Action, Inode, InodeExtension, Times};
@@ -30,10 +29,14 @@ impl Planner<'_> {
         }
         let extension = match file {
             NewFile::Regular | NewFile::Fifo | NewFile::Socket => None,
-            NewFile::OpenRegular { layout } => {
-                let mut data = DataState::default();
-                set_layout(&mut data, layout)?;
-                Some(Box::new(InodeExtension { data: Some(data), ..Default::default() }))
+            NewFile::OpenRegular { layout } | NewFile::LeasedRegular { layout, .. } => {
+                if !layout.is_valid() {
+                    return Err(Errno::EINVAL.into());
+                } else if let NewFile::LeasedRegular { holder, .. } = file {
+                    self.namespace.holds.renew_open_leases(*holder, &[]);
+                }
+                let data = file.create_data_state();
+                Some(Box::new(InodeExtension { data, ..Default::default() }))
             }
             NewFile::Symlink { target } => {
                 check_symlink_target(target)?;

@@ -6,6 +6,7 @@ use varve_proto::{
 };
 
 use super::PlanResult;
+use super::change_data::replace_write_times;
 use crate::planner::Planner;
 use crate::{Action, DirectoryChanges};
 
@@ -43,10 +44,12 @@ impl Planner<'_> {
                 inode.times.access = access_time.unwrap_or(inode.times.access);
                 inode.times.modify = modify_time.unwrap_or(inode.times.modify);
                 inode.times.change = time;
-                self.add_step(
-                    self.get_server().into(),
-                    Action::PutInode { id: file.inode, inode, is_new: false },
-                )?;
+                let output = match inode.extension.as_mut().and_then(|it| it.data.as_mut()) {
+                    Some(data) if modify_time.is_some() => replace_write_times(data, time),
+                    _ => ChangeOutput::Done,
+                };
+                self.replace_inode(*file, inode)?;
+                return Ok(output);
             }
             Node::Directory(directory) => {
                 let old_stripe_count = self.namespace.get_stripe(directory)?.default_stripe_count;

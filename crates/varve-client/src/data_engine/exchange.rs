@@ -1,0 +1,181 @@
+//! Requests to data servers, and their repetition on new connections.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use varve_proto::{
+    DataError, DataOutput, DataRequest, DataServerStatus, Errno, MonotonicTime, WriteId,
+    compute_payload_checksum,
+};
+
+use super::{DataConnectionId, DataEngine};
+use crate::{Cause, Error};
+
+/// Why a request has no output.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum RequestFailure {
+    /// The connection ended. The request may have been executed.
+    Disconnected,
+    Refused(DataError),
+}
+
+impl RequestFailure {
+    pub(crate) fn from_unexpected_output(output: &DataOutput) -> Self {
+        Self::Refused(DataError::Failed(format!("unexpected reply {output:?}")))
+    }
+}
+
+/// Returns the caller's error for an `error` that a retry cannot cure.
+pub(crate) fn convert_data_error(server: u16, error: DataError) -> Error {
+    match error {
+        DataError::NoSpace => Errno::ENOSPC.into(),
+        error => Error::Rejected(format!("data server {server}: {error}").into()),
+    }
+}
+
+/// An attached connection. Its requests reach one incarnation of the server.
+#[derive(Clone, Copy)]
+pub(crate) struct DataConnection<'a> {
+    engine: &'a DataEngine,
+    id: DataConnectionId,
+    /// A lower bound on the time since the server started.
+    pub(crate) min_uptime: Duration,
+}
+
+impl DataConnection<'_> {
+    pub(crate) async fn send_request(
+        self,
+        request: &DataRequest,
+        payload: Vec<Bytes>,
+    ) -> Result<(DataOutput, Bytes), RequestFailure> {
+        let Self { engine, id, .. } = self;
+        let (sender, receiver) = oneshot::channel();
+        let tag = engine.update_link(id.server, |link| link.register_request(id, sender));
+        engine.driver.send_request(id, tag.ok_or(RequestFailure::Disconnected)?, request, payload);
+        let (reply, payload) = receiver.await.map_err(|_| RequestFailure::Disconnected)?;
+        if let Ok(DataOutput::Data { checksum, .. }) = reply
+            && checksum != compute_payload_checksum(&[&payload])
+        {
+            let message = format!("the received bytes do not match their checksum {checksum:08x}");
+            return Err(RequestFailure::Refused(DataError::Failed(message)));
+        }
+        Ok((reply.map_err(RequestFailure::Refused)?, payload))
+    }
+}
+
+/// A write that its server applies at most once. Dropping it lets the server forget the ID.
+pub(crate) struct PendingWrite<'a> {
+    engine: &'a DataEngine,
+    server: u16,
+    pub(crate) id: WriteId,
+}
+
+impl Drop for PendingWrite<'_> {
+    fn drop(&mut self) {
+        self.engine.update_link(self.server, |link| link.pending_writes.remove(&self.id.sequence));
+    }
+}
+
+impl DataEngine {
+    pub(crate) fn start_write(&self, server: u16) -> PendingWrite<'_> {
+        let id = self.update_link(server, |link| WriteId {
+            sequence: link.register_write(),
+            oldest_pending: *link.pending_writes.first().expect("a write was registered"),
+        });
+        PendingWrite { engine: self, server, id }
+    }
+
+    /// Returns the status in the latest heartbeat of `server`, or why it is not connected.
+    pub(crate) fn get_status(&self, server: u16) -> Result<DataServerStatus, Error> {
+        self.update_link(server, |link| link.get_status())
+    }
+
+    /// Waits until the first attempt to connect to `server` has ended or has lasted for `timeout`.
+    pub(crate) async fn wait_for_first_attempt(&self, server: u16, timeout: Duration) {
+        let attempt = self.update_link(server, |link| {
+            let is_first = link.is_first_attempt();
+            is_first
+                .then(|| (link.disconnect_time + timeout, link.changes.clone().notified_owned()))
+        });
+        if let Some((deadline, change)) = attempt {
+            self.run_until(deadline, change).await;
+        }
+    }
+
+    pub(crate) fn find_connection(&self, server: u16) -> Option<DataConnection<'_>> {
+        self.update_link(server, |link| {
+            let min_uptime = link.get_min_uptime(self.get_time());
+            link.get_status().ok().map(|_| DataConnection { engine: self, id: link.id, min_uptime })
+        })
+    }
+
+    /// Returns when a call fails whose server has been unreachable since `start`.
+    pub(crate) fn add_unreachable_timeout(&self, start: MonotonicTime) -> MonotonicTime {
+        let timeout = self.config.options.unreachable_timeout;
+        timeout.map_or(MonotonicTime::NEVER, |timeout| start + timeout)
+    }
+
+    /// Returns when the calls fail that need `server`, which is not connected.
+    pub(crate) fn get_failure_time(&self, server: u16) -> MonotonicTime {
+        self.add_unreachable_timeout(self.update_link(server, |link| link.disconnect_time))
+    }
+
+    /// Returns `None` if `server` is misconfigured or has exceeded `unreachable_timeout`.
+    async fn wait_for_connection(&self, server: u16) -> Option<DataConnection<'_>> {
+        loop {
+            if let Some(connection) = self.find_connection(server) {
+                return Some(connection);
+            }
+            let wait = self.update_link(server, |link| {
+                let is_misconfigured = !link.get_status().err()?.is_retryable();
+                let deadline = match is_misconfigured {
+                    true => MonotonicTime::default(),
+                    false if link.is_first_attempt() => MonotonicTime::NEVER,
+                    false => self.add_unreachable_timeout(link.disconnect_time),
+                };
+                Some((deadline, link.changes.clone().notified_owned()))
+            });
+            if let Some((deadline, change)) = wait {
+                self.run_until(deadline, change).await?;
+            }
+        }
+    }
+
+    /// Runs `exchange` on a connection to `server`, and again from its start on each new
+    /// connection, until it ends or `deadline` passes.
+    pub(crate) async fn run_exchange<'a, T, Exchange>(
+        &'a self,
+        server: u16,
+        deadline: MonotonicTime,
+        mut exchange: impl FnMut(DataConnection<'a>) -> Exchange,
+    ) -> Result<Result<T, DataError>, Error>
+    where
+        Exchange: Future<Output = Result<T, RequestFailure>>,
+    {
+        let retry_exchange = async {
+            loop {
+                match exchange(self.wait_for_connection(server).await?).await {
+                    Ok(output) => return Some(Ok(output)),
+                    Err(RequestFailure::Refused(error)) => return Some(Err(error)),
+                    Err(RequestFailure::Disconnected) => {}
+                }
+            }
+        };
+        self.run_until(deadline, retry_exchange).await.flatten().ok_or_else(|| {
+            let timeout = Error::DataUnavailable { server, cause: Cause::Timeout };
+            self.get_status(server).err().unwrap_or(timeout)
+        })
+    }
+
+    /// Sends one request without a payload.
+    pub(crate) async fn send_request(
+        &self,
+        server: u16,
+        deadline: MonotonicTime,
+        request: &DataRequest,
+    ) -> Result<Result<(DataOutput, Bytes), DataError>, Error> {
+        self.run_exchange(server, deadline, |connection| connection.send_request(request, vec![]))
+            .await
+    }
+}

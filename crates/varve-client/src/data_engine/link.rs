@@ -1,0 +1,228 @@
+//! The state machine that keeps one data server connected.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, oneshot};
+use varve_proto::{
+    ClientId, DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG, MonotonicTime,
+};
+
+use super::{DataConnectionId, DataDriver};
+use crate::engine::Disconnection;
+use crate::{Cause, Error};
+
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(250);
+/// Shows the server that an idle client is alive.
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(20);
+/// Added to the silence timeout. Heartbeats come each second, also while the disk is slow.
+const HEARTBEAT_MARGIN: Duration = Duration::from_secs(2);
+
+type ReplySender = oneshot::Sender<(DataReply, Bytes)>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Idle,
+    Connecting,
+    /// `DataRequest::Attach` was sent with this tag.
+    Attaching(u64),
+    Connected,
+    Backoff {
+        end_time: MonotonicTime,
+    },
+}
+
+pub(super) struct Link {
+    pub(super) id: DataConnectionId,
+    phase: Phase,
+    silence_timeout: Duration,
+    /// Signalled when the result of `get_status` changes between success and an error.
+    pub(super) changes: Arc<Notify>,
+    /// The start of the first attempt, or the end of the last connection.
+    pub(super) disconnect_time: MonotonicTime,
+    /// `None` while connected, and during the first attempt.
+    failure: Option<Disconnection>,
+    reconnect_delay: Duration,
+    silence_deadline: MonotonicTime,
+    keepalive_time: MonotonicTime,
+
+    status: DataServerStatus,
+    /// When the reply to `Attach` arrived, and the server's uptime in it.
+    attach_time: MonotonicTime,
+    attach_uptime: Duration,
+
+    last_tag: u64,
+    reply_senders: BTreeMap<u64, ReplySender>,
+    last_write_sequence: u64,
+    /// The sequences of the writes that may still be sent.
+    pub(super) pending_writes: BTreeSet<u64>,
+}
+
+impl Link {
+    pub(super) fn new(server: u16, silence_timeout: Duration) -> Self {
+        Self {
+            id: DataConnectionId { server, generation: 0 },
+            phase: Phase::Idle,
+            silence_timeout: silence_timeout + HEARTBEAT_MARGIN,
+            changes: Arc::default(),
+            disconnect_time: MonotonicTime::default(),
+            failure: None,
+            reconnect_delay: MIN_RECONNECT_DELAY,
+            silence_deadline: MonotonicTime::NEVER,
+            keepalive_time: MonotonicTime::NEVER,
+            status: DataServerStatus::default(),
+            attach_time: MonotonicTime::default(),
+            attach_uptime: Duration::ZERO,
+            last_tag: HEARTBEAT_TAG,
+            reply_senders: BTreeMap::new(),
+            last_write_sequence: 0,
+            pending_writes: BTreeSet::new(),
+        }
+    }
+
+    pub(super) fn is_current(&self, connection: DataConnectionId) -> bool {
+        self.id == connection && !matches!(self.phase, Phase::Idle | Phase::Backoff { .. })
+    }
+
+    pub(super) fn is_first_attempt(&self) -> bool {
+        self.phase != Phase::Connected && self.failure.is_none()
+    }
+
+    /// Returns the latest status that the server has sent, or why it is not connected.
+    pub(super) fn get_status(&self) -> Result<DataServerStatus, Error> {
+        let server = self.id.server;
+        match &self.failure {
+            None if self.phase == Phase::Connected => Ok(self.status),
+            None => Err(Error::DataUnavailable { server, cause: Cause::Timeout }),
+            Some(Disconnection::Failed(reason)) => {
+                Err(Error::DataUnavailable { server, cause: Cause::Unreachable(reason.clone()) })
+            }
+            Some(Disconnection::Rejected(reason)) => {
+                Err(Error::Rejected(format!("data server {server}: {reason}").into()))
+            }
+        }
+    }
+
+    /// Returns a lower bound on the time since the server started, with a margin for its clock rate.
+    pub(super) fn get_min_uptime(&self, now: MonotonicTime) -> Duration {
+        self.attach_uptime / 10 * 9 + (now - self.attach_time)
+    }
+
+    pub(super) fn get_next_deadline(&self) -> MonotonicTime {
+        match self.phase {
+            Phase::Idle => MonotonicTime::NEVER,
+            Phase::Backoff { end_time } => end_time,
+            Phase::Connecting | Phase::Attaching(_) => self.silence_deadline,
+            Phase::Connected => self.silence_deadline.min(self.keepalive_time),
+        }
+    }
+
+    pub(super) fn start_if_idle(&mut self, driver: &dyn DataDriver) {
+        if self.phase == Phase::Idle {
+            self.disconnect_time = driver.get_time();
+            self.start_connection(driver, self.disconnect_time);
+        }
+    }
+
+    fn start_connection(&mut self, driver: &dyn DataDriver, now: MonotonicTime) {
+        self.id.generation += 1;
+        self.phase = Phase::Connecting;
+        self.silence_deadline = now + self.silence_timeout;
+        driver.connect(self.id);
+    }
+
+    pub(super) fn handle_tick(&mut self, driver: &dyn DataDriver, now: MonotonicTime) {
+        if now < self.get_next_deadline() {
+            return;
+        }
+        let silence =
+            Disconnection::Failed(format!("silent for {:?}", self.silence_timeout).into());
+        match self.phase {
+            Phase::Idle => {}
+            Phase::Backoff { .. } => self.start_connection(driver, now),
+            // The handshake continues, because a new one would add to the load that delays it.
+            Phase::Connecting => {
+                self.silence_deadline = MonotonicTime::NEVER;
+                self.failure = Some(silence);
+                self.changes.notify_waiters();
+            }
+            Phase::Connected if now < self.silence_deadline => {
+                self.keepalive_time = now + KEEPALIVE_PERIOD;
+                driver.send_request(self.id, HEARTBEAT_TAG, &DataRequest::GetStatus, Vec::new());
+            }
+            Phase::Attaching(_) | Phase::Connected => {
+                driver.disconnect(self.id);
+                self.end_connection(silence, now);
+            }
+        }
+    }
+
+    pub(super) fn handle_connected(&mut self, driver: &dyn DataDriver, holder: ClientId) {
+        self.last_tag += 1;
+        self.phase = Phase::Attaching(self.last_tag);
+        self.silence_deadline = driver.get_time() + self.silence_timeout;
+        let request = DataRequest::Attach { holder, generation: self.id.generation };
+        driver.send_request(self.id, self.last_tag, &request, Vec::new());
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        tag: u64,
+        reply: DataReply,
+        payload: Bytes,
+        now: MonotonicTime,
+    ) {
+        self.silence_deadline = now + self.silence_timeout;
+        if let Ok(DataOutput::Status(status)) = reply {
+            self.status = status;
+            if self.phase == Phase::Attaching(tag) {
+                self.phase = Phase::Connected;
+                self.failure = None;
+                self.keepalive_time = now + KEEPALIVE_PERIOD;
+                self.attach_time = now;
+                self.attach_uptime = Duration::from_millis(status.uptime_milliseconds);
+                self.changes.notify_waiters();
+            }
+        }
+        if let Some(sender) = self.reply_senders.remove(&tag) {
+            // The caller may have timed out.
+            let _ = sender.send((reply, payload));
+        }
+    }
+
+    /// Fails the connection's requests, and connects again after a delay.
+    pub(super) fn end_connection(&mut self, cause: Disconnection, now: MonotonicTime) {
+        if self.phase == Phase::Connected {
+            self.disconnect_time = now;
+            self.reconnect_delay = MIN_RECONNECT_DELAY;
+        }
+        self.phase = Phase::Backoff { end_time: now + self.reconnect_delay };
+        self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
+        self.failure = Some(cause);
+        self.reply_senders.clear();
+        self.changes.notify_waiters();
+    }
+
+    /// Returns the tag for a request on `connection`, unless that has ended.
+    pub(super) fn register_request(
+        &mut self,
+        connection: DataConnectionId,
+        sender: ReplySender,
+    ) -> Option<u64> {
+        self.is_current(connection).then(|| {
+            self.last_tag += 1;
+            self.reply_senders.insert(self.last_tag, sender);
+            self.last_tag
+        })
+    }
+
+    /// Returns the sequence of a new pending write.
+    pub(super) fn register_write(&mut self) -> u64 {
+        self.last_write_sequence += 1;
+        self.pending_writes.insert(self.last_write_sequence);
+        self.last_write_sequence
+    }
+}

@@ -1,0 +1,190 @@
+//! The data engine's driver on tokio and TLS: one task for the timer, and one per connection.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc};
+use varve_net::{
+    BulkFrame, ConnectError, Purpose, ServerAddress, ServerTable, TlsStream, read_bulk_frame,
+    write_bulk_frames,
+};
+use varve_proto::{ClientId, DataRequest, MonotonicTime, Timestamp};
+
+use crate::data_engine::{DataConnectionId, DataDriver, DataEngine, DataEngineConfig};
+use crate::engine::{Clock, Disconnection};
+use crate::{BootClock, ClientOptions, Connector};
+
+/// Age at which the list of data servers is read again, so that new files use added servers.
+const SERVER_LIST_LIFETIME: Duration = Duration::from_secs(10);
+
+/// Starts no task and no connection, so a client that opens no file pays nothing.
+pub(crate) fn create_data_engine(
+    connector: &Connector,
+    holder: ClientId,
+    options: ClientOptions,
+) -> Arc<DataEngine> {
+    let driver = Arc::new(TokioDriver {
+        engine: OnceLock::new(),
+        servers: connector.get_server_table().clone(),
+        silence_timeout: options.silence_timeout,
+        runtime: Handle::current(),
+        connection_runtime: connector.data_runtime.clone().unwrap_or_else(Handle::current),
+        connections: Mutex::default(),
+        tick_requests: Arc::default(),
+        timer_task: OnceLock::new(),
+    });
+    let hold_term = connector.get_cluster_config().get_hold_term();
+    let engine = DataEngine::new(DataEngineConfig { holder, hold_term, options }, driver.clone());
+    driver.engine.get_or_init(|| Arc::downgrade(&engine));
+    engine
+}
+
+struct TokioDriver {
+    engine: OnceLock<Weak<DataEngine>>,
+    servers: Arc<ServerTable>,
+    silence_timeout: Duration,
+    runtime: Handle,
+    connection_runtime: Handle,
+    /// The latest connection of each server.
+    connections: Mutex<BTreeMap<u16, Connection>>,
+    tick_requests: Arc<Notify>,
+    timer_task: OnceLock<RemoteHandle<()>>,
+}
+
+struct Connection {
+    id: DataConnectionId,
+    frames: mpsc::UnboundedSender<BulkFrame>,
+    _task: RemoteHandle<()>,
+}
+
+/// Dropping the result cancels `task`.
+fn spawn_owned_task(
+    runtime: &Handle,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> RemoteHandle<()> {
+    let (task, handle) = task.remote_handle();
+    runtime.spawn(task);
+    handle
+}
+
+impl TokioDriver {
+    fn get_engine(&self) -> Weak<DataEngine> {
+        self.engine.get().expect("`create_data_engine` sets it").clone()
+    }
+}
+
+impl DataDriver for TokioDriver {
+    fn get_time(&self) -> MonotonicTime {
+        BootClock.get_time()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64)
+    }
+
+    fn get_server_count(&self) -> u16 {
+        self.servers.start_refresh(SERVER_LIST_LIFETIME);
+        self.servers.get_config().data_servers.len() as u16
+    }
+
+    fn connect(&self, id: DataConnectionId) {
+        let (frames, frame_receiver) = mpsc::unbounded_channel();
+        let engine = self.get_engine();
+        let servers = self.servers.clone();
+        let timeout = self.silence_timeout;
+        let task = spawn_owned_task(&self.connection_runtime, async move {
+            let server = ServerAddress::from_data_index(id.server);
+            let error = match servers.connect_server(server, Purpose::Data, timeout).await {
+                Ok(connection) => ConnectError::Io(
+                    transfer_frames(&engine, id, connection.stream, frame_receiver).await,
+                ),
+                Err(error) => error,
+            };
+            let config = servers.get_config();
+            let address = config.get_server(server).map_or("unknown address", |it| &it.address);
+            let reason = format!("{address}: {error}").into();
+            tracing::debug!(server = id.server, %reason, "data connection ended");
+            let cause = match error.is_misconfiguration() {
+                true => Disconnection::Rejected(reason),
+                false => Disconnection::Failed(reason),
+            };
+            if let Some(engine) = engine.upgrade() {
+                engine.handle_disconnected(id, cause);
+            }
+        });
+        self.connections.lock().insert(id.server, Connection { id, frames, _task: task });
+    }
+
+    fn disconnect(&self, id: DataConnectionId) {
+        self.connections.lock().remove(&id.server);
+    }
+
+    fn send_request(
+        &self,
+        id: DataConnectionId,
+        tag: u64,
+        request: &DataRequest,
+        payload: Vec<Bytes>,
+    ) {
+        let frame = BulkFrame::new(tag, request, payload, ());
+        if let Some(connection) = self.connections.lock().get(&id.server)
+            && connection.id == id
+        {
+            // This fails only if the connection has ended, which its task reports.
+            let _ = connection.frames.send(frame);
+        }
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn request_tick(&self) {
+        self.timer_task.get_or_init(|| {
+            spawn_owned_task(
+                &self.runtime,
+                run_timer(self.get_engine(), self.tick_requests.clone()),
+            )
+        });
+        self.tick_requests.notify_one();
+    }
+}
+
+async fn run_timer(engine: Weak<DataEngine>, tick_requests: Arc<Notify>) {
+    while let Some(engine) = engine.upgrade() {
+        engine.handle_tick();
+        let delay = engine.get_next_deadline() - engine.get_time();
+        drop(engine);
+        let _ = tokio::time::timeout(delay, tick_requests.notified()).await;
+    }
+}
+
+/// Moves frames between `stream` and `engine` until the connection fails.
+async fn transfer_frames(
+    engine: &Weak<DataEngine>,
+    id: DataConnectionId,
+    stream: TlsStream,
+    frames: mpsc::UnboundedReceiver<BulkFrame>,
+) -> io::Error {
+    let (mut reader, writer) = tokio::io::split(stream);
+    let get_engine = || engine.upgrade().ok_or(io::ErrorKind::BrokenPipe);
+    let read_replies = async {
+        get_engine()?.handle_connected(id);
+        loop {
+            let (tag, reply, payload) = read_bulk_frame(&mut reader).await?;
+            get_engine()?.handle_reply(id, tag, reply, payload);
+        }
+    };
+    let result: io::Result<()> = tokio::select! {
+        result = write_bulk_frames(writer, frames) => result,
+        result = read_replies => result,
+    };
+    result.err().unwrap_or_else(|| io::ErrorKind::BrokenPipe.into())
+}

@@ -1,0 +1,133 @@
+//! The holder's side of an exclusive lease: answering the home's notices, and staying reachable.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use varve_proto::{DataChange, InodeId, Notice, Query, ServerId, WriteReport};
+
+use super::flush::{RETRY_DELAY, is_transient};
+use super::service::DataService;
+use crate::Client;
+
+/// Bound on the work for one recall. The release continues, and the home repeats its notice.
+const RECALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The creates whose exclusive lease the home may have granted before the client knows the inode.
+#[derive(Default)]
+pub(super) struct PendingCreates {
+    /// By home and sequence.
+    creates: Mutex<BTreeSet<(ServerId, u64)>>,
+    completions: Notify,
+}
+
+pub(super) struct PendingCreate<'a> {
+    table: &'a PendingCreates,
+    key: (ServerId, u64),
+}
+
+impl Drop for PendingCreate<'_> {
+    fn drop(&mut self) {
+        self.table.creates.lock().remove(&self.key);
+        self.table.completions.notify_waiters();
+    }
+}
+
+impl PendingCreates {
+    pub(super) fn start_create(&self, home: ServerId, sequence: u64) -> PendingCreate<'_> {
+        self.creates.lock().insert((home, sequence));
+        PendingCreate { table: self, key: (home, sequence) }
+    }
+
+    fn has_create_before(&self, home: ServerId, sequence: u64) -> bool {
+        self.creates.lock().range((home, 0)..(home, sequence)).next().is_some()
+    }
+
+    async fn wait_for_creates_before(&self, home: ServerId, sequence: u64) {
+        loop {
+            let completion = self.completions.notified();
+            if !self.has_create_before(home, sequence) {
+                return;
+            }
+            completion.await;
+        }
+    }
+}
+
+impl DataService {
+    /// Handles a `notice` from `server`, or with `None` the end of the connection to it.
+    pub(super) async fn handle_notice(
+        &self,
+        client: &Client,
+        server: ServerId,
+        notice: Option<Notice>,
+    ) {
+        match notice {
+            None => self.restore_connection(client, server).await,
+            Some(Notice::RequestReport { inode, tag }) => {
+                let report =
+                    self.find_file(inode).and_then(|it| it.state.lock().get_write_report());
+                self.send_report(client, server, tag, report).await;
+            }
+            Some(Notice::RecallLease { inode, generation, tag }) => {
+                let deadline = self.engine.get_time() + RECALL_TIMEOUT;
+                let release = self.return_lease(client, inode, generation);
+                if self.engine.run_until(deadline, release).await == Some(true) {
+                    self.send_report(client, server, tag, None).await;
+                }
+            }
+        }
+    }
+
+    /// After a failure, the new connection makes the home repeat its notice.
+    async fn send_report(
+        &self,
+        client: &Client,
+        server: ServerId,
+        tag: u64,
+        report: Option<WriteReport>,
+    ) {
+        let _ =
+            client.query(Query::ReportWrites { server, holder: self.holder, tag, report }).await;
+    }
+
+    /// Returns whether the lease of `generation` has ended.
+    async fn return_lease(&self, client: &Client, inode: InodeId, generation: u64) -> bool {
+        let has_lease = |file: &super::OpenFile| {
+            file.state.lock().lease.as_ref().is_some_and(|lease| lease.generation == generation)
+        };
+        if !self.find_file(inode).is_some_and(|file| has_lease(&file)) {
+            let sequence = self.allocate_sequence();
+            self.pending_creates.wait_for_creates_before(inode.get_home(), sequence).await;
+        }
+        if let Some(file) = self.find_file(inode) {
+            let order = file.lease_order.read().await;
+            if has_lease(&file) {
+                file.state.lock().release_lease();
+                drop(order);
+                return file.wait_for_release(client).await.is_ok();
+            }
+        }
+        // The lease has ended, or it was granted to a request that this client abandoned.
+        let change = DataChange::AbortLease { holder: self.holder, generation };
+        !client.change_file_data(inode, change).await.is_err_and(|error| error.is_retryable())
+    }
+
+    /// Connects to `server` again if this client may hold an exclusive lease there.
+    async fn restore_connection(&self, client: &Client, server: ServerId) {
+        let may_hold_lease = || {
+            self.pending_creates.has_create_before(server, u64::MAX)
+                || self.list_files().iter().any(|file| {
+                    file.inode.get_home() == server && file.state.lock().writer_count > 0
+                })
+        };
+        while may_hold_lease() {
+            let query = Query::RenewOpenLeases { server, holder: self.holder, inodes: Vec::new() };
+            if !client.query(query).await.is_err_and(|error| is_transient(&error)) {
+                return;
+            }
+            self.engine.sleep(RETRY_DELAY).await;
+        }
+    }
+}

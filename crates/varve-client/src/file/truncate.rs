@@ -1,0 +1,86 @@
+//! Sets a file's size.
+
+use std::sync::Arc;
+
+use varve_proto::{ChangeOutput, DataChange, Errno, FileIntent, STRIPE_UNIT_BYTES};
+
+use super::check_range;
+use super::open_file::OpenFile;
+use crate::{Client, Error};
+
+impl OpenFile {
+    /// Gives [`Error::NotApplied`] or an errno only if the size is unchanged.
+    pub(super) async fn truncate_file(
+        self: &Arc<Self>,
+        client: &Client,
+        size: u64,
+    ) -> Result<(), Error> {
+        check_range(size, 0)?;
+        let deadline = client.compute_deadline();
+        let old_size = self.state.lock().get_size();
+        let output = loop {
+            match self.send_truncation(client, size).await {
+                // The state is outdated, or another client has the exclusive lease.
+                Err(error) if error == Errno::ESTALE => {
+                    self.gain_access(client, FileIntent::Write, deadline, |_, _| ()).await?;
+                }
+                Err(error) if error == Errno::EBUSY => {
+                    let data = self.refresh_state(client).await?;
+                    let result = client.confirm_epoch(self.inode, &data, deadline).await;
+                    result.map_err(Error::into_not_applied)?;
+                }
+                result => break result?,
+            }
+            client.check_file_deadline(self.inode, deadline)?;
+        };
+        if output == ChangeOutput::BarrierRaised {
+            client.complete_barrier(self.inode).await?;
+        }
+        // The truncation has succeeded. If this fails, the next access repeats it.
+        let Ok(data) = self.refresh_state(client).await else { return Ok(()) };
+        if old_size.saturating_sub(size) >= STRIPE_UNIT_BYTES && data.confirmed_epoch < data.epoch {
+            // Frees the space sooner than the reclaim worker, which repeats this if it fails.
+            let inode = self.inode;
+            let client = client.with_timeout(self.service.hold_term / 3);
+            self.service.engine.spawn_task(async move {
+                let _ = client.confirm_epoch(inode, &data, client.compute_deadline()).await;
+            });
+        }
+        Ok(())
+    }
+
+    async fn send_truncation(
+        self: &Arc<Self>,
+        client: &Client,
+        size: u64,
+    ) -> Result<ChangeOutput, Error> {
+        let _order = self.lease_order.write().await;
+        self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
+        let change = loop {
+            self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
+            self.ensure_open_lease(client).await?;
+            let mut state = self.state.lock();
+            if state.is_release_pending() {
+                continue;
+            }
+            // The truncation ends the lease. After an unknown outcome, the next write acquires a
+            // new one, which makes the home refuse a delayed copy.
+            let generation = state.lease.take().map_or(state.data.generation, |it| it.generation);
+            break DataChange::Truncate {
+                holder: self.service.holder,
+                generation,
+                eviction_count: state.verified_eviction_count,
+                size,
+                acquires_lease: state.writer_count > 0,
+            };
+        };
+        let result = self.change_data(client, change).await;
+        self.expire_state();
+        if let Ok(ChangeOutput::Leased { generation }) = result {
+            let mut state = self.state.lock();
+            state.accept_lease(generation);
+            self.request_flush(&mut state);
+        }
+        result
+    }
+}
