@@ -40,8 +40,17 @@ pub(crate) struct Testbed {
 }
 
 impl Testbed {
-    /// `server_count` applies only to a new cluster.
+    /// `server_count` applies only to a new cluster, which has one replica.
     pub(crate) fn start_cluster(args: &TestbedArgs, server_count: usize) -> anyhow::Result<Self> {
+        Self::start_replicated_cluster(args, server_count, 1)
+    }
+
+    /// The counts apply only to a new cluster.
+    pub(crate) fn start_replicated_cluster(
+        args: &TestbedArgs,
+        server_count: usize,
+        replica_count: usize,
+    ) -> anyhow::Result<Self> {
         // Not the system's temporary directory: on tmpfs, fsync would cost nothing.
         let directory = match &args.dir {
             Some(directory) => directory.clone(),
@@ -57,6 +66,7 @@ impl Testbed {
         let _ports = cluster.create_files(ClusterSpecification {
             metadata_server_count: server_count,
             base_port: args.base_port,
+            replica_count,
             ..ClusterSpecification::default()
         })?;
         ensure!(

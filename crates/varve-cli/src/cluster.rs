@@ -8,6 +8,8 @@ use varve_cluster::{ClusterSpecification, DEFAULT_BASE_PORT, LocalCluster};
 use varve_net::{ClusterConfig, MAX_DATA_SERVER_COUNT};
 use varve_proto::limits::MAX_SERVER_COUNT;
 
+use crate::replication::ReplicationOptions;
+
 const DEFAULT_METADATA_SERVER_COUNT: usize = 4;
 const DEFAULT_DATA_SERVER_COUNT: usize = 4;
 
@@ -43,6 +45,8 @@ pub(crate) struct StartArgs {
     #[arg(long = "data-servers", value_name = "M")]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(..=MAX_DATA_SERVER_COUNT as u64))]
     data_server_count: Option<usize>,
+    #[command(flatten)]
+    replication: ReplicationOptions,
     /// First of the 2 * (N + M) ports of a new cluster [default: the first free range from 7400]
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -90,8 +94,11 @@ fn start_cluster(args: StartArgs) -> anyhow::Result<()> {
     std::fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let cluster = args.location.open_cluster()?;
+    let metadata_server_count = args.metadata_server_count.unwrap_or(DEFAULT_METADATA_SERVER_COUNT);
     let selected_ports = cluster.create_files(ClusterSpecification {
-        metadata_server_count: args.metadata_server_count.unwrap_or(DEFAULT_METADATA_SERVER_COUNT),
+        metadata_server_count,
+        replica_count: args.replication.get_replica_count(metadata_server_count),
+        shard_count: args.replication.shard_count,
         data_server_count: args.data_server_count.unwrap_or(DEFAULT_DATA_SERVER_COUNT),
         base_port: args.base_port,
         root_squash: args.root_squash,
@@ -142,6 +149,8 @@ fn check_options(args: &StartArgs, config: &ClusterConfig) -> anyhow::Result<()>
     for (option, requested, actual) in [
         ("--metadata-servers", args.metadata_server_count, config.metadata_servers.len()),
         ("--data-servers", args.data_server_count, config.data_servers.len()),
+        ("--replicas", args.replication.replica_count, config.replica_count),
+        ("--shards", args.replication.shard_count, config.get_shard_count()),
         ("--base-port", args.base_port.map(usize::from), first_port.parse()?),
     ] {
         if let Some(requested) = requested {
@@ -156,6 +165,10 @@ fn restart_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
     // With one server down already, stopping another could take both replicas of the root away.
     cluster.start_all()?;
     for server in cluster.list_servers()? {
+        ensure!(
+            cluster.fetch_redundancy()?.is_none_or(|redundancy| redundancy.has_all_copies()),
+            "some shards lack a copy, so {server} was not restarted; run `varve status`"
+        );
         cluster.stop_server(server)?;
         cluster.start_all()?;
         eprintln!("Restarted {server}.");

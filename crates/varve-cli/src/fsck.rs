@@ -64,6 +64,14 @@ pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
     let (config, server) = (ClusterConfig::load_file(&args.client.config)?, ServerId(args.server));
     let also_lost = args.also_lost.iter().copied().map(ServerId).collect();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let credentials = config.load_credentials(varve_net::Role::Server)?;
+    let redundancy =
+        runtime.block_on(varve_cluster::Redundancy::fetch_reports(&config, &credentials));
+    anyhow::ensure!(
+        config.replica_count == 1 && redundancy.is_none(),
+        "the cluster keeps replicas: run `varve format` and start the server, which then copies its \
+         shards from the others"
+    );
     let retire_old_disk =
         || runtime.block_on(retire_disk(&config, server, also_lost, args.client.timeout));
     varve_mds::format_replacement(

@@ -51,7 +51,8 @@ async fn check_file_is_current(path: &Path, config: &ClusterConfig) -> anyhow::R
     let running = table.refresh_config(Duration::ZERO).await;
     // Addresses come from one server's memory. All servers report a count, and it is durable.
     let status_count = Client::from_cluster_file(path)?.get_cluster_status().await.len();
-    let metadata_server_count = status_count.max(running.metadata_servers.len());
+    let metadata_server_count =
+        running.metadata_servers.len() + status_count.saturating_sub(running.get_shard_count());
     ensure!(
         *running == *config && metadata_server_count == config.metadata_servers.len(),
         "{} is outdated: the running cluster has {metadata_server_count} metadata servers and {} \

@@ -10,6 +10,7 @@ mod log_dump;
 mod manual;
 mod metadata_server;
 mod operand;
+mod replication;
 mod setup;
 mod status;
 mod text;
@@ -47,6 +48,8 @@ enum Command {
     CloseServer(growth::ClosureArgs),
     /// Let a closed metadata server take new directories again
     OpenServer(growth::ClosureArgs),
+    #[command(flatten)]
+    Replication(replication::ReplicationCommand),
     /// Run one metadata server in the foreground
     Mds(varve_mds::MdsArgs),
     /// Run one data server in the foreground
@@ -95,6 +98,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cp(args) => return copy::run_cp(args),
         Command::Cat(args) => return copy::run_cat(args),
         Command::Find(args) => return tree::find::run_find(args),
+        Command::Replication(command) => replication::run_replication_command(command),
         Command::Mds(args) => return metadata_server::run_metadata_server(args),
         Command::Fsck(args) => return fsck::run_fsck(args),
         Command::Du(args) => return tree::du::run_du(args),

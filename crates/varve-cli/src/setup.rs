@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use varve_net::{ClusterConfig, Role, ServerEntry};
 
+use crate::replication::ReplicationOptions;
+
 #[derive(clap::Args)]
 pub(crate) struct InitArgs {
     /// The cluster file to create. The credentials are written beside it
@@ -16,6 +18,8 @@ pub(crate) struct InitArgs {
     /// Addresses of the data servers, in the order of their indexes
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT")]
     data_servers: Vec<String>,
+    #[command(flatten)]
+    replication: ReplicationOptions,
     /// Export each server's Prometheus metrics on its host, at its port plus this offset
     #[arg(long, value_name = "OFFSET", value_parser = clap::value_parser!(u16).range(1..))]
     metrics_port_offset: Option<u16>,
@@ -53,6 +57,8 @@ pub(crate) fn run_init(args: InitArgs) -> anyhow::Result<()> {
         create_entries(&args.data_servers)?,
     );
     config.root_squash = args.root_squash;
+    config.replica_count = args.replication.get_replica_count(config.metadata_servers.len());
+    config.initial_shard_count = args.replication.shard_count;
     let config = config.create_files(&args.config)?;
     eprintln!("Created cluster {}.", config.cluster_id);
     eprintln!("  for every machine: {}", args.config.display());

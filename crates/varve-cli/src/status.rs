@@ -1,10 +1,13 @@
 //! `varve status`.
 
+mod redundancy;
+
 use std::time::Duration;
 
 use indicatif::{BinaryBytes, HumanCount};
 use serde::Serialize;
 use varve_client::{Cause, Client, Connector, Error};
+use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::{ServerAddress, ServerEntry, ServerKind};
 use varve_proto::{DataServerStatus, ServerStatus};
 
@@ -40,16 +43,20 @@ struct Report {
     problems: Vec<String>,
     servers: Vec<Row<ServerStatus>>,
     data_servers: Vec<Row<DataServerStatus>>,
+    /// Copies that the cluster should have of each metadata shard.
+    replica_count: usize,
+    /// Empty in a cluster that has never been replicated.
+    shards: Vec<ShardRedundancy>,
 }
 
 #[derive(Serialize)]
 struct Row<Status> {
     index: u16,
     address: String,
-    /// `up` or `down`.
+    /// `up`, `down` or `removed`.
     state: &'static str,
     /// For a server that is up: any of `slow`, `full`, `in doubt`, `cut off`, `closed`,
-    /// `nearly full`, `damaged` and `failing`.
+    /// `draining`, `nearly full`, `damaged` and `failing`.
     conditions: Vec<&'static str>,
     #[serde(serialize_with = "serialize_error", skip_serializing_if = "Option::is_none")]
     error: Option<Error>,
@@ -97,19 +104,36 @@ pub(crate) fn run_status(args: StatusArgs) -> anyhow::Result<()> {
 
 async fn collect_report(connector: &Connector, client: &Client) -> Report {
     let table = connector.get_server_table();
-    let (statuses, data_statuses) = futures::join!(client.get_cluster_status(), async {
-        // The refresh reveals data servers that the cluster file lacks.
-        let _ = tokio::time::timeout(REFRESH_TIMEOUT, table.refresh_config(Duration::ZERO)).await;
-        client.get_data_server_statuses().await
-    });
+    let (statuses, (data_statuses, redundancy)) =
+        futures::join!(client.get_cluster_status(), async {
+            // The refresh reveals data servers that the cluster file lacks.
+            let _ =
+                tokio::time::timeout(REFRESH_TIMEOUT, table.refresh_config(Duration::ZERO)).await;
+            let config = table.get_config();
+            let redundancy = Redundancy::fetch_reports(&config, table.get_credentials());
+            futures::join!(client.get_data_server_statuses(), redundancy)
+        });
     let config = table.get_config();
+    let mut servers = create_rows(&config.metadata_servers, statuses);
+    match &redundancy {
+        Some(redundancy) => servers = redundancy::merge_rows(&config, redundancy, &servers),
+        // With all servers down, nothing tells which rows are further shards of the same server.
+        None if config.replica_count > 1 => servers.truncate(config.metadata_servers.len()),
+        None => {}
+    }
     let mut report = Report {
         healthy: false,
         problems: Vec::new(),
-        servers: create_rows(&config.metadata_servers, statuses),
+        servers,
+        replica_count: redundancy.as_ref().map_or(config.replica_count, |it| it.map.replica_count),
+        shards: redundancy.iter().flat_map(Redundancy::list_shards).collect(),
         data_servers: create_rows(&config.data_servers, data_statuses),
     };
     report.find_problems();
+    if let Some(redundancy) = &redundancy {
+        redundancy::find_problems(&mut report, redundancy);
+    }
+    report.healthy = report.problems.is_empty();
     report
 }
 
@@ -143,7 +167,6 @@ impl Report {
             let conditions = row.status.iter().flat_map(list_data_conditions).collect();
             row.record_conditions(ServerKind::Data, conditions, &mut self.problems);
         }
-        self.healthy = self.problems.is_empty();
     }
 }
 
@@ -237,6 +260,7 @@ fn format_report(report: &Report) -> String {
         table.extend(report.data_servers.iter().map(|row| row.format_line(3, format_data_status)));
     }
     let mut text = align_columns(&table) + "\n";
+    text += &redundancy::format_summary(report);
     if report.healthy {
         text += "All servers are healthy.\n";
     }

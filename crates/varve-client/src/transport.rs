@@ -1,23 +1,20 @@
-//! The engine's driver on tokio and TLS: one task per client, and one per connection.
+//! The engine's driver on tokio and TLS: one task per client, and one per socket.
 
-use std::collections::BTreeMap;
+mod router;
+mod socket;
+
 use std::future::poll_fn;
-use std::io;
 use std::path::Path;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::Poll;
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
-use varve_net::{
-    ClusterConfig, ClusterFileError, ClusterId, Connection, Hello, Purpose, Role, ServerIdentity,
-    ServerTable, append_frame_with,
-};
-use varve_proto::{ChannelHeader, Credentials, MonotonicTime, SectionKind};
+use varve_net::{ClusterConfig, ClusterFileError, ClusterId, Role, ServerTable};
+use varve_proto::{Credentials, MonotonicTime};
 
+use self::router::Router;
 use crate::data_transport::create_data_engine;
-use crate::engine::{Clock, ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
+use crate::engine::{Clock, DriverEvent, Engine, EngineConfig};
 use crate::{Client, ClientOptions};
 
 /// `CLOCK_BOOTTIME`, which also counts the time that the machine was suspended.
@@ -102,23 +99,20 @@ impl Connector {
     }
 
     async fn drive_engine(self, engine: Arc<Engine>) {
-        let mut tasks = BTreeMap::new();
+        let mut router = Router::new(engine.clone(), self.servers);
         let mut timer = pin!(tokio::time::sleep_until(tokio::time::Instant::now()));
         poll_fn(|context| {
             engine.set_driver_waker(context.waker().clone());
+            router.poll_notifications(context);
             engine.handle_tick();
             while let Some(event) = engine.pop_event() {
-                let previous_task = match event {
-                    DriverEvent::Connect(id) => {
-                        let task = tokio::spawn(self.clone().run_connection(engine.clone(), id));
-                        tasks.insert(id.server, task)
-                    }
-                    DriverEvent::Disconnect(id) => tasks.remove(&id.server),
+                match event {
+                    DriverEvent::Connect(id) => router.open_channel(id),
+                    DriverEvent::Disconnect(id) => router.remove_channel(id.server),
                     DriverEvent::Stop => return Poll::Ready(()),
-                };
-                previous_task.inspect(|task| task.abort());
+                }
             }
-            let deadline = engine.get_next_deadline();
+            let deadline = router.handle_tick().min(engine.get_next_deadline());
             if deadline != MonotonicTime::NEVER {
                 timer.as_mut().reset(tokio::time::Instant::now() + (deadline - engine.get_time()));
                 if timer.as_mut().poll(context).is_ready() {
@@ -129,59 +123,6 @@ impl Connector {
         })
         .await;
     }
-
-    async fn run_connection(self, engine: Arc<Engine>, id: ConnectionId) {
-        // Boxed, so that the handshake's state is freed when it ends.
-        let cause = match Box::pin(self.connect_server(&engine, id)).await {
-            Ok(connection) => {
-                let mut output = Vec::new();
-                append_frame_with(&mut output, |output| {
-                    create_header(SectionKind::Open, id).append_encoded(output)
-                });
-                let mut pump = Pump { engine: &engine, id, connection, output, written_count: 0 };
-                engine.handle_connected(
-                    id,
-                    poll_fn(|context| Poll::Ready(context.waker().clone())).await,
-                );
-                let error = poll_fn(|context| pump.poll_until_error(context)).await;
-                Disconnection::Failed(error.to_string().into())
-            }
-            Err(cause) => cause,
-        };
-        tracing::debug!(server = id.server.0, ?cause, "metadata connection ended");
-        engine.handle_disconnected(id, cause);
-    }
-
-    async fn connect_server(
-        &self,
-        engine: &Engine,
-        id: ConnectionId,
-    ) -> Result<Connection, Disconnection> {
-        let address = self.servers.find_address(id.server.into()).await;
-        let address = address.map_err(|error| Disconnection::Failed(error.to_string().into()))?;
-        let attempt = async {
-            let socket = TcpStream::connect(&address).await?;
-            engine.handle_accepted(id);
-            let expected = ServerIdentity::new(self.servers.get_file_config(), id.server);
-            let hello = Hello { expected, purpose: Purpose::Client };
-            let (credentials, options) =
-                (self.servers.get_credentials(), &engine.get_config().options);
-            Connection::start_monitored_connection(
-                socket,
-                credentials,
-                hello,
-                options.silence_timeout,
-            )
-            .await
-        };
-        attempt.await.map_err(|error| {
-            let reason = format!("{address}: {error}").into();
-            match error.is_misconfiguration() {
-                true => Disconnection::Rejected(reason),
-                false => Disconnection::Failed(reason),
-            }
-        })
-    }
 }
 
 fn get_process_credentials() -> Credentials {
@@ -191,81 +132,5 @@ fn get_process_credentials() -> Credentials {
         gid: rustix::process::getegid().as_raw(),
         groups: groups.into_iter().map(|group| group.as_raw()).collect(),
         job_id: std::env::var("SLURM_JOB_ID").ok().and_then(|text| text.parse().ok()).unwrap_or(0),
-    }
-}
-
-fn create_header(kind: SectionKind, id: ConnectionId) -> ChannelHeader {
-    ChannelHeader { kind, shard: id.server, channel: 0 }
-}
-
-/// Moves frames between one connection and the engine.
-struct Pump<'a> {
-    engine: &'a Engine,
-    id: ConnectionId,
-    connection: Connection,
-    output: Vec<u8>,
-    /// Bytes of `output` that TLS has accepted.
-    written_count: usize,
-}
-
-impl Pump<'_> {
-    fn poll_until_error(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
-        match self.poll_receive(context) {
-            Poll::Ready(Err(error)) => Poll::Ready(error),
-            _ => match self.poll_send(context) {
-                Poll::Ready(Err(error)) => Poll::Ready(error),
-                _ => Poll::Pending,
-            },
-        }
-    }
-
-    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Connection { stream, decoder } = &mut self.connection;
-        loop {
-            while let Some(frame) = decoder.pop_frame()? {
-                let (header, body) = ChannelHeader::split_frame(frame).map_err(io::Error::other)?;
-                match header.kind {
-                    SectionKind::Data => {
-                        self.engine.handle_frame(self.id, body).map_err(io::Error::other)?
-                    }
-                    SectionKind::Close => Err(io::Error::other("the server closed the channel"))?,
-                    _ => {}
-                }
-            }
-            let mut buffer = ReadBuf::new(decoder.get_read_buffer());
-            match ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer)) {
-                Ok(()) if !buffer.filled().is_empty() => {}
-                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error)?,
-                _ => Err(io::Error::other("the server closed the connection"))?,
-            }
-            let byte_count = buffer.filled().len();
-            decoder.commit_read(byte_count);
-        }
-    }
-
-    /// Takes a frame only when the socket has accepted the previous one, so that requests for a
-    /// stalled server stay unsent.
-    fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut stream = Pin::new(&mut self.connection.stream);
-        loop {
-            if !self.output.is_empty() {
-                while self.written_count < self.output.len() {
-                    let remainder = &self.output[self.written_count..];
-                    self.written_count += ready!(stream.as_mut().poll_write(context, remainder))?;
-                }
-                ready!(stream.as_mut().poll_flush(context))?;
-                self.output.clear();
-                self.written_count = 0;
-            }
-            if !append_frame_with(&mut self.output, |output| {
-                let start = output.len();
-                create_header(SectionKind::Data, self.id).append_encoded(output);
-                if !self.engine.take_frame(self.id, output) {
-                    output.truncate(start);
-                }
-            }) {
-                return Poll::Ready(Ok(()));
-            }
-        }
     }
 }

@@ -21,7 +21,7 @@ pub(crate) const FIRST_EPHEMERAL_PORT: u16 = 32768;
 const STAGING_FILE_NAME: &str = "cluster.toml.incomplete";
 
 /// The parameters of a new cluster.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub struct ClusterSpecification {
     pub metadata_server_count: usize,
     pub data_server_count: usize,
@@ -29,6 +29,23 @@ pub struct ClusterSpecification {
     /// [`DEFAULT_BASE_PORT`].
     pub base_port: Option<u16>,
     pub root_squash: bool,
+    /// Copies of each metadata shard.
+    pub replica_count: usize,
+    /// `None` gives each metadata server one shard.
+    pub shard_count: Option<usize>,
+}
+
+impl Default for ClusterSpecification {
+    fn default() -> Self {
+        Self {
+            metadata_server_count: 0,
+            data_server_count: 0,
+            base_port: None,
+            root_squash: false,
+            replica_count: 1,
+            shard_count: None,
+        }
+    }
 }
 
 impl ClusterSpecification {
@@ -53,6 +70,8 @@ impl ClusterSpecification {
         let metadata_servers = servers.by_ref().take(self.metadata_server_count).collect();
         let mut config = ClusterConfig::new(metadata_servers, servers.collect());
         config.root_squash = self.root_squash;
+        config.replica_count = self.replica_count;
+        config.initial_shard_count = self.shard_count;
         Ok(config)
     }
 }

@@ -4,12 +4,14 @@
 //! block, and may be called from within an async runtime.
 
 mod creation;
+mod disks;
 mod growth;
 mod local_cluster;
 mod mounts;
 mod ports;
 mod probe;
 mod process;
+mod redundancy;
 mod startup;
 pub mod testing;
 
@@ -17,4 +19,5 @@ pub use creation::{ClusterSpecification, DEFAULT_BASE_PORT};
 pub use local_cluster::LocalCluster;
 pub use mounts::{MountEntry, MountTableEntry, list_mounts, read_mount_table};
 pub use ports::PortRange;
+pub use redundancy::{Redundancy, ShardRedundancy};
 pub use rustix::process::Signal;

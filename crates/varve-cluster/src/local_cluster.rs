@@ -72,7 +72,7 @@ impl LocalCluster {
         self.get_server_directory(server).with_extension("log")
     }
 
-    /// Returns the servers of the cluster file: metadata servers, then data servers.
+    /// Returns the servers of the cluster file that are not removed, metadata servers first.
     pub fn list_servers(&self) -> anyhow::Result<Vec<ServerAddress>> {
         Ok(list_configured_servers(&self.load_config()?))
     }
@@ -204,7 +204,8 @@ fn parse_server_name(name: &str) -> Option<ServerAddress> {
 
 pub(crate) fn list_configured_servers(config: &ClusterConfig) -> Vec<ServerAddress> {
     let list_kind = |kind| {
-        (0..config.get_servers(kind).len() as u16).map(move |index| ServerAddress { kind, index })
+        let entries = (0..).zip(config.get_servers(kind)).filter(|(_, entry)| !entry.is_removed);
+        entries.map(move |(index, _)| ServerAddress { kind, index })
     };
     list_kind(ServerKind::Metadata).chain(list_kind(ServerKind::Data)).collect()
 }

@@ -7,15 +7,24 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use varve_net::{ClusterConfig, Role, ServerAddress, TlsCredentials};
+use futures::future::try_join_all;
+use varve_net::{
+    AdminConnection, AdminRequest, AdminResponse, ClusterConfig, Role, ServerAddress, ServerKind,
+    TlsCredentials,
+};
+use varve_proto::HostId;
 
-use crate::LocalCluster;
 use crate::local_cluster::run_for_each_server;
 use crate::probe::probe_server;
+use crate::redundancy::fetch_replication_status;
+use crate::{LocalCluster, Redundancy};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// Servers that cannot connect within this time still serve, so the start succeeds.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A large copy takes longer, and continues in the background.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+const REDUNDANCY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A process that this call started, and the size of its log file before that.
@@ -26,10 +35,14 @@ struct StartedServer {
 
 impl LocalCluster {
     /// Starts each server that is not running, and returns when all serve and are connected with
-    /// each other, so that a directory made next is striped over all of them.
+    /// each other, so that a directory made next is striped over all of them. It also gives the
+    /// replicas of a replicated cluster some time to catch up.
     pub fn start_all(&self) -> anyhow::Result<()> {
         let servers = self.list_servers()?;
         self.start_servers(&servers)?;
+        if self.fetch_redundancy()?.is_some() {
+            return self.wait_for_replicas(&servers);
+        }
         let config = self.load_config()?;
         let credentials = config.load_credentials(Role::Client)?;
         let deadline = Instant::now() + CONNECTION_TIMEOUT;
@@ -47,6 +60,53 @@ impl LocalCluster {
             }
             Ok(())
         })
+    }
+
+    /// Returns `None` unless a running server replicates.
+    pub fn fetch_redundancy(&self) -> anyhow::Result<Option<Redundancy>> {
+        let config = self.load_config()?;
+        let credentials = config.load_credentials(Role::Client)?;
+        block_on_thread(|| Redundancy::fetch_reports(&config, &credentials))
+    }
+
+    fn wait_for_replicas(&self, servers: &[ServerAddress]) -> anyhow::Result<()> {
+        let start_time = Instant::now();
+        loop {
+            if let Some(&server) = servers.iter().find(|it| self.find_process(**it).is_none()) {
+                bail!("cannot start {server}: {}", self.read_exit_cause(server, 0)?);
+            }
+            if let Some(redundancy) = self.fetch_redundancy()?
+                && redundancy.is_serving()
+                && (start_time.elapsed() >= CATCH_UP_TIMEOUT
+                    || (redundancy.has_all_copies() && self.are_shards_connected(servers)?))
+            {
+                return Ok(());
+            }
+            if start_time.elapsed() >= START_TIMEOUT {
+                bail!("some shards have no leader after {START_TIMEOUT:?}; run `varve status`");
+            }
+            std::thread::sleep(REDUNDANCY_PROBE_INTERVAL);
+        }
+    }
+
+    fn are_shards_connected(&self, servers: &[ServerAddress]) -> anyhow::Result<bool> {
+        let config = self.load_config()?;
+        let credentials = config.load_credentials(Role::Server)?;
+        let fetch_status = async |server: &ServerAddress| {
+            let mut admin = AdminConnection::connect_server(&config, &credentials, *server).await?;
+            anyhow::Ok(admin.send_request(&AdminRequest::GetStatus).await?)
+        };
+        let responses = block_on_thread(async || {
+            let servers = servers.iter().filter(|server| server.kind == ServerKind::Metadata);
+            tokio::time::timeout(CONNECTION_TIMEOUT, try_join_all(servers.map(fetch_status)))
+                .await?
+        })?;
+        Ok(responses.is_ok_and(|responses| {
+            responses.iter().all(|response| match response {
+                AdminResponse::Status { status, .. } => status.unreachable_peers.is_empty(),
+                _ => false,
+            })
+        }))
     }
 
     /// Starts `server` if it is not running, and returns when it serves.
@@ -76,7 +136,7 @@ impl LocalCluster {
         let deadline = Instant::now() + START_TIMEOUT;
         let mut started: Option<StartedServer> = None;
         loop {
-            let Err(probe_error) = runtime.block_on(probe_server(config, credentials, server))
+            let Err(probe_error) = runtime.block_on(probe_process(config, credentials, server))
             else {
                 return Ok(());
             };
@@ -132,6 +192,29 @@ impl LocalCluster {
         let cause = cause.strip_prefix(&format!("{server}: ")).unwrap_or(cause);
         Ok(if cause.trim().is_empty() { "it exited" } else { cause.trim() }.to_owned())
     }
+}
+
+/// Succeeds if `server` serves. A replicating server need not lead any shard.
+async fn probe_process(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    server: ServerAddress,
+) -> anyhow::Result<()> {
+    let host = HostId(server.index as u8);
+    if server.kind == ServerKind::Data
+        || fetch_replication_status(config, credentials, host).await?.is_none()
+    {
+        probe_server(config, credentials, server).await?;
+    }
+    Ok(())
+}
+
+/// Uses a thread of its own, because the caller may be within an async runtime.
+fn block_on_thread<F: Future<Output: Send>>(
+    create_future: impl FnOnce() -> F + Send,
+) -> anyhow::Result<F::Output> {
+    let run_future = || Ok(create_runtime()?.block_on(create_future()));
+    std::thread::scope(|scope| scope.spawn(run_future).join().expect("the future does not panic"))
 }
 
 fn create_runtime() -> std::io::Result<tokio::runtime::Runtime> {

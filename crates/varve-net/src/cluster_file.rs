@@ -68,11 +68,14 @@ pub struct ServerEntry {
     /// Where the server exports Prometheus metrics, if it does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_address: Option<String>,
+    /// The server holds nothing, and is not expected to run. Its index is never reused.
+    #[serde(default, rename = "removed", skip_serializing_if = "std::ops::Not::not")]
+    pub is_removed: bool,
 }
 
 impl ServerEntry {
     pub fn new(address: impl Into<String>) -> Self {
-        Self { address: address.into(), metrics_address: None }
+        Self { address: address.into(), metrics_address: None, is_removed: false }
     }
 }
 

@@ -21,7 +21,7 @@ pub enum SectionKind {
     /// A request that needs no channel, and its reply. The reply's body is an encoded
     /// `Vec<LeaderHint>`, indexed by shard. It is empty if the cluster is not replicated.
     Leaders,
-    /// Likewise. The body is an encoded `varve_replica::ReplicationStatus`, or empty.
+    /// Likewise. The body is an encoded `varve_replica::ReplicationStatus`.
     ReplicationStatus,
 }
 

@@ -63,3 +63,50 @@ pub struct ServerStatus {
     pub leased_key_count: u64,
     pub counters: ServerCounters,
 }
+
+impl ServerStatus {
+    /// Adds the counts of another shard of the same server.
+    pub fn add_shard(&mut self, shard: &Self) {
+        self.file_count += shard.file_count;
+        self.directory_count += shard.directory_count;
+        self.request_rate += shard.request_rate;
+        self.undecided_count += shard.undecided_count;
+        self.in_doubt_count += shard.in_doubt_count;
+        self.unsettled_count += shard.unsettled_count;
+        self.locked_key_count += shard.locked_key_count;
+        self.leased_key_count += shard.leased_key_count;
+        self.session_count += shard.session_count;
+        self.log_latency_microseconds =
+            self.log_latency_microseconds.max(shard.log_latency_microseconds);
+        for (peers, others) in [
+            (&mut self.awaited_peers, &shard.awaited_peers),
+            (&mut self.unreachable_peers, &shard.unreachable_peers),
+        ] {
+            peers.extend(others);
+            peers.sort_unstable();
+            peers.dedup();
+        }
+        self.counters.add_counts(&shard.counters);
+    }
+}
+
+impl ServerCounters {
+    pub fn add_counts(&mut self, other: &Self) {
+        *self = Self {
+            change_count: self.change_count + other.change_count,
+            cross_server_change_count: self.cross_server_change_count
+                + other.cross_server_change_count,
+            query_count: self.query_count + other.query_count,
+            client_request_count: self.client_request_count + other.client_request_count,
+            prepare_count: self.prepare_count + other.prepare_count,
+            abort_count: self.abort_count + other.abort_count,
+            lock_wait_count: self.lock_wait_count + other.lock_wait_count,
+            store_read_count: self.store_read_count + other.store_read_count,
+            checkpoint_count: self.checkpoint_count + other.checkpoint_count,
+            revocation_count: self.revocation_count + other.revocation_count,
+            update_request_count: self.update_request_count + other.update_request_count,
+            shipped_record_count: self.shipped_record_count + other.shipped_record_count,
+            in_doubt_at_start_count: self.in_doubt_at_start_count + other.in_doubt_at_start_count,
+        };
+    }
+}

@@ -18,6 +18,9 @@ const FAULT_MILLISECONDS: Range<u64> = 20..2500;
 const HEALTHY_MILLISECONDS: Range<u64> = 0..800;
 /// One round in this many kills all servers at once.
 const TOTAL_CRASH_PERIOD: u32 = 12;
+/// With three replicas, one round in this many has a disk fault and no other.
+const DISK_FAULT_PERIOD: u32 = 3;
+const HUNG_FSYNC_DELAY: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,6 +36,9 @@ pub(super) enum FaultKind {
     CutIncoming,
     CutOutgoing,
     SlowLinks,
+    LostDisk,
+    OldDisk,
+    HungDisk,
 }
 
 const SINGLE_SERVER_FAULTS: [FaultKind; 11] = [
@@ -52,6 +58,8 @@ const SINGLE_SERVER_FAULTS: [FaultKind; 11] = [
 pub(super) struct FaultInjector<'a> {
     testbed: &'a Testbed,
     random: Rng,
+    /// The server whose disk was replaced, until the cluster has repaired that.
+    unrepaired_server: Option<ServerId>,
     pub(super) fault_counts: BTreeMap<FaultKind, u64>,
     /// Transactions without an outcome in the logs of restarted servers.
     pub(super) in_doubt_count: u64,
@@ -60,7 +68,13 @@ pub(super) struct FaultInjector<'a> {
 impl<'a> FaultInjector<'a> {
     pub(super) fn new(testbed: &'a Testbed, seed: u64) -> Self {
         let random = Rng::with_seed(seed);
-        Self { testbed, random, fault_counts: BTreeMap::new(), in_doubt_count: 0 }
+        Self {
+            testbed,
+            random,
+            unrepaired_server: None,
+            fault_counts: BTreeMap::new(),
+            in_doubt_count: 0,
+        }
     }
 
     /// Injects faults into distinct servers, and heals them in another order.
@@ -68,12 +82,18 @@ impl<'a> FaultInjector<'a> {
         let all_servers = self.testbed.get_servers();
         self.sleep_randomly(HEALTHY_MILLISECONDS);
         self.testbed.check_running(all_servers)?;
+        let has_three_replicas = self.testbed.connector.get_cluster_config().replica_count >= 3;
+        if has_three_replicas && self.random.u32(..DISK_FAULT_PERIOD) == 0 {
+            return self.run_disk_round();
+        }
         if self.random.u32(..TOTAL_CRASH_PERIOD) == 0 {
             *self.fault_counts.entry(FaultKind::KillAll).or_default() += 1;
             self.testbed.kill_servers(all_servers)?;
             return self.restart_servers(all_servers);
         }
         let mut servers: Vec<ServerId> = all_servers.iter().collect();
+        // Each restart would begin its repair again.
+        servers.retain(|server| self.unrepaired_server != Some(*server));
         self.random.shuffle(&mut servers);
         servers.truncate(self.random.usize(1..=MAX_FAULTS_PER_ROUND));
         let mut faults = Vec::new();
@@ -93,6 +113,47 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
+    /// Replaces a disk only while no other is unrepaired, which is what the cluster tolerates.
+    fn run_disk_round(&mut self) -> anyhow::Result<()> {
+        self.testbed.cluster.start_all()?;
+        let is_repaired = self.testbed.cluster.fetch_redundancy()?.is_some_and(|redundancy| {
+            redundancy.has_all_copies()
+                && self.unrepaired_server.is_none_or(|server| {
+                    let status = redundancy.statuses[server.to_index()].as_ref();
+                    status.is_ok_and(|status| status.is_voter_repaired)
+                })
+        });
+        let mut kind = FaultKind::HungDisk;
+        if is_repaired {
+            self.unrepaired_server = None;
+            kind = [FaultKind::LostDisk, FaultKind::OldDisk][self.random.usize(..2)];
+        }
+        let mut servers: Vec<_> = self.testbed.get_servers().iter().collect();
+        servers.retain(|server| self.unrepaired_server != Some(*server));
+        let server = servers[self.random.usize(..servers.len())];
+        *self.fault_counts.entry(kind).or_default() += 1;
+        self.inject_fault(server, kind)?;
+        self.sleep_randomly(FAULT_MILLISECONDS);
+        self.heal_fault(server, kind)
+    }
+
+    fn replace_disk(&mut self, server: ServerId, kind: FaultKind) -> anyhow::Result<()> {
+        self.testbed.kill_servers(server.into())?;
+        self.unrepaired_server = Some(server);
+        let cluster = &self.testbed.cluster;
+        if kind == FaultKind::LostDisk {
+            return cluster.erase_disk(server);
+        }
+        cluster.save_disk(server)?;
+        cluster.start_all()?;
+        self.sleep_randomly(FAULT_MILLISECONDS);
+        // After a crash of all servers, only the comparison of logs can reveal the old disk.
+        let killed_servers =
+            if self.random.bool() { self.testbed.get_servers() } else { server.into() };
+        self.testbed.kill_servers(killed_servers)?;
+        cluster.restore_disk(server)
+    }
+
     fn inject_fault(&mut self, server: ServerId, kind: FaultKind) -> anyhow::Result<()> {
         let all_peers = self.testbed.get_servers() - server.into();
         let has_all_peers = self.random.bool();
@@ -110,6 +171,8 @@ impl<'a> FaultInjector<'a> {
                 self.testbed.set_faults(server, faults).ok();
                 return Ok(());
             }
+            FaultKind::LostDisk | FaultKind::OldDisk => return self.replace_disk(server, kind),
+            FaultKind::HungDisk => faults.fsync_delay = HUNG_FSYNC_DELAY,
             FaultKind::SlowDisk => faults.fsync_delay = delay,
             FaultKind::Disconnect => faults.disconnected_peers = peers,
             FaultKind::CutIncoming => {
@@ -131,7 +194,8 @@ impl<'a> FaultInjector<'a> {
                 self.testbed.kill_servers(server.into())?;
                 self.restart_servers(server.into())
             }
-            FaultKind::FailedFsync => {
+            FaultKind::LostDisk | FaultKind::OldDisk => self.testbed.cluster.start_all(),
+            FaultKind::FailedFsync | FaultKind::HungDisk => {
                 // It still runs if it has had nothing to write.
                 self.testbed.cluster.kill_server(server)?;
                 self.restart_servers(server.into())

@@ -41,6 +41,10 @@ pub struct ChaosArgs {
     #[arg(long, value_name = "N", default_value = "5")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=128))]
     metadata_servers: u8,
+    /// Copies of each shard in a new cluster. With three or more, disks are also lost, replaced by
+    /// old copies, and made to hang
+    #[arg(long, value_name = "R", default_value = "1")]
+    replicas: u8,
     /// Groups of four contending callers, each with its own history
     #[arg(long, value_name = "N", default_value = "8")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
@@ -57,7 +61,7 @@ pub struct ChaosArgs {
     seed: Option<u64>,
     /// Inject no fault and start no cluster: load the cluster of --config while something else
     /// makes it fail
-    #[arg(long, conflicts_with_all = ["dir", "base_port", "metadata_servers"])]
+    #[arg(long, conflicts_with_all = ["dir", "base_port", "metadata_servers", "replicas"])]
     external_faults: bool,
     /// Print the report as one JSON object
     #[arg(long)]
@@ -88,7 +92,11 @@ pub fn run_chaos(args: ChaosArgs) -> anyhow::Result<()> {
     let result = if args.external_faults {
         run_and_check_load(&args, seed, args.cluster.load_connector()?, None)
     } else {
-        let testbed = Testbed::start_cluster(&args.testbed, args.metadata_servers.into())?;
+        let testbed = Testbed::start_replicated_cluster(
+            &args.testbed,
+            args.metadata_servers.into(),
+            args.replicas.into(),
+        )?;
         let result = run_and_check_load(&args, seed, testbed.connector.clone(), Some(&testbed));
         testbed.finish_run(result)
     };

@@ -37,12 +37,13 @@ impl Control {
         Ok((shards.into_iter().map(create_handle).collect(), report))
     }
 
-    /// Waits for the shards that are starting. Returns `None` unless this server leads `shard`.
+    /// Waits while `shard` starts or has no lease. Returns `None` unless this server leads it.
     async fn find_shard(&self, shard: ServerId) -> Result<Option<ShardHandle>> {
         loop {
             let (shards, report) = self.list_shards().await?;
             let handle = shards.into_iter().find(|handle| handle.led.leadership.shard == shard);
-            if handle.is_some() || report.is_serving {
+            let is_waiting = report.redundancy.waiting_shards.contains(shard);
+            if !is_waiting && (handle.is_some() || report.is_serving) {
                 return Ok(handle);
             }
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -175,6 +175,10 @@ impl Run {
     fn run_until_converged(&mut self) -> bool {
         self.cluster.world.max_delay = Duration::ZERO;
         for _ in 0..90 {
+            // If no server remembers the first request's outcome, the operator repeats it.
+            if self.cluster.get_replicator(HostId(0)).is_some_and(|it| !it.is_active()) {
+                self.submit_request(HostId(0), ReplicationRequest::SetReplicaCount(2));
+            }
             self.cluster.list_hosts().into_iter().for_each(|host| self.repair_server(host));
             if !self.run_within_fault_model(Duration::from_secs(1)) {
                 return false;

@@ -1,0 +1,119 @@
+//! The part of `varve status` that applies to a replicated cluster.
+
+use indicatif::BinaryBytes;
+use varve_client::{Cause, Error};
+use varve_cluster::{Redundancy, ShardRedundancy};
+use varve_net::ClusterConfig;
+use varve_proto::{ServerId, ServerStatus};
+use varve_replica::{HostState, ReplicaRole, ReplicationStatus};
+
+use super::{Report, Row};
+use crate::replication::join_hosts;
+
+/// Returns one row per server, with the sums over the `shard_rows` of the shards that it leads.
+pub(super) fn merge_rows(
+    config: &ClusterConfig,
+    redundancy: &Redundancy,
+    shard_rows: &[Row<ServerStatus>],
+) -> Vec<Row<ServerStatus>> {
+    let mut rows = Vec::<Row<ServerStatus>>::new();
+    for ((index, entry), result) in (0..).zip(&config.metadata_servers).zip(&redundancy.statuses) {
+        let address = entry.address.clone();
+        let mut row =
+            Row { index, address, state: "up", conditions: Vec::new(), error: None, status: None };
+        if redundancy.map.hosts.get(usize::from(index)) == Some(&HostState::Removed) {
+            row.state = "removed";
+        } else if let Err(error) = result {
+            let cause = Cause::Unreachable(format!("{}: {error}", entry.address).into());
+            row.state = "down";
+            row.error = Some(Error::NotApplied { server: ServerId(index as u8), cause });
+        }
+        rows.push(row);
+    }
+    let get_leader = |shard: ServerId| {
+        let entry = redundancy.map.groups.get(shard.to_index());
+        ServerId(entry.map_or(config.get_first_leader(shard), |entry| entry.leader).0)
+    };
+    for mut status in shard_rows.iter().filter_map(|row| row.status.clone()) {
+        status.server = get_leader(status.server);
+        for peers in [&mut status.awaited_peers, &mut status.unreachable_peers] {
+            let leaders: varve_proto::ServerSet = peers.iter().copied().map(get_leader).collect();
+            *peers = leaders.iter().collect();
+        }
+        match rows.get_mut(status.server.to_index()) {
+            Some(Row { status: Some(sum), .. }) => sum.add_shard(&status),
+            Some(row) => row.status = Some(status),
+            None => {}
+        }
+    }
+    rows
+}
+
+pub(super) fn find_problems(report: &mut Report, redundancy: &Redundancy) {
+    for status in redundancy.statuses.iter().flatten() {
+        let row = &mut report.servers[status.host.to_index()];
+        for (name, details) in list_conditions(status) {
+            if !row.conditions.contains(&name) {
+                row.conditions.push(name);
+            }
+            report.problems.push(format!("metadata server {} is {name}: {details}", status.host));
+        }
+        // An administrator's choice, and so not a problem.
+        if redundancy.map.hosts.get(status.host.to_index()) == Some(&HostState::Draining) {
+            row.conditions.push("draining");
+        }
+    }
+    let shards = report.shards.iter();
+    report.problems.extend(shards.filter_map(|shard| describe_problem(shard, redundancy)));
+}
+
+fn list_conditions(status: &ReplicationStatus) -> Vec<(&'static str, String)> {
+    let mut conditions = Vec::new();
+    if status.is_disk_slow {
+        conditions.push(("slow", "its shards move away, because its disk is slow or hangs".into()));
+    }
+    if !status.has_quorum {
+        let voters = join_hosts(&status.map.voters);
+        let details = format!("it reaches no majority of servers {voters}, which failover needs");
+        conditions.push(("cut off", details));
+    }
+    for replica in status.replicas.iter().filter(|replica| replica.role == ReplicaRole::Damaged) {
+        conditions.push(("damaged", format!("its copy of shard {} is unusable", replica.group)));
+    }
+    conditions
+}
+
+fn describe_problem(summary: &ShardRedundancy, redundancy: &Redundancy) -> Option<String> {
+    let ShardRedundancy { shard, in_sync, catching_up, .. } = summary;
+    if summary.leader.is_none() {
+        let members = redundancy.map.get_entry(*shard)?.members.iter();
+        let hosts = join_hosts(&members.map(|member| member.host).collect::<Vec<_>>());
+        return Some(format!(
+            "shard {shard} has no leader: start servers {hosts}, or see `varve recover`"
+        ));
+    }
+    let replica_count = redundancy.map.replica_count;
+    if in_sync.len() >= replica_count {
+        return None;
+    }
+    let mut text = format!("shard {shard} has {} of {replica_count} copies", in_sync.len());
+    if !catching_up.is_empty() {
+        text += &format!("; servers {} are catching up", join_hosts(catching_up));
+        if summary.lag_bytes > 0 {
+            text += &format!(", with {} of log to go", BinaryBytes(summary.lag_bytes));
+        }
+    }
+    Some(text)
+}
+
+pub(super) fn format_summary(report: &Report) -> String {
+    let Report { shards, replica_count, .. } = report;
+    if shards.is_empty() {
+        return String::new();
+    }
+    let complete_count = shards.iter().filter(|it| it.in_sync.len() >= *replica_count).count();
+    format!(
+        "{complete_count} of {} metadata shards have all {replica_count} copies.\n",
+        shards.len()
+    )
+}

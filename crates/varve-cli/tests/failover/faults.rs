@@ -1,0 +1,182 @@
+//! Failed servers and disks.
+
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use varve_cluster::testing::TestCluster;
+use varve_cluster::{ClusterSpecification, Redundancy, Signal};
+use varve_net::{AdminRequest, Faults, LinkDelay};
+use varve_proto::{HostId, ServerSet};
+
+use crate::support::*;
+
+/// It holds a copy of the root, and coordinates changes of the map.
+const VICTIM: HostId = HostId(0);
+
+/// Checks that all jobs continue while `VICTIM` is faulty, and that it rejoins once repaired.
+fn check_failover(
+    cluster: &TestCluster,
+    inject_fault: impl Fn(&TestCluster),
+    repair_fault: impl Fn(&TestCluster),
+) {
+    let load = Load::start_jobs(cluster);
+    inject_fault(cluster);
+    load.wait_for_progress();
+    wait_for_redundancy(cluster, "the server has left all shards", |redundancy| {
+        redundancy.map.groups.iter().all(|entry| !entry.has_member(VICTIM))
+    });
+    cluster.run_command(["status", "--check"]).expect_failure(1, &["not healthy"]);
+    cluster.run_successfully(["fsck"]);
+    repair_fault(cluster);
+    wait_for_redundancy(cluster, "the server leads again", |redundancy| {
+        redundancy.is_settled() && redundancy.map.groups.iter().any(|entry| entry.leader == VICTIM)
+    });
+    load.verify_jobs(cluster);
+}
+
+fn check_injected_fault(faults: Faults) {
+    check_failover(
+        &start_cluster(4),
+        |cluster| set_faults(cluster, VICTIM, faults),
+        |cluster| set_faults(cluster, VICTIM, Faults::default()),
+    );
+}
+
+fn kill_victim(cluster: &TestCluster) {
+    cluster.kill_server(VICTIM).unwrap();
+}
+
+fn start_victim(cluster: &TestCluster) {
+    cluster.start_server(VICTIM).unwrap();
+}
+
+#[test]
+fn killed_server_fails_no_call() {
+    check_failover(&start_cluster(4), kill_victim, start_victim);
+}
+
+#[test]
+fn killed_server_with_several_shards_fails_no_call() {
+    let cluster = start_specified_cluster(ClusterSpecification {
+        metadata_server_count: 4,
+        replica_count: 3,
+        shard_count: Some(12),
+        ..Default::default()
+    });
+    check_failover(&cluster, kill_victim, start_victim);
+    let status = read_status(&cluster);
+    assert_eq!(["servers", "shards"].map(|key| status[key].as_array().unwrap().len()), [4, 12]);
+}
+
+#[test]
+fn paused_server_fails_no_call() {
+    check_failover(
+        &start_cluster(4),
+        |cluster| cluster.signal_server(VICTIM, Signal::STOP).unwrap(),
+        |cluster| cluster.signal_server(VICTIM, Signal::CONT).unwrap(),
+    );
+}
+
+#[test]
+fn partitioned_server_fails_no_call() {
+    let delay = LinkDelay { peers: ServerSet::from_count(4), delay: Duration::MAX };
+    check_injected_fault(Faults {
+        incoming_delay: delay,
+        outgoing_delay: delay,
+        ..Faults::default()
+    });
+}
+
+#[test]
+fn slow_disk_fails_no_call() {
+    check_injected_fault(Faults { fsync_delay: Duration::from_millis(200), ..Faults::default() });
+}
+
+#[test]
+fn hung_disk_fails_no_call() {
+    let faults = Faults { fsync_delay: Duration::from_secs(3600), ..Faults::default() };
+    let restart_victim = |cluster: &TestCluster| {
+        kill_victim(cluster);
+        start_victim(cluster);
+    };
+    check_failover(
+        &start_cluster(4),
+        |cluster| set_faults(cluster, VICTIM, faults),
+        restart_victim,
+    );
+}
+
+#[test]
+fn empty_disk_is_refilled() {
+    check_failover(&start_cluster(4), |cluster| cluster.erase_disk(VICTIM).unwrap(), start_victim);
+}
+
+#[test]
+fn power_loss_with_an_old_disk_and_a_lost_server_loses_nothing() {
+    let cluster = start_cluster(6);
+    let load = Load::start_jobs(&cluster);
+    cluster.save_disk(VICTIM).unwrap();
+    cluster.start_all().unwrap();
+    wait_for_redundancy(&cluster, "the server leads again", Redundancy::is_settled);
+    load.wait_for_progress();
+    let [_, lost_host, _] = get_first_targets(&cluster);
+    cluster.run_successfully(["touch", "/acknowledged"]);
+    let mut servers = cluster.list_servers().unwrap();
+    cluster.kill_servers(&servers).unwrap();
+
+    cluster.restore_disk(VICTIM).unwrap();
+    start_victim(&cluster);
+    for command in ["stat", "touch"] {
+        cluster.run_command([command, "--timeout", "2", "/acknowledged"]).expect_failure(75, &[]);
+    }
+    servers.retain(|server| *server != lost_host.into());
+    cluster.start_servers(&servers).unwrap();
+    cluster.run_successfully(["stat", "/acknowledged"]);
+    load.verify_jobs(&cluster);
+}
+
+#[test]
+fn damaged_table_file_is_replaced_from_another_replica() {
+    const FILE_COUNT: usize = 10_000;
+    let cluster = start_cluster(4);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/damaged"]);
+    let trace: String =
+        (0..FILE_COUNT).map(|it| format!("{}\tok\tcreate\t/damaged/{it}\n", it % 200)).collect();
+    let trace_path = cluster.get_scratch_path("trace");
+    std::fs::write(&trace_path, trace).unwrap();
+    cluster.run_successfully(["replay".as_ref(), trace_path.as_os_str()]);
+    send_admin_request(&cluster, VICTIM, AdminRequest::WriteCheckpoint);
+    kill_victim(&cluster);
+
+    let entries = cluster.get_server_directory(VICTIM).join("store").read_dir().unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let tables = paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
+    let path = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let table = std::fs::File::options().write(true).open(path).unwrap();
+    table.write_all_at(b"damage", table.metadata().unwrap().len() / 10).unwrap();
+
+    start_victim(&cluster);
+    let pid = cluster.get_pid(VICTIM);
+    for _ in 0..2 {
+        wait_for_redundancy(&cluster, "the server leads again", Redundancy::is_settled);
+        assert_eq!(cluster.run_successfully(["ls", "/damaged"]).lines().count(), FILE_COUNT);
+    }
+    assert_eq!(cluster.get_pid(VICTIM), pid);
+    let log = std::fs::read_to_string(cluster.get_log_path(VICTIM)).unwrap();
+    assert!(log.contains("checksum mismatch"), "the server did not read the damage: {log}");
+    cluster.run_successfully(["fsck"]);
+}
+
+#[test]
+fn two_failures_at_once_and_a_third_after_the_rebuild_lose_nothing() {
+    let cluster = start_cluster(8);
+    let load = Load::start_jobs(&cluster);
+    let [first, second, third] = get_first_targets(&cluster);
+    cluster.kill_servers(&[first.into(), second.into()]).unwrap();
+    load.wait_for_progress();
+    wait_for_redundancy(&cluster, "no shard has only one copy", |redundancy| {
+        redundancy.list_shards().iter().all(|shard| shard.in_sync.len() >= 2)
+    });
+    cluster.kill_server(third).unwrap();
+    load.verify_jobs(&cluster);
+}

@@ -1,0 +1,132 @@
+//! The commands that operate a replicated cluster.
+
+use serde_json::json;
+use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::{ClusterSpecification, Redundancy};
+use varve_proto::HostId;
+
+use crate::support::*;
+
+fn run_cluster_command(cluster: &TestCluster, line: &str) -> varve_cluster::testing::CommandOutput {
+    let directory = cluster.get_directory().to_str().unwrap();
+    cluster.run_command(["cluster"].into_iter().chain(line.split(' ')).chain(["--dir", directory]))
+}
+
+fn wait_until_healthy(cluster: &TestCluster) {
+    wait_until("the cluster is healthy", || read_status(cluster)["healthy"] == true);
+}
+
+#[test]
+fn invalid_replication_options_are_refused() {
+    let specification = ClusterSpecification { metadata_server_count: 4, ..Default::default() };
+    let cluster = TestCluster::reserve(PROGRAM, specification);
+    for (options, exit_code, expected_text) in [
+        ("--metadata-servers 3 --replicas 3", 1, "needs 4 metadata servers"),
+        ("--replicas 5", 1, "needs 5 metadata servers"),
+        ("--replicas 0", 2, "--replicas"),
+        ("--replicas 1 --shards 8", 1, "initial_shard_count is 8"),
+        ("--replicas 3 --shards 2", 1, "initial_shard_count is 2"),
+    ] {
+        let line = format!("start --base-port {} {options}", cluster.get_base_port());
+        run_cluster_command(&cluster, &line).expect_failure(exit_code, &[expected_text]);
+    }
+    assert_eq!(cluster.get_directory().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn status_names_each_shard_that_lacks_a_copy() {
+    let cluster = start_cluster(4);
+    wait_until_healthy(&cluster);
+    assert!(cluster.run_successfully(["status"]).contains("4 of 4 metadata shards have all 3"));
+    cluster.kill_server(HostId(0)).unwrap();
+    wait_for_redundancy(&cluster, "all shards serve", Redundancy::is_serving);
+    let status = read_status(&cluster);
+    assert_eq!(status["healthy"], false);
+    assert_eq!(status["servers"][0]["state"], "down");
+    assert_eq!(status["shards"][0]["in_sync"], json!([1, 2]));
+    let problems = status["problems"].as_array().unwrap();
+    assert!(problems.contains(&json!("shard 0 has 2 of 3 copies")), "{problems:?}");
+
+    let directory = cluster.get_scratch_path("disk");
+    let arguments = ["replace-disk", "--server", "0", "--dir", directory.to_str().unwrap()];
+    cluster.run_command(arguments).expect_failure(1, &["varve format"]);
+}
+
+#[test]
+fn rolling_restart_fails_no_call() {
+    let cluster = start_cluster(4);
+    let load = Load::start_jobs(&cluster);
+    run_cluster_command(&cluster, "restart").expect_success();
+    load.verify_jobs(&cluster);
+}
+
+#[test]
+fn stopped_cluster_starts_again() {
+    let cluster = start_cluster(4);
+    let load = Load::start_jobs(&cluster);
+    for command in ["stop", "start"] {
+        run_cluster_command(&cluster, command).expect_success();
+    }
+    load.verify_jobs(&cluster);
+}
+
+#[test]
+fn added_server_takes_its_share_and_allows_a_removal() {
+    let cluster = start_cluster(4);
+    let load = Load::start_jobs(&cluster);
+    cluster.run_command(["drain-server", "0"]).expect_failure(1, &["needs 4 active"]);
+    cluster.run_command(["drain-server", "9"]).expect_failure(1, &["no metadata server 9"]);
+    run_cluster_command(&cluster, "grow --metadata-servers 5").expect_success();
+    wait_for_redundancy(&cluster, "the added server holds three copies", |redundancy| {
+        redundancy.map.groups.iter().filter(|entry| entry.has_member(HostId(4))).count() == 3
+    });
+
+    cluster.run_successfully(["remove-server", "0"]);
+    cluster.kill_server(HostId(0)).unwrap();
+    std::fs::remove_dir_all(cluster.get_server_directory(HostId(0))).unwrap();
+    wait_until_healthy(&cluster);
+    assert_eq!(read_status(&cluster)["servers"][0]["state"], "removed");
+    cluster.run_command(["set-replicas", "1"]).expect_failure(1, &["needs 5 active"]);
+    run_cluster_command(&cluster, "start").expect_success();
+    load.verify_jobs(&cluster);
+}
+
+#[test]
+fn replica_count_of_a_running_cluster_changes() {
+    let cluster = TestCluster::start(PROGRAM, 4, 0);
+    let load = Load::start_jobs(&cluster);
+    cluster.run_successfully(["set-replicas", "3"]);
+    assert_eq!(cluster.load_config().unwrap().replica_count, 3);
+    // The clients have read the cluster file before the change.
+    cluster.erase_disk(HostId(1)).unwrap();
+    load.wait_for_progress();
+    cluster.start_all().unwrap();
+
+    cluster.run_successfully(["set-replicas", "1"]);
+    let shards = fetch_redundancy(&cluster).list_shards();
+    assert!(shards.iter().all(|shard| shard.in_sync.len() == 1), "{shards:?}");
+    cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
+    cluster.start_all().unwrap();
+    load.verify_jobs(&cluster);
+}
+
+#[test]
+fn shard_that_lost_two_copies_in_a_power_loss_needs_explicit_recovery() {
+    let cluster = start_cluster(6);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    cluster.run_successfully(["touch", "/directory/file"]);
+    assert!(cluster.run_successfully(["recover"]).contains("nothing to recover"));
+    let [first, second, survivor] = get_first_targets(&cluster);
+    let mut servers = cluster.list_servers().unwrap();
+    cluster.kill_servers(&servers).unwrap();
+    servers.retain(|server| ![first.into(), second.into()].contains(server));
+    cluster.start_servers(&servers).unwrap();
+
+    let output = cluster.run_command(["recover"]);
+    output.expect_failure(1, &["--accept-data-loss"]);
+    assert!(output.stdout.contains(&format!("longest log is on server {survivor}")), "{output:?}");
+    assert!(cluster.run_successfully(["status"]).contains("shard 0 has no leader"));
+    cluster.run_successfully(["recover", "--accept-data-loss"]);
+    assert_eq!(cluster.run_successfully(["ls", "/directory"]), "file\n");
+    cluster.run_successfully(["fsck"]);
+}

@@ -1,0 +1,130 @@
+//! The redundancy of any cluster, as the servers report it.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use varve_net::{ClusterConfig, TlsCredentials, query_host};
+use varve_proto::codec::decode_value;
+use varve_proto::{HostId, SectionKind};
+use varve_replica::{ClusterMap, GroupId, ReplicaRole, ReplicaStatus, ReplicationStatus};
+
+/// Bound on the wait for one silent server.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns `None` if the server does not replicate. Client credentials suffice.
+pub(crate) async fn fetch_replication_status(
+    config: &ClusterConfig,
+    credentials: &TlsCredentials,
+    host: HostId,
+) -> anyhow::Result<Option<ReplicationStatus>> {
+    let query = query_host(config, credentials, host, SectionKind::ReplicationStatus);
+    let Ok(body) = tokio::time::timeout(QUERY_TIMEOUT, query).await else {
+        anyhow::bail!("no reply within {QUERY_TIMEOUT:?}");
+    };
+    let status: ReplicationStatus = decode_value(&body?)?;
+    Ok(status.map.is_active().then_some(status))
+}
+
+/// The reports of all metadata servers of a replicated cluster.
+#[derive(Debug)]
+pub struct Redundancy {
+    /// The newest map that a server reported.
+    pub map: ClusterMap,
+    /// Indexed by server.
+    pub statuses: Vec<anyhow::Result<ReplicationStatus>>,
+}
+
+/// The servers that have confirmed a role in one shard.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
+pub struct ShardRedundancy {
+    pub shard: GroupId,
+    /// `None` unless a leader serves.
+    pub leader: Option<HostId>,
+    /// The servers with a current copy, including the leader.
+    pub in_sync: Vec<HostId>,
+    /// The servers that fetch a full copy or the missing log.
+    pub catching_up: Vec<HostId>,
+    /// The servers that should hold a copy. The first should lead.
+    pub targets: Vec<HostId>,
+    /// Log bytes that the slowest follower lacks.
+    pub lag_bytes: u64,
+}
+
+impl Redundancy {
+    /// Asks all servers at once. Returns `None` unless one of them replicates.
+    pub async fn fetch_reports(
+        config: &ClusterConfig,
+        credentials: &TlsCredentials,
+    ) -> Option<Self> {
+        let hosts = (0..=u8::MAX).map(HostId).zip(&config.metadata_servers);
+        let statuses = join_all(hosts.map(async |(host, entry)| {
+            anyhow::ensure!(!entry.is_removed, "it was removed");
+            let status = fetch_replication_status(config, credentials, host).await?;
+            status.ok_or_else(|| anyhow::anyhow!("it has not received the cluster map"))
+        }))
+        .await;
+        let maps = statuses.iter().flatten().map(|status| &status.map);
+        let map = maps.max_by_key(|map| map.sequence)?.clone();
+        Some(Self { map, statuses })
+    }
+
+    /// Returns the replicas of `shard` on the servers that responded.
+    pub fn iterate_replicas(
+        &self,
+        shard: GroupId,
+    ) -> impl Iterator<Item = (HostId, &ReplicaStatus)> {
+        self.statuses.iter().flatten().filter_map(move |status| {
+            Some((status.host, status.replicas.iter().find(|replica| replica.group == shard)?))
+        })
+    }
+
+    pub fn list_shards(&self) -> Vec<ShardRedundancy> {
+        let mut shards = Vec::new();
+        for (shard, entry) in self.map.iterate_groups() {
+            let mut summary = ShardRedundancy {
+                shard,
+                leader: None,
+                in_sync: Vec::new(),
+                catching_up: Vec::new(),
+                targets: entry.targets.clone(),
+                lag_bytes: 0,
+            };
+            for (host, replica) in self.iterate_replicas(shard) {
+                let member = varve_replica::Member { host, incarnation: replica.incarnation };
+                if entry.members.contains(&member) && replica.is_listed {
+                    summary.in_sync.push(host);
+                } else if entry.involves_host(host) {
+                    summary.catching_up.push(host);
+                }
+                if replica.role == ReplicaRole::Leader && entry.leader == host {
+                    summary.leader = Some(host);
+                    summary.lag_bytes = replica.lag_bytes;
+                }
+            }
+            shards.push(summary);
+        }
+        shards
+    }
+
+    /// Returns whether the map lists all servers, and each shard has a leader that serves.
+    pub fn is_serving(&self) -> bool {
+        self.map.hosts.len() >= self.statuses.len()
+            && self.list_shards().iter().all(|shard| shard.leader.is_some())
+    }
+
+    /// Returns whether each shard has as many current copies as it should.
+    pub fn has_all_copies(&self) -> bool {
+        self.list_shards().iter().all(|shard| shard.in_sync.len() >= self.map.replica_count)
+    }
+
+    /// Returns whether all shards serve with all copies, and no copy or leader is about to move.
+    pub fn is_settled(&self) -> bool {
+        self.is_serving()
+            && self.has_all_copies()
+            && self.map.groups.iter().all(|entry| {
+                entry.targets.first() == Some(&entry.leader)
+                    && entry.members.iter().all(|member| entry.targets.contains(&member.host))
+                    && entry.members.len() == self.map.replica_count
+            })
+    }
+}
