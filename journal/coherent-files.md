@@ -34,6 +34,7 @@ state names its generation or epoch.
 | A shared write over several stripe units | In file order | In parallel: a reader at the end sees the second unit and zeros for the first |
 | Appends from several nodes | Reserved at the home | Passing the exclusive lease around: three serial fsyncs per append, and a dead node blocks all appenders |
 | Who may map the file? | One logged `mapping_holder` | A table in memory: an open that waits for a restarting home arrives exactly when it is empty |
+| A growing file meets a full server | A new layout segment from the end of the file, at object offsets beyond all that a failed batch may have written | Only choosing better layouts for new files: `cp` over an old file and one large file still failed. Replacing one stripe: with up to 8 servers every other server already has an object of the file |
 | The client's structure | Async functions over an I/O-free `DataEngine`, as `Client` is over `Engine` | An explicit state per call: the same determinism for several times the code |
 
 Deviations from the first design: the lease is taken at the first write, not at the open. A node that loses an exclusive

@@ -34,7 +34,7 @@ fn create_xattrs() -> Xattrs {
 
 fn create_data_state() -> DataState {
     let mut data = DataState {
-        layout: DataLayout { stripes: vec![DataStripe { server: 300, disk: DiskId(0xabcd) }] },
+        layout: DataLayout::new(vec![DataStripe { server: 300, disk: DiskId(0xabcd) }]),
         epoch: 9,
         confirmed_epoch: 8,
         forgotten_epoch: 2,

@@ -205,6 +205,15 @@ pub enum DataChange {
     Initialize {
         layout: DataLayout,
     },
+    /// Moves the units beyond the end of the file to the stripes of `segment`, if the layout still
+    /// has `revision`. The file of `generation` has no writer, or the sender is its writer. See
+    /// [`DataLayout::add_segment`]. Gives `ENOSPC` if there are too many segments.
+    AddSegment {
+        generation: u64,
+        revision: u64,
+        segment: DataLayout,
+        written_end: u64,
+    },
     /// Makes a file of `generation` writable. Returns `Leased` with an exclusive lease, or `Done`
     /// if another client has just used the file, which is then write-shared.
     AcquireLease {

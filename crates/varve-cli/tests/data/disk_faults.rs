@@ -120,3 +120,31 @@ async fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
     assert!(log.contains("fsync of object"), "{log}");
     assert_eq!(client.get_file_state(file.get_handle().inode, 0).await.unwrap().size, 6);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn growing_and_overwritten_files_leave_a_server_that_fills_up() {
+    let cluster = create_cluster(2);
+    let directory = cluster.get_server_directory(get_data_server(0));
+    fs::remove_dir_all(&directory).unwrap();
+    let _volume = Mount::create_tmpfs(&directory, 64 * MIB);
+    cluster.format_server(get_data_server(0)).unwrap();
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/overwritten", b"old").await.unwrap();
+    let expected = generate_bytes(1, 160 * MIB);
+    let file = client.create_and_open("/growing", 0o644).await.unwrap();
+    assert_eq!(get_stripe_servers(&client, &file).await.len(), 2);
+    for record in expected.chunks(4 * MIB) {
+        file.append(record).await.unwrap();
+        file.sync().await.unwrap();
+    }
+    let options = OpenOptions { truncate: true, ..OpenOptions::WRITE };
+    let file = create_client(&cluster).open("/overwritten", options).await.unwrap();
+    file.write_at(0, &expected).await.unwrap();
+    file.close().await.unwrap();
+    for path in ["/growing", "/overwritten"] {
+        let actual = read_file(&create_client(&cluster), path).await.unwrap();
+        assert_same_bytes(&actual, &expected, path);
+    }
+    cluster.run_successfully(["fsck"]);
+}

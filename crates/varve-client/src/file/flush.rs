@@ -14,6 +14,7 @@ use varve_proto::{
 
 use super::buffer::{ObjectWrite, WriteBuffer};
 use super::open_file::{ObjectTarget, OpenFile};
+use super::placement::{fetch_statuses, plan_segment};
 use super::state::{LeaseEnd, MappingClaim, SharedCommit, State};
 use super::write::send_write;
 use crate::data_engine::{DataConnection, RequestFailure, convert_data_error};
@@ -50,6 +51,8 @@ struct Batch {
     shared_commit: Option<SharedCommit>,
     /// The stripes that hold their part of the batch durably.
     written_stripes: StripeVersions,
+    /// An `AddSegment` whose outcome must be known before any further write.
+    layout_change: Option<DataChange>,
     /// An earlier attempt to commit the batch and release the lease may have succeeded.
     may_have_released: bool,
 }
@@ -221,6 +224,7 @@ impl OpenFile {
             write_time: state.lease.as_ref().and_then(|lease| lease.write_time).unwrap_or_default(),
             shared_commit: state.shared_commit.take(),
             written_stripes: StripeVersions::default(),
+            layout_change: None,
             may_have_released: false,
         })
     }
@@ -335,23 +339,57 @@ impl OpenFile {
         if self.get_data().layout.is_empty() {
             self.assign_layout(&batch.writer).await?;
         }
-        let (buffer, data, generation) = {
-            let state = self.state.lock();
-            let Some(buffer) = state.flushing.clone() else { return Ok(None) };
-            let lease = state.lease.as_ref().expect("buffers require the lease");
-            (buffer, state.data.clone(), lease.generation)
-        };
-        // The writes must never carry the epoch of a later generation, which would not fence them.
-        let is_written = batch.may_have_released
-            || (data.generation == generation && self.write_stripes(batch, &buffer, &data).await?);
-        if !is_written {
-            return Err(self.mark_stale());
+        loop {
+            if let Some(change) = batch.layout_change.clone() {
+                self.change_layout(&batch.writer, change).await?;
+                batch.layout_change = None;
+                batch.written_stripes = StripeVersions::default();
+            }
+            let (buffer, data, committed_size) = {
+                let mut state = self.state.lock();
+                let Some(buffer) = state.flushing.clone() else { return Ok(None) };
+                let lease = state.lease.as_ref().expect("buffers require the lease");
+                // The writes must not carry the epoch of a later generation, which admits them.
+                if lease.generation != state.data.generation && !batch.may_have_released {
+                    state.mark_stale();
+                    return Ok(None);
+                }
+                (buffer, state.data.clone(), state.stored_size)
+            };
+            let size = buffer.get_end_offset();
+            if !batch.may_have_released
+                && !self.place_buffer(batch, &buffer, &data, committed_size).await?
+            {
+                continue;
+            }
+            let written_stripes = batch.written_stripes.clone();
+            return Ok(Some(WriteSummary { size, time: batch.write_time, written_stripes }));
         }
-        Ok(Some(WriteSummary {
-            size: buffer.get_end_offset(),
-            time: batch.write_time,
-            written_stripes: batch.written_stripes.clone(),
-        }))
+    }
+
+    /// Writes `buffer`, or returns false after planning a layout change that avoids full servers.
+    async fn place_buffer(
+        &self,
+        batch: &mut Batch,
+        buffer: &WriteBuffer,
+        data: &DataState,
+        committed_size: u64,
+    ) -> Result<bool, Error> {
+        let engine = &self.service.engine;
+        let end = buffer.get_end_offset();
+        let mut result = Ok(true);
+        batch.layout_change = plan_segment(engine, data, committed_size, end).await;
+        if batch.layout_change.is_none() {
+            result = self.write_stripes(batch, buffer, data).await;
+        }
+        if result == Err(Errno::ENOSPC.into()) {
+            fetch_statuses(engine).await;
+            batch.layout_change = plan_segment(engine, data, committed_size, end).await;
+        }
+        if batch.layout_change.is_some() {
+            return Ok(false);
+        }
+        if result? { Ok(true) } else { Err(self.mark_stale()) }
     }
 
     /// Writes the stripes that earlier attempts have not. Returns false if `data.epoch` is old.

@@ -143,6 +143,13 @@ impl OpenFile {
         if data.layout.is_empty() {
             return self.assign_layout(client).await;
         }
+        // The layout of a write-shared file is fixed, so this is the last chance to change it.
+        let size = self.state.lock().stored_size;
+        if let Some(change) =
+            super::placement::plan_segment(&self.service.engine, data, size, 0).await
+        {
+            return self.change_layout(client, change).await;
+        }
         let _order = self.lease_order.write().await;
         let holder = self.service.holder;
         let generation = {
@@ -169,8 +176,20 @@ impl OpenFile {
 
     pub(super) async fn assign_layout(&self, client: &Client) -> Result<(), Error> {
         let layout = super::placement::choose_layout(&self.service.engine).await?;
-        let result = self.change_data(client, DataChange::Initialize { layout }).await;
-        result.map_err(Error::into_not_applied)?;
+        self.change_layout(client, DataChange::Initialize { layout }).await
+    }
+
+    /// Applies `change`, unless the layout has changed since, and reads the resulting layout.
+    pub(super) async fn change_layout(
+        &self,
+        client: &Client,
+        change: DataChange,
+    ) -> Result<(), Error> {
+        if let Err(error) = self.change_data(client, change).await
+            && error != Errno::ESTALE
+        {
+            return Err(error.into_not_applied());
+        }
         self.refresh_state(client).await?;
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use varve_proto::{DataLayout, DataRequest, DataServerStatus, Errno};
+use varve_proto::{DataChange, DataLayout, DataRequest, DataServerStatus, DataState, Errno};
 
 use crate::data_engine::DataEngine;
 use crate::{Cause, Error};
@@ -57,6 +57,36 @@ pub(super) async fn choose_layout(engine: &DataEngine) -> Result<DataLayout, Err
     select_stripes(engine).await.map_err(|error| match silent_server {
         Some(server) => Error::DataUnavailable { server, cause: Cause::Timeout },
         None => error,
+    })
+}
+
+/// Returns the change that moves the units beyond `size` away from servers that are nearly full, if
+/// there are better ones. Uncommitted writes may have reached the servers up to `written_end`.
+pub(super) async fn plan_segment(
+    engine: &DataEngine,
+    data: &DataState,
+    size: u64,
+    written_end: u64,
+) -> Option<DataChange> {
+    let get_known_status = |server| engine.get_status(server).ok();
+    let statuses = data.layout.list_servers_from(size).into_iter().filter_map(get_known_status);
+    let fullest = statuses
+        .filter(DataServerStatus::is_nearly_full)
+        .min_by_key(|status| (!status.is_full(), status.free_bytes))?;
+    let segment = select_stripes(engine).await.ok()?;
+    // A clear improvement is required, or a cluster of nearly full servers would never settle.
+    let is_better = |status: DataServerStatus| {
+        fullest.is_full() || !status.is_nearly_full() || status.free_bytes / 2 > fullest.free_bytes
+    };
+    let is_useful =
+        segment.stripes.iter().all(|it| get_known_status(it.server).is_some_and(is_better))
+            && data.layout.clone().add_segment(&segment.stripes, size, written_end);
+    let revision = data.layout.revision;
+    is_useful.then_some(DataChange::AddSegment {
+        generation: data.generation,
+        revision,
+        segment,
+        written_end,
     })
 }
 

@@ -232,7 +232,7 @@ impl State {
         } else {
             self.stored_size = file_state.size;
         }
-        if data.layout.is_empty() {
+        if data.layout.is_empty() || data.layout.revision < known.layout.revision {
             data.layout = known.layout.clone();
         }
         data.eviction_count = data.eviction_count.max(known.eviction_count);

@@ -1,8 +1,8 @@
 //! Changes to a regular file's sharing, size, layout, epoch and locks, and its reclamation.
 
 use varve_proto::{
-    Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataState, Errno, FileHandle,
-    FileIntent, FileKind, FileState, FileUse, InodeId, LockRequest, MAX_FILE_BYTES,
+    Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataLayout, DataState, Errno,
+    FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId, LockRequest, MAX_FILE_BYTES,
     MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend, Sharing, Timestamp,
     WriteSummary,
 };
@@ -138,6 +138,12 @@ impl FileUpdate<'_> {
                     self.data.layout = layout.clone();
                 }
             }
+            DataChange::AddSegment { generation, revision, ref segment, written_end } => {
+                if generation != self.data.generation || revision != self.data.layout.revision {
+                    return Err(Errno::ESTALE);
+                }
+                self.add_segment(segment, written_end)?;
+            }
             DataChange::AcquireLease { holder, generation, is_append } => {
                 return self.acquire_lease(holder, generation, is_append);
             }
@@ -206,6 +212,18 @@ impl FileUpdate<'_> {
         let is_current =
             self.data.sharing == Sharing::Exclusive(holder) && self.data.generation == generation;
         if is_current { Ok(()) } else { Err(Errno::ESTALE) }
+    }
+
+    fn add_segment(&mut self, segment: &DataLayout, written_end: u64) -> Result<(), Errno> {
+        let DataState { layout, sharing, generation, .. } = self.data;
+        if sharing.is_shared() || layout.is_empty() || segment.is_empty() || !segment.is_valid() {
+            return Err(Errno::EINVAL);
+        } else if !layout.add_segment(&segment.stripes, self.inode.size, check_size(written_end)?) {
+            return Err(Errno::ENOSPC);
+        }
+        // Fails an `AcquireLease` whose sender has the old layout.
+        *generation += u64::from(*sharing == Sharing::None);
+        Ok(())
     }
 
     fn is_contended(&self, holder: ClientId) -> bool {

@@ -52,7 +52,7 @@ impl From<Format1DataState> for DataState {
             |(server, disk)| DataStripe { server, disk: DiskId(u32::from_le_bytes(disk)) };
         let create_truncation = |(epoch, size)| Truncation { epoch, size };
         let mut data = Self {
-            layout: DataLayout { stripes: stored.stripes.into_iter().map(create_stripe).collect() },
+            layout: DataLayout::new(stored.stripes.into_iter().map(create_stripe).collect()),
             epoch: stored.epoch,
             confirmed_epoch: stored.confirmed_epoch,
             forgotten_epoch: stored.forgotten_epoch,
