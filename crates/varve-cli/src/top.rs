@@ -199,7 +199,7 @@ async fn find_path(
     let mut inode = inode;
     while inode != InodeId::ROOT {
         let (parent, grandparent_inode) = client.locate_directory(parent_inode).await?;
-        let mut reader = client.read_directory_of(parent).await?;
+        let mut reader = client.read_directory_of(parent).await?.into_resumable();
         loop {
             let Some(entry) = reader.read_entry().await? else { return Ok(None) };
             if matches!(entry.node, Node::Directory(directory) if directory.inode == inode) {

@@ -198,7 +198,7 @@ impl<V: Visitor> TreeWalker<V> {
         client: &Client,
         handle: DirectoryHandle,
     ) -> Result<Listing<'_>, Error> {
-        let reader = client.read_directory_of(handle).await?;
+        let reader = client.read_directory_of(handle).await?.into_resumable();
         if reader.get_attributes().size <= BATCH_ENTRY_COUNT as u64 {
             return Ok(Listing::Small(reader.collect_entries().await?));
         }
@@ -208,7 +208,7 @@ impl<V: Visitor> TreeWalker<V> {
         // The servers would drop a snapshot that waits for long.
         drop(reader);
         let permit = self.large_directory_permits.acquire().await.expect("it is never closed");
-        Ok(Listing::Large(client.read_directory_of(handle).await?.into(), permit))
+        Ok(Listing::Large(client.read_directory_of(handle).await?.into_resumable().into(), permit))
     }
 
     fn add_subdirectories(
