@@ -112,6 +112,10 @@ impl SimulatedDisk {
         self.journal.set_operation_budget(Some(operation_count));
     }
 
+    pub fn is_crash_scheduled(&self) -> bool {
+        self.state.lock().operation_budget.is_some()
+    }
+
     /// Returns whether a scheduled crash has failed an operation outside the journal. Nothing that
     /// the store returns afterwards counts.
     pub fn has_crashed(&self) -> bool {

@@ -13,6 +13,7 @@ use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, Eng
 use varve_proto::codec::decode_value;
 use varve_proto::{ChannelHeader, LeaderHint, MonotonicTime, SectionKind, ServerId};
 
+use crate::data_client::DataClient;
 use crate::environment::Environment;
 use crate::network::{Packet, SocketId};
 use crate::random::RandomExt;
@@ -26,6 +27,8 @@ pub(crate) struct ClientMachine {
     monotonic_time: Arc<AtomicU64>,
     engine: Arc<Engine>,
     client: Client,
+    /// Absent in a cluster without data servers.
+    data_client: Option<DataClient>,
     tasks: LocalPool,
     sockets: BTreeMap<SocketId, ConnectionId>,
     /// By shard: the server to which the next connection goes.
@@ -46,11 +49,22 @@ impl ClientMachine {
         let shared_time = monotonic_time.clone();
         let engine =
             Engine::new(config, move || MonotonicTime(shared_time.load(Ordering::Relaxed)));
+        let client = Client::from_engine(engine.clone());
+        let data_client = (environment.config.data_server_count > 0).then(|| {
+            DataClient::attach_to_client(
+                &client,
+                index,
+                &environment.config,
+                clock,
+                monotonic_time.clone(),
+            )
+        });
         Self {
             index,
             clock,
             monotonic_time,
-            client: Client::from_engine(engine.clone()),
+            client,
+            data_client,
             engine,
             tasks: LocalPool::new(),
             sockets: BTreeMap::new(),
@@ -70,7 +84,7 @@ impl ClientMachine {
     pub(crate) fn restart_process(&mut self, environment: &mut Environment) {
         let Environment { scheduler, network, .. } = environment;
         let max_delay = Duration::from_secs(4);
-        for &socket in self.sockets.keys() {
+        for socket in network.get_open_sockets(Machine::Client(self.index)).to_vec() {
             let delay = scheduler.random.draw_duration(Duration::from_micros(50), max_delay);
             network.abort_socket(socket, delay, scheduler);
         }
@@ -100,10 +114,17 @@ impl ClientMachine {
     }
 
     pub(crate) fn read_socket(&mut self, socket: SocketId, environment: &mut Environment) {
-        let Some(&connection) = self.sockets.get(&socket).filter(|_| !self.is_paused) else {
+        if self.is_paused {
+            return;
+        }
+        self.update_clock(environment);
+        let Some(&connection) = self.sockets.get(&socket) else {
+            if let Some(data_client) = &mut self.data_client {
+                data_client.read_socket(socket, environment);
+                self.run_process(environment);
+            }
             return;
         };
-        self.update_clock(environment);
         let now = environment.scheduler.get_time();
         while let Some(packet) = environment.network.receive_packet(socket, now) {
             environment.trace_packet(
@@ -152,6 +173,7 @@ impl ClientMachine {
         }
         self.update_clock(environment);
         self.engine.handle_tick();
+        self.data_client.iter().for_each(|data_client| data_client.engine.handle_tick());
         loop {
             self.tasks.run_until_stalled();
             self.handle_driver_events(environment);
@@ -165,7 +187,11 @@ impl ClientMachine {
             }
         }
         let now = environment.scheduler.get_time();
-        let deadline = self.clock.convert_deadline(self.engine.get_next_deadline());
+        let data_deadlines =
+            self.data_client.iter().map(|data_client| data_client.engine.get_next_deadline());
+        let deadline = self
+            .clock
+            .convert_deadline(data_deadlines.fold(self.engine.get_next_deadline(), Ord::min));
         let tick_time = deadline.max(now) + Duration::from_micros(20);
         if tick_time < self.tick_time || self.tick_time <= now {
             self.tick_time = tick_time;
@@ -201,9 +227,11 @@ impl ClientMachine {
         }
     }
 
-    /// Returns whether there was a frame.
+    /// Returns whether there was a frame, or any output of the data engine.
     fn send_frames(&mut self, environment: &mut Environment) -> bool {
-        let mut has_sent = false;
+        let mut has_sent = self.data_client.as_mut().is_some_and(|data_client| {
+            data_client.handle_outputs(&self.tasks.spawner(), environment)
+        });
         for (&socket, &connection) in &self.sockets {
             let mut frame = start_section(SectionKind::Data, connection);
             while self.engine.take_frame(connection, &mut frame) {

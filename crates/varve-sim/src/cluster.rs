@@ -11,6 +11,7 @@ use varve_proto::{ServerId, ServerSet, ServerStatus};
 use crate::audit::LogAudit;
 use crate::client::ClientMachine;
 use crate::config::ClusterConfig;
+use crate::data_server::DataServerMachine;
 use crate::disk::Disk;
 use crate::environment::Environment;
 use crate::random::RandomExt;
@@ -29,6 +30,7 @@ pub struct Cluster {
     pub(crate) environment: Environment,
     pub(crate) servers: Vec<ServerMachine>,
     pub(crate) clients: Vec<ClientMachine>,
+    pub(crate) data_servers: Vec<DataServerMachine>,
 }
 
 /// A future that runs on a client's machine.
@@ -61,7 +63,12 @@ impl Cluster {
         let clients = (0..config.get_client_count())
             .map(|index| ClientMachine::new(index, draw_clock(&mut environment), &mut environment))
             .collect();
-        let mut cluster = Self { environment, servers, clients };
+        let data_servers = (0..config.data_server_count)
+            .map(|index| {
+                DataServerMachine::new(index, draw_clock(&mut environment), &mut environment)
+            })
+            .collect();
+        let mut cluster = Self { environment, servers, clients, data_servers };
         for server in &mut cluster.servers {
             server.start_process(&mut cluster.environment);
         }
@@ -182,18 +189,24 @@ impl Cluster {
 
     /// Handles the next event, unless it is after `deadline`. Returns whether there was one.
     pub fn run_event(&mut self, deadline: SimulatedTime) -> bool {
-        let Self { environment, servers, clients } = self;
+        let Self { environment, servers, clients, data_servers } = self;
         let Some(event) = environment.scheduler.pop_event(deadline) else { return false };
         match event {
             Event::Readable(socket) => match environment.network.get_machine(socket) {
                 Machine::Server(id) => servers[id.to_index()].read_socket(socket, environment),
                 Machine::Client(index) => clients[index].read_socket(socket, environment),
+                Machine::DataServer(index) => {
+                    data_servers[usize::from(index)].read_socket(socket, environment)
+                }
             },
             Event::Server { server, generation, event } => {
                 let machine = &mut servers[server.to_index()];
                 if machine.host.generation == generation {
                     machine.handle_event(event, environment);
                 }
+            }
+            Event::DataServer { server, generation, event } => {
+                data_servers[usize::from(server)].handle_event(generation, *event, environment);
             }
             Event::WakeClient(index) => clients[index].run_process(environment),
         }

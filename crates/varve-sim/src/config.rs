@@ -17,6 +17,7 @@ pub struct ClusterConfig {
     pub server_count: usize,
     pub shards_per_server: usize,
     pub replica_count: usize,
+    pub data_server_count: u16,
     pub settings: Settings,
     pub host_settings: HostSettings,
     /// One for each client.
@@ -42,6 +43,7 @@ impl ClusterConfig {
             server_count,
             shards_per_server: 1,
             replica_count: 1,
+            data_server_count: 0,
             settings: Settings::default(),
             host_settings: HostSettings::default(),
             client_options: vec![ClientOptions::default(); 2],

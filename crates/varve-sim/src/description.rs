@@ -7,9 +7,11 @@ use varve_core::{LogRecord, PeerMessage};
 use varve_host::{HostMessage, LogEntry};
 use varve_proto::codec::{decode_next, decode_value};
 use varve_proto::{
-    ChangeBody, ChannelHeader, ClientMessage, LogPosition, SectionKind, ServerId, ServerMessage,
+    ChangeBody, ChannelHeader, ClientMessage, DataReply, DataRequest, LogPosition, SectionKind,
+    ServerId, ServerMessage,
 };
 
+use crate::data_server::DataFrame;
 use crate::scheduler::Machine;
 
 /// Decodes a frame or a log batch that production code has encoded.
@@ -52,8 +54,18 @@ pub(crate) fn describe_records(records: &[u8]) -> Vec<String> {
     decode_all::<LogRecord>(records).map(describe_value).collect()
 }
 
+fn describe_data_frame<Message: Debug + serde::de::DeserializeOwned>(frame: &[u8]) -> String {
+    let (tag, message, payload): DataFrame<Message> =
+        decode_value(frame).expect("the encoding is valid");
+    format!("tag {tag}: {} with {} bytes", describe_value(message), payload.len())
+}
+
 pub(crate) fn describe_frame(source: Machine, destination: Machine, frame: &[u8]) -> Vec<String> {
-    if let (Machine::Server(_), Machine::Server(_)) = (source, destination) {
+    if let Machine::DataServer(_) = destination {
+        return vec![describe_data_frame::<DataRequest>(frame)];
+    } else if let Machine::DataServer(_) = source {
+        return vec![describe_data_frame::<DataReply>(frame)];
+    } else if let (Machine::Server(_), Machine::Server(_)) = (source, destination) {
         return match decode_value(frame).expect("the encoding is valid") {
             HostMessage::ShardFrame { frame, .. } => describe_messages(source, destination, frame),
             message => vec![describe_value(message)],
@@ -89,6 +101,6 @@ fn describe_messages(source: Machine, destination: Machine, frame: &[u8]) -> Vec
                 message => describe_value(message),
             })
             .collect(),
-        (_, Machine::Client(_)) => decode_all::<ServerMessage>(frame).map(describe_value).collect(),
+        _ => decode_all::<ServerMessage>(frame).map(describe_value).collect(),
     }
 }

@@ -29,11 +29,7 @@ impl Environment {
     pub(crate) fn new(config: ClusterConfig) -> Self {
         Self {
             scheduler: Scheduler::new(config.seed, config.is_tracing),
-            network: Network::new(
-                config.server_count,
-                config.get_client_count(),
-                config.network_latency,
-            ),
+            network: Network::new(&config),
             audit: LogAudit::default(),
             replica_audit: ReplicaAudit::default(),
             exited_servers: ServerSet::EMPTY,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use varve_proto::ServerId;
 
 use crate::cluster::Cluster;
+use crate::data_server::DataFault;
 use crate::disk::DiskSpace;
 use crate::scheduler::{Machine, trace};
 use crate::server::ServerEvent;
@@ -45,6 +46,7 @@ pub enum Fault {
     },
     /// Loses a suffix of the frames in flight, in each direction.
     BreakConnections(Machine, Machine),
+    DataServer(u16, DataFault),
     PauseClient(usize),
     ResumeClient(usize),
     /// The process dies with its calls and leases, and a new one starts.
@@ -53,7 +55,7 @@ pub enum Fault {
 
 impl Cluster {
     pub fn apply_fault(&mut self, fault: Fault) {
-        let Self { environment, servers, clients } = self;
+        let Self { environment, servers, clients, data_servers } = self;
         trace!(environment.scheduler, "fault: {fault:?}");
         let (scheduler, network) = (&mut environment.scheduler, &mut environment.network);
         match fault {
@@ -93,6 +95,9 @@ impl Cluster {
                         network.break_connection(socket, MAX_RESET_DELAY, scheduler);
                     }
                 }
+            }
+            Fault::DataServer(index, fault) => {
+                data_servers[usize::from(index)].apply_fault(fault, environment)
             }
             Fault::PauseClient(index) => clients[index].is_paused = true,
             Fault::ResumeClient(index) => clients[index].resume_process(environment),

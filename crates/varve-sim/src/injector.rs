@@ -285,7 +285,7 @@ fn take_exited_servers(cluster: &mut Cluster) -> ServerSet {
     servers
 }
 
-fn block_link(source: Machine, destination: Machine) -> (Fault, Option<Fault>) {
+pub(crate) fn block_link(source: Machine, destination: Machine) -> (Fault, Option<Fault>) {
     let set_blocked = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
     (set_blocked(true), Some(set_blocked(false)))
 }

@@ -1,6 +1,6 @@
 //! A deterministic simulator of a Varve cluster.
 //!
-//! It runs the production server state machine, update log and client engine on one thread, over a
+//! It runs the production server state machine, update log, data server and client engines on one thread, over a
 //! simulated network, disks and clocks. [`run_seed`] derives a configuration, a workload and faults
 //! from a seed; scripted tests drive a [`Cluster`] themselves. See `docs/testing.md`.
 
@@ -11,11 +11,14 @@ mod checks;
 mod client;
 mod cluster;
 mod config;
+mod data_client;
+mod data_server;
 mod description;
 mod disk;
 mod environment;
 mod event_queue;
 mod fault;
+mod files;
 mod injector;
 mod narrowing;
 mod network;
@@ -32,9 +35,11 @@ pub use audit::{LogAudit, LoggedTransaction};
 pub use campaign::{CampaignReport, run_campaign};
 pub use cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 pub use config::ClusterConfig;
+pub use data_server::DataFault;
 pub use description::decode_all;
 pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
+pub use files::FIRST_FILE_SEED;
 pub use probe::Probe;
 pub use run::{FIRST_REPLICATED_SEED, RunReport, run_seed};
 pub use scheduler::Machine;

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::config::ClusterConfig;
 use crate::random::RandomExt;
 use crate::scheduler::{Event, Machine, Scheduler};
 use crate::time::SimulatedTime;
@@ -44,6 +45,7 @@ struct Link {
 
 pub(crate) struct Network {
     server_count: usize,
+    client_count: usize,
     machine_count: usize,
     latency: Duration,
     links: Vec<Link>,
@@ -53,12 +55,15 @@ pub(crate) struct Network {
 }
 
 impl Network {
-    pub(crate) fn new(server_count: usize, client_count: usize, latency: Duration) -> Self {
-        let machine_count = server_count + client_count;
+    pub(crate) fn new(config: &ClusterConfig) -> Self {
+        let server_count = config.server_count;
+        let client_count = config.get_client_count();
+        let machine_count = server_count + client_count + usize::from(config.data_server_count);
         Self {
             server_count,
+            client_count,
             machine_count,
-            latency,
+            latency: config.network_latency,
             links: vec![Link::default(); machine_count * machine_count],
             sockets: Vec::new(),
             open_sockets: vec![Vec::new(); machine_count],
@@ -69,6 +74,9 @@ impl Network {
         match machine {
             Machine::Server(server) => server.to_index(),
             Machine::Client(index) => self.server_count + index,
+            Machine::DataServer(index) => {
+                self.server_count + self.client_count + usize::from(index)
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 use crate::config::ClusterConfig;
 use crate::disk::Disk;
 use crate::fault::Fault;
+use crate::files::{FIRST_FILE_SEED, run_file_seed};
 use crate::injector::Injector;
 use crate::narrowing::narrow_history;
 use crate::online_fsck::OnlineFsck;
@@ -62,6 +63,9 @@ struct Run {
 
 /// Runs `seed`, and panics on any violation.
 pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
+    if seed >= FIRST_FILE_SEED {
+        return run_file_seed(seed, is_tracing);
+    }
     let mut run = Run::start_run(seed, is_tracing);
     let mut injector = Injector::new(run.random.fork(), &mut run.cluster);
     let backup_server = run.draw_server();

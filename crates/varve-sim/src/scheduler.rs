@@ -7,6 +7,7 @@ use fastrand::Rng;
 use varve_proto::ServerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::data_server::DataServerEvent;
 use crate::event_queue::EventQueue;
 use crate::network::SocketId;
 use crate::random::RandomExt;
@@ -18,6 +19,7 @@ use crate::time::SimulatedTime;
 pub enum Machine {
     Server(ServerId),
     Client(usize),
+    DataServer(u16),
 }
 
 impl fmt::Display for Machine {
@@ -25,6 +27,7 @@ impl fmt::Display for Machine {
         match self {
             Self::Server(server) => write!(formatter, "server {server}"),
             Self::Client(index) => write!(formatter, "client {index}"),
+            Self::DataServer(index) => write!(formatter, "data server {index}"),
         }
     }
 }
@@ -36,6 +39,11 @@ pub(crate) enum Event {
         server: ServerId,
         generation: u64,
         event: ServerEvent,
+    },
+    DataServer {
+        server: u16,
+        generation: u64,
+        event: Box<DataServerEvent>,
     },
     WakeClient(usize),
 }

@@ -1,6 +1,7 @@
 //! Shows that the simulator can fail: builds it with one seeded bug at a time, in a temporary copy
 //! of the sources, and runs seeds until one fails.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -24,6 +25,9 @@ struct SeededBug {
     file: PathBuf,
     old: String,
     new: String,
+    /// Selects the kind of run.
+    #[serde(default)]
+    first_seed: u64,
 }
 
 impl SeededBug {
@@ -89,11 +93,13 @@ fn find_failing_scenario(workspace: &Path) -> Result<Option<String>> {
 /// Builds and runs the simulator in `workspace`. Returns the lowest failing seed and its cause.
 fn find_first_failure(
     workspace: &Path,
+    first_seed: u64,
     seed_count: u64,
     thread_count: usize,
 ) -> Result<Option<(u64, String)>> {
     let (count, threads) = (format!("--count={seed_count}"), format!("--threads={thread_count}"));
-    let output = run_cargo(workspace, "run", &["--", "run", &count, &threads])?;
+    let start = format!("--start={first_seed}");
+    let output = run_cargo(workspace, "run", &["--", "run", &start, &count, &threads])?;
     if output.status.success() {
         return Ok(None);
     }
@@ -125,17 +131,20 @@ pub(crate) fn check_seeded_bugs(
     copy_workspace(copy.path())?;
 
     println!("| Seeded bug | First failing seed | Failure |\n|---|---|---|");
-    let (mut caught_count, mut highest_seed, mut has_run_scenarios) = (0, 0, false);
+    let mut caught_count = 0;
+    let mut highest_seeds = BTreeMap::new();
+    let mut has_run_scenarios = false;
     for bug in &bugs {
         let path = copy.path().join("crates").join(&bug.file);
         let (text, changed_text) = bug.substitute_text(copy.path())?;
         fs::write(&path, changed_text)?;
-        let failure =
-            find_first_failure(copy.path(), seed_count, thread_count).context(bug.name.clone())?;
+        let failure = find_first_failure(copy.path(), bug.first_seed, seed_count, thread_count)
+            .context(bug.name.clone())?;
         let (seed, cause) = match failure {
             Some((seed, cause)) => {
-                highest_seed = highest_seed.max(seed);
-                (seed.to_string(), Some(cause))
+                let highest_seed = highest_seeds.entry(bug.first_seed).or_default();
+                *highest_seed = seed.max(*highest_seed);
+                ((seed - bug.first_seed).to_string(), Some(cause))
             }
             None => {
                 has_run_scenarios = true;
@@ -148,8 +157,13 @@ pub(crate) fn check_seeded_bugs(
         println!("| `{}` | {seed} | {} |", bug.name, cause.as_deref().unwrap_or("NOT CAUGHT"));
     }
     // Otherwise a failure above could have had another cause than its bug.
-    if let Some((seed, cause)) = find_first_failure(copy.path(), highest_seed + 1, thread_count)? {
-        bail!("seed {seed} fails without a seeded bug: {cause}");
+    for (first_seed, highest_seed) in highest_seeds {
+        let seed_count = highest_seed - first_seed + 1;
+        if let Some((seed, cause)) =
+            find_first_failure(copy.path(), first_seed, seed_count, thread_count)?
+        {
+            bail!("seed {seed} fails without a seeded bug: {cause}");
+        }
     }
     if has_run_scenarios && let Some(name) = find_failing_scenario(copy.path())? {
         bail!("{name} fails without a seeded bug");

@@ -275,6 +275,11 @@ impl OpenFile {
         let server = data.layout.stripes[stripe_index].server;
         match self.service.engine.run_exchange(server, deadline, refresh_and_exchange).await? {
             Ok(output) => output.map(Ok),
+            Err(DataError::MissingObject) => {
+                // Gives `ESTALE` if the object was reclaimed, which is no damage.
+                Box::pin(self.refresh_state(client)).await?;
+                Ok(Err(DataError::MissingObject))
+            }
             Err(error) => Ok(Err(error)),
         }
     }

@@ -15,7 +15,7 @@ use super::open_file::{ObjectTarget, OpenFile};
 use super::sharing::add_object_status;
 use super::state::{AccessMode, SharedCommit};
 use crate::data_engine::{DataConnection, RequestFailure, convert_data_error};
-use crate::{Client, Error};
+use crate::{Cause, Client, Error};
 
 /// Hands the effects of a shared write to the flush, also if the write fails or is cancelled.
 struct SharedWrite<'a> {
@@ -159,6 +159,7 @@ impl OpenFile {
         let holder = self.service.holder;
         let change =
             DataChange::ReserveAppend { holder, epoch, sequence, length: bytes.len() as u64 };
+        let expiry = self.get_time() + self.service.hold_term;
         let offset = match self.change_data(client, change).await {
             Ok(ChangeOutput::AppendReserved { offset }) => offset,
             Err(error) if error != Errno::ESTALE => return Err(error),
@@ -173,7 +174,8 @@ impl OpenFile {
             let mut reservations = data.pending_appends.iter();
             let is_reserved = data.epoch == epoch
                 || reservations.any(|it| it.holder == holder && it.sequence == sequence);
-            if length > 0 && !is_reserved {
+            // After the expiry, the truncation may be the fence of an aborted lease instead.
+            if !is_reserved && (length > 0 || self.get_time() >= expiry) {
                 break;
             } else if length == 0
                 || self.write_through(client, &data, offset, &bytes[..length]).await?
@@ -182,7 +184,8 @@ impl OpenFile {
             }
             data = self.gain_write_access(client, deadline).await?.1;
         }
-        Err(Errno::ESTALE.into())
+        // The reservation has expired, so the range stays a hole. The file remains usable.
+        Err(Error::OutcomeUnknown { server: self.inode.get_home(), cause: Cause::Timeout })
     }
 
     /// Makes `bytes` durable on the data servers. Returns false if `data.epoch` is old.

@@ -83,6 +83,7 @@ impl Connections {
                 Machine::Server(peer) => {
                     self.handle_peer_packet(peer, socket, packet, server, host, environment)
                 }
+                Machine::DataServer(_) => unreachable!("a data server does not connect"),
                 Machine::Client(_) => {
                     self.handle_client_packet(socket, packet, server, environment)
                 }

@@ -1,0 +1,278 @@
+//! A data server's machine: the production store on a simulated disk.
+//!
+//! Each request runs after its own random delay, so requests overtake each other and outlive their
+//! connection, as on the real server's threads.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use varve_objects::{Response, Scrubber, Session, SimulatedDisk, Store, StoreSettings};
+use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::{DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG};
+use varve_txn::coverage::record_mark;
+
+use crate::environment::Environment;
+use crate::network::{Packet, SocketId};
+use crate::random::RandomExt;
+use crate::scheduler::{Event, Machine, trace};
+use crate::time::{Clock, SimulatedTime};
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+const RESTART_DELAY: Duration = Duration::from_millis(100);
+/// The longest time until a client notices a power loss.
+const MAX_NOTICE_DELAY: Duration = Duration::from_secs(4);
+
+/// A frame between a client and a data server: the tag, the message and the payload.
+pub(crate) type DataFrame<Message> = (u64, Message, Bytes);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DataFault {
+    /// The process ends, and starts again after `downtime`.
+    Crash {
+        loses_power: bool,
+        downtime: Duration,
+    },
+    /// The process dies, with or without its page cache, after this many disk operations.
+    CrashAfterOperations(u64),
+    SetFull(bool),
+    SetDiskLatency(Duration),
+}
+
+pub(crate) enum DataServerEvent {
+    Start,
+    Heartbeat,
+    Execute { socket: SocketId, session: Rc<Session>, frame: DataFrame<DataRequest> },
+    Commit,
+}
+
+struct Process {
+    store: Store<SimulatedDisk>,
+    start_time: SimulatedTime,
+    sessions: BTreeMap<SocketId, Rc<Session>>,
+    /// With their sockets and tags. They wait for the journal.
+    responses: Vec<(SocketId, u64, Response)>,
+}
+
+pub(crate) struct DataServerMachine {
+    index: u16,
+    clock: Clock,
+    pub(crate) disk: SimulatedDisk,
+    disk_latency: Duration,
+    is_full: bool,
+    /// Count of crashes. Events of an earlier generation are dropped.
+    generation: u64,
+    process: Option<Process>,
+}
+
+impl DataServerMachine {
+    pub(crate) fn new(index: u16, clock: Clock, environment: &mut Environment) -> Self {
+        let mut machine = Self {
+            index,
+            clock,
+            disk: SimulatedDisk::format_disk(environment.scheduler.random.u64(..)),
+            disk_latency: environment.config.disk_latency,
+            is_full: false,
+            generation: 0,
+            process: None,
+        };
+        machine.start_process(environment);
+        machine
+    }
+
+    /// Returns `None` while the server has no process.
+    pub(crate) fn get_status(&self, now: SimulatedTime) -> Option<DataServerStatus> {
+        let process = self.process.as_ref()?;
+        let uptime =
+            self.clock.get_monotonic_time(now) - self.clock.get_monotonic_time(process.start_time);
+        Some(process.store.get_status(uptime))
+    }
+
+    pub(crate) fn apply_fault(&mut self, fault: DataFault, environment: &mut Environment) {
+        match fault {
+            DataFault::Crash { loses_power, downtime } => {
+                self.crash_process(loses_power, downtime, environment)
+            }
+            DataFault::CrashAfterOperations(operation_count) => {
+                self.disk.schedule_crash(operation_count)
+            }
+            DataFault::SetFull(is_full) => {
+                self.is_full = is_full;
+                self.disk.set_full(is_full);
+            }
+            DataFault::SetDiskLatency(latency) => self.disk_latency = latency,
+        }
+    }
+
+    fn schedule_event(
+        &self,
+        delay: Duration,
+        event: DataServerEvent,
+        environment: &mut Environment,
+    ) {
+        let event = Event::DataServer {
+            server: self.index,
+            generation: self.generation,
+            event: Box::new(event),
+        };
+        environment.scheduler.schedule_after(delay, event);
+    }
+
+    fn schedule_disk_event(&self, event: DataServerEvent, environment: &mut Environment) {
+        let delay = environment.scheduler.draw_latency(self.disk_latency);
+        self.schedule_event(delay, event, environment);
+    }
+
+    fn start_process(&mut self, environment: &mut Environment) {
+        let random = &mut environment.scheduler.random;
+        let settings = StoreSettings {
+            max_journaled_write_bytes: random.draw_from(&[0, 4096, 1 << 20]),
+            checkpoint_bytes: random.draw_from(&[4 << 10, 32 << 10, 32 << 20]),
+        };
+        match Store::open_disk(self.disk.clone(), settings) {
+            Ok(store) => {
+                let start_time = environment.scheduler.get_time();
+                self.process = Some(Process {
+                    store,
+                    start_time,
+                    sessions: BTreeMap::new(),
+                    responses: Vec::new(),
+                });
+                self.schedule_event(HEARTBEAT_PERIOD, DataServerEvent::Heartbeat, environment);
+            }
+            Err(error) => self.exit_process(&format!("{error:#}"), environment),
+        }
+    }
+
+    fn exit_process(&mut self, cause: &str, environment: &mut Environment) {
+        assert!(
+            self.is_full || self.disk.is_crash_scheduled(),
+            "data server {} stopped: {cause}",
+            self.index
+        );
+        record_mark("data_server_crashed_inside_an_operation");
+        let loses_power = environment.scheduler.random.bool();
+        self.crash_process(loses_power, RESTART_DELAY, environment);
+    }
+
+    fn crash_process(
+        &mut self,
+        loses_power: bool,
+        downtime: Duration,
+        environment: &mut Environment,
+    ) {
+        let Environment { scheduler, network, .. } = environment;
+        trace!(scheduler, "data server {} ends, loses_power={loses_power}", self.index);
+        self.process = None;
+        self.generation += 1;
+        self.disk.clear_crash();
+        if loses_power {
+            self.disk.cut_power();
+        }
+        let max_delay = if loses_power { MAX_NOTICE_DELAY } else { Duration::from_micros(200) };
+        for socket in network.get_open_sockets(Machine::DataServer(self.index)).to_vec() {
+            let delay = scheduler.random.draw_duration(max_delay / 1000, max_delay);
+            network.abort_socket(socket, delay, scheduler);
+        }
+        self.schedule_event(downtime, DataServerEvent::Start, environment);
+    }
+
+    pub(crate) fn read_socket(&mut self, socket: SocketId, environment: &mut Environment) {
+        let now = environment.scheduler.get_time();
+        while let Some(packet) = environment.network.receive_packet(socket, now) {
+            let client = environment.network.get_remote_machine(socket);
+            environment.trace_packet(client, Machine::DataServer(self.index), &packet);
+            let Environment { scheduler, network, .. } = environment;
+            match (&mut self.process, packet) {
+                (None, _) | (_, Packet::Close) => {
+                    network.close_socket(socket, scheduler);
+                    if let Some(process) = &mut self.process {
+                        process.sessions.remove(&socket);
+                    }
+                }
+                (_, Packet::Connect) => network.send_packet(socket, Packet::Accept, scheduler),
+                (_, Packet::Accept) => unreachable!("a data server does not connect"),
+                (Some(process), Packet::Frame(bytes)) => {
+                    let frame: DataFrame<DataRequest> =
+                        decode_value(&bytes).expect("the encoding is valid");
+                    if let (tag, DataRequest::Attach { holder, generation }, _) = frame {
+                        process
+                            .sessions
+                            .insert(socket, process.store.attach_client(holder, generation).into());
+                        self.send_status(socket, tag, environment);
+                    } else {
+                        let session = process.sessions[&socket].clone();
+                        self.schedule_disk_event(
+                            DataServerEvent::Execute { socket, session, frame },
+                            environment,
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_status(&self, socket: SocketId, tag: u64, environment: &mut Environment) {
+        let status =
+            self.get_status(environment.scheduler.get_time()).expect("the server is running");
+        let frame: DataFrame<DataReply> = (tag, Ok(DataOutput::Status(status)), Bytes::new());
+        environment.send_frame(socket, encode_value(&frame));
+    }
+
+    pub(crate) fn handle_event(
+        &mut self,
+        generation: u64,
+        event: DataServerEvent,
+        environment: &mut Environment,
+    ) {
+        if generation != self.generation {
+            return;
+        }
+        let Some(status) = self.get_status(environment.scheduler.get_time()) else {
+            return self.start_process(environment);
+        };
+        let process = self.process.as_mut().expect("the server has a status");
+        match event {
+            DataServerEvent::Start => unreachable!("the server is running"),
+            DataServerEvent::Heartbeat => {
+                if environment.scheduler.random.draw_one_in(8) {
+                    let mut scrubber = Scrubber::new(0);
+                    scrubber.start_pass();
+                    while scrubber.run_step(&process.store).is_some() {}
+                }
+                for socket in Vec::from_iter(process.sessions.keys().copied()) {
+                    self.send_status(socket, HEARTBEAT_TAG, environment);
+                }
+                self.schedule_event(HEARTBEAT_PERIOD, DataServerEvent::Heartbeat, environment);
+            }
+            DataServerEvent::Execute { socket, session, frame: (tag, request, payload) } => {
+                let uptime = Duration::from_millis(status.uptime_milliseconds);
+                if let Some(response) =
+                    process.store.execute_request(&session, &request, &payload, uptime)
+                {
+                    process.responses.push((socket, tag, response));
+                    self.schedule_disk_event(DataServerEvent::Commit, environment);
+                }
+            }
+            DataServerEvent::Commit => {
+                let positions = process.responses.iter().map(|(.., response)| response.position);
+                process.store.call_when_durable(positions.max().unwrap_or(0), || {});
+            }
+        }
+        self.send_durable_responses(environment);
+    }
+
+    fn send_durable_responses(&mut self, environment: &mut Environment) {
+        let Process { store, responses, .. } =
+            self.process.as_mut().expect("the server is running");
+        if self.disk.has_crashed() || store.is_stopped() {
+            return self.exit_process("a disk operation failed", environment);
+        }
+        for (socket, tag, response) in
+            responses.extract_if(.., |(.., response)| store.is_durable(response.position))
+        {
+            environment.send_frame(socket, encode_value(&(tag, response.reply, response.payload)));
+        }
+    }
+}

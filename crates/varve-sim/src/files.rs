@@ -1,0 +1,298 @@
+//! One seeded run on file contents: random calls under faults, then recovery, then the checks.
+
+mod caller;
+mod history;
+mod injector;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use varve_check::coherence::FileOperation;
+use varve_client::{Client, ClientOptions};
+use varve_core::{Settings, scan_queue};
+use varve_proto::{Errno, InodeId, QueueReason, STRIPE_UNIT_BYTES};
+
+use self::caller::{Caller, WINDOW_BYTES, Workload};
+use self::history::History;
+use self::injector::FileInjector;
+use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
+use crate::config::ClusterConfig;
+use crate::data_server::DataFault;
+use crate::fault::Fault;
+use crate::random::RandomExt;
+use crate::run::RunReport;
+use crate::scheduler::{Stragglers, trace};
+
+/// Seeds from this one on run the file workload.
+pub const FIRST_FILE_SEED: u64 = 2_000_000_000_000;
+
+const MAX_SERVER_COUNT: usize = 4;
+const HOLD_TERM: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The node of the client that reads the final contents.
+const FINAL_NODE: usize = usize::MAX;
+
+/// A caller, which its task owns during a call.
+struct Slot {
+    client: usize,
+    node: usize,
+    task: Task<Caller>,
+}
+
+struct FileRun {
+    random: Rng,
+    cluster: Cluster,
+    injector: FileInjector,
+    workload: Rc<Workload>,
+    history: Rc<History>,
+    slots: Vec<Slot>,
+    /// What the reclaim worker sees of all servers' queues.
+    reclaim_queue: Rc<RefCell<BTreeMap<InodeId, QueueReason>>>,
+}
+
+/// Runs `seed` of the file workload, and panics on any violation.
+pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
+    let mut run = FileRun::start_run(seed, is_tracing);
+    run.run_workload();
+    run.close_files();
+    let contents = run.read_files();
+    run.cut_all_power();
+    assert!(run.read_files() == contents, "a power loss has changed closed files");
+    let operation_count = run.history.check_calls();
+    run.check_reclamation();
+    RunReport {
+        digest: run.cluster.get_digest(),
+        operation_count,
+        transaction_count: run.cluster.get_audit().iterate_transactions().count(),
+        simulated_time: Duration::from_nanos(run.cluster.get_time().0),
+    }
+}
+
+fn draw_config(random: &mut Rng) -> ClusterConfig {
+    let mut config = ClusterConfig::draw_config(random);
+    config.server_count = config.server_count.min(MAX_SERVER_COUNT);
+    if random.draw_one_in(8) {
+        config.draw_replication(random);
+    }
+    config.data_server_count = random.u16(1..=3);
+    config.settings.hold_term = HOLD_TERM;
+    config.settings.checkpoint_interval = config.settings.checkpoint_interval.min(HOLD_TERM / 3);
+    // An expired request has an unknown outcome, which the model would have to allow in every run.
+    config.settings.session_count = Settings::default().session_count;
+    config.settings.session_timeout = Settings::default().session_timeout;
+    // The last client runs the reclaim worker.
+    config.client_options.push(ClientOptions::default());
+    config
+}
+
+impl FileRun {
+    fn start_run(seed: u64, is_tracing: bool) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
+        let workload = Rc::new(Workload::draw_workload(&mut random));
+        if is_tracing {
+            println!("{config:#?}\n{workload:?}");
+        }
+        let client_count = config.get_client_count() - 1;
+        let max_delay = (config.disk_latency + config.network_latency) * 8;
+        let mut cluster = Cluster::start_cluster(config);
+        cluster.environment.scheduler.stragglers =
+            random.bool().then_some(Stragglers { period: 8, max_delay });
+        let reclaim_queue = Rc::<RefCell<BTreeMap<_, _>>>::default();
+        let queue = reclaim_queue.clone();
+        cluster.spawn_task(client_count, async move |client| {
+            let Err(error) =
+                client.run_reclaim_worker(|_, _| Ok(Vec::from_iter(queue.borrow().clone()))).await;
+            panic!("the reclaim worker stopped: {error}");
+        });
+        let history = Rc::new(History::new(is_tracing));
+        let injector = FileInjector::new(random.fork(), client_count, history.clone());
+        let mut run =
+            Self { random, cluster, injector, workload, history, slots: Vec::new(), reclaim_queue };
+        for index in 0..client_count * run.random.draw_from(&[1, 2]) {
+            let slot = run.create_slot(index % client_count);
+            run.slots.push(slot);
+        }
+        run
+    }
+
+    fn create_caller(&mut self, node: usize) -> Caller {
+        Caller::new(node, self.random.fork(), self.workload.clone(), self.history.clone())
+    }
+
+    fn create_slot(&mut self, client: usize) -> Slot {
+        let node = self.injector.nodes[client];
+        let caller = self.create_caller(node);
+        Slot { client, node, task: self.cluster.spawn_task(client, async |_| caller) }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        self.injector.run_cluster(&mut self.cluster, duration);
+        for index in 0..self.slots.len() {
+            let Slot { client, node, .. } = self.slots[index];
+            if node != self.injector.nodes[client] {
+                self.slots[index] = self.create_slot(client);
+            }
+        }
+        let mut queue = self.reclaim_queue.borrow_mut();
+        queue.clear();
+        for disk in self.cluster.get_all_servers().iter().map(|id| self.cluster.get_disk(id)) {
+            for store in disk.list_stores().into_iter().filter_map(|id| disk.find_store(id)) {
+                queue.extend(scan_queue(store, None, usize::MAX).expect("the store is intact"));
+            }
+        }
+    }
+
+    fn wait_until(&mut self, description: &str, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.cluster.get_time() + PROGRESS_TIMEOUT;
+        while !is_done(self) {
+            assert!(
+                self.cluster.get_time() < deadline,
+                "timed out in a healthy cluster before {description}"
+            );
+            self.run_for(POLL_INTERVAL);
+        }
+    }
+
+    /// Does nothing if the slot's caller is in a call.
+    fn start_call(
+        &mut self,
+        slot_index: usize,
+        make_call: impl AsyncFnOnce(&mut Caller, &Client) + 'static,
+    ) {
+        let slot = &mut self.slots[slot_index];
+        if let Some(mut caller) = slot.task.take_output() {
+            slot.task = self.cluster.spawn_task(slot.client, async move |client| {
+                make_call(&mut caller, &client).await;
+                caller
+            });
+        }
+    }
+
+    fn run_workload(&mut self) {
+        let config = self.cluster.get_config();
+        let round_trip = (config.disk_latency + config.network_latency) * 4;
+        // A caller that keeps its turn becomes a sole writer. Long gaps let leases end and return.
+        let switch_period = self.random.draw_from(&[1, 1, 4, 12]);
+        let gap_period = self.random.draw_from(&[6, 20, 100]);
+        let mut remaining_count = self.random.draw_log_uniform(50, 300);
+        let mut slot_index = 0;
+        let mut start_time = self.cluster.get_time();
+        while remaining_count > 0 {
+            if self.random.draw_one_in(switch_period) || !self.slots[slot_index].task.is_finished()
+            {
+                slot_index = self.random.usize(..self.slots.len());
+            }
+            if self.slots[slot_index].task.is_finished() {
+                self.start_call(slot_index, async |caller, client| {
+                    caller.make_random_call(client).await
+                });
+                self.injector.draw_fault(&self.cluster, self.slots[slot_index].client);
+                remaining_count -= 1;
+                start_time = self.cluster.get_time();
+            }
+            assert!(
+                self.cluster.get_time() - start_time < PROGRESS_TIMEOUT,
+                "no call makes progress"
+            );
+            let delay = if self.random.draw_one_in(gap_period) {
+                self.random.draw_duration(POLL_INTERVAL, HOLD_TERM)
+            } else {
+                self.random.draw_duration(round_trip * switch_period / 32, round_trip * 4)
+            };
+            self.run_for(delay);
+        }
+    }
+
+    fn close_files(&mut self) {
+        self.injector.finish_faults(&mut self.cluster);
+        trace!(self.cluster.environment.scheduler, "phase: all faults have ended");
+        self.run_for(POLL_INTERVAL);
+        let are_callers_idle = |run: &Self| run.slots.iter().all(|slot| slot.task.is_finished());
+        self.wait_until("all calls returned", are_callers_idle);
+        for slot_index in 0..self.slots.len() {
+            self.start_call(slot_index, async |caller, _| caller.close_file().await);
+        }
+        self.wait_until("all files were closed", are_callers_idle);
+        // A close that timed out continues in the background.
+        self.run_for(HOLD_TERM);
+    }
+
+    /// Returns the results of reading all files through a new client.
+    fn read_files(&mut self) -> Vec<FileOperation> {
+        self.cluster.apply_fault(Fault::RestartClient(0));
+        let mut caller = self.create_caller(FINAL_NODE);
+        let workload = self.workload.clone();
+        let task = self.cluster.spawn_task(0, async move |client| {
+            let mut results = Vec::new();
+            for path in &workload.paths {
+                match caller.open_path(&client, path, false).await {
+                    Ok(()) => results.extend(
+                        read_file(&mut caller, &client).await.expect("the cluster is healthy"),
+                    ),
+                    Err(error) => assert_eq!(error, Errno::ENOENT),
+                }
+            }
+            results
+        });
+        self.wait_until("all files were read", |_| task.is_finished());
+        task.take_output().expect("the task has returned")
+    }
+
+    fn cut_all_power(&mut self) {
+        let servers = self.cluster.get_all_servers();
+        servers.iter().for_each(|id| self.cluster.apply_fault(Fault::CutPower(id)));
+        servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
+        for server in 0..self.cluster.get_config().data_server_count {
+            let fault = DataFault::Crash { loses_power: true, downtime: Duration::ZERO };
+            self.cluster.apply_fault(Fault::DataServer(server, fault));
+        }
+    }
+
+    fn check_reclamation(&mut self) {
+        trace!(self.cluster.environment.scheduler, "phase: all files are removed");
+        for server in &self.cluster.data_servers {
+            let status = server.get_status(self.cluster.get_time()).expect("the server is running");
+            assert_eq!(status.damaged_object_count, 0, "a crash has damaged an object");
+        }
+        let workload = self.workload.clone();
+        self.cluster.run_task(0, async move |client| {
+            for path in &workload.paths {
+                if let Err(error) = client.unlink(path).await {
+                    assert_eq!(error, Errno::ENOENT);
+                }
+            }
+        });
+        self.cluster.wait_until_settled();
+        for id in self.cluster.get_all_servers().iter() {
+            self.cluster.apply_fault(Fault::RequestCheckpoint(id));
+        }
+        self.run_for(HOLD_TERM);
+        self.wait_until("all files were reclaimed", |run| run.reclaim_queue.borrow().is_empty());
+        for server in &self.cluster.data_servers {
+            let inodes = server.disk.list_files();
+            assert!(
+                inodes.is_empty() || self.injector.may_leave_orphans(),
+                "objects {inodes:?} remain"
+            );
+        }
+        self.cluster.wait_until_settled();
+        self.cluster.check_stores();
+    }
+}
+
+/// Reads the size, and the ranges that calls write to.
+async fn read_file(caller: &mut Caller, client: &Client) -> Option<Vec<FileOperation>> {
+    let result = caller.make_call(client, FileOperation::GetSize { size: 0 }).await?;
+    let FileOperation::GetSize { size } = result else { unreachable!("a call keeps its kind") };
+    let mut results = vec![result];
+    for center in (0..size).step_by(STRIPE_UNIT_BYTES as usize).chain([size]) {
+        let offset = center.saturating_sub(2 * WINDOW_BYTES);
+        let read = FileOperation::Read { offset, length: 8 * WINDOW_BYTES, data: Vec::new() };
+        results.push(caller.make_call(client, read).await?);
+    }
+    Some(results)
+}

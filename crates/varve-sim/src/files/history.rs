@@ -1,0 +1,189 @@
+//! The calls of one run, for the byte-level model.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+
+use varve_check::coherence::{FileCall, FileOperation, check_file_history};
+use varve_client::Error;
+use varve_proto::{Errno, InodeId, Timestamp};
+use varve_txn::coverage::record_mark;
+
+/// An open file. A client's machine is a new node after each restart.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Handle {
+    pub node: usize,
+    pub number: u64,
+    pub inode: InodeId,
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    is_tracing: bool,
+    /// Counts the starts and ends of calls, which orders them exactly.
+    time: Cell<u64>,
+    calls: RefCell<BTreeMap<InodeId, Vec<FileCall>>>,
+    /// By file and by the index of a successful stat.
+    modify_times: RefCell<BTreeMap<InodeId, BTreeMap<usize, Timestamp>>>,
+    silences: RefCell<Vec<FileCall>>,
+    pub has_filled_disk: Cell<bool>,
+}
+
+/// Lists bytes as runs of zeros and of other values, each with its first value and its length.
+fn describe_bytes(bytes: &[u8]) -> String {
+    let runs = bytes.chunk_by(|left, right| (*left == 0) == (*right == 0));
+    runs.map(|run| format!(" {:02x}+{}", run[0], run.len())).collect()
+}
+
+fn describe_operation(operation: &FileOperation) -> String {
+    match operation {
+        FileOperation::Write { offset, data } => {
+            format!("Write at {offset}:{}", describe_bytes(data))
+        }
+        FileOperation::Append { offset, data } => {
+            format!("Append at {offset:?}:{}", describe_bytes(data))
+        }
+        FileOperation::Read { offset, length, data } => {
+            format!("Read {length} at {offset}:{}", describe_bytes(data))
+        }
+        operation => format!("{operation:?}"),
+    }
+}
+
+impl History {
+    pub(super) fn new(is_tracing: bool) -> Self {
+        Self { is_tracing, ..Self::default() }
+    }
+
+    pub(super) fn advance_time(&self) -> u64 {
+        self.time.set(self.time.get() + 1);
+        self.time.get()
+    }
+
+    fn create_call(&self, node: usize, handle: u64, operation: FileOperation) -> FileCall {
+        FileCall {
+            node,
+            handle,
+            start_time: self.advance_time(),
+            end_time: u64::MAX,
+            operation,
+            is_successful: false,
+        }
+    }
+
+    /// Returns the index of the call among those of its file.
+    pub(super) fn start_call(&self, handle: Handle, operation: FileOperation) -> usize {
+        let mut calls = self.calls.borrow_mut();
+        let calls = calls.entry(handle.inode).or_default();
+        if self.is_tracing {
+            println!(
+                "call {} of {handle:?} starts: {}",
+                calls.len(),
+                describe_operation(&operation)
+            );
+        }
+        calls.push(self.create_call(handle.node, handle.number, operation));
+        calls.len() - 1
+    }
+
+    /// A successful `result` is the call's operation with its output.
+    pub(super) fn end_call(
+        &self,
+        handle: Handle,
+        index: usize,
+        result: Result<FileOperation, Error>,
+    ) {
+        if self.is_tracing {
+            println!(
+                "call {index} of {handle:?} ends: {:?}",
+                result.as_ref().map(describe_operation)
+            );
+        }
+        let mut calls = self.calls.borrow_mut();
+        let call = &mut calls.get_mut(&handle.inode).expect("the call has started")[index];
+        call.end_time = self.advance_time();
+        call.is_successful = result.is_ok();
+        match result {
+            Ok(operation) => call.operation = operation,
+            Err(error) => self.check_error(handle.node, &error),
+        }
+    }
+
+    pub(super) fn record_modify_time(&self, inode: InodeId, index: usize, time: Timestamp) {
+        self.modify_times.borrow_mut().entry(inode).or_default().insert(index, time);
+    }
+
+    /// Panics unless a fault of this run explains `error`.
+    pub(super) fn check_error(&self, node: usize, error: &Error) {
+        // A stat of a reclaimed file gives `ENOENT`.
+        if (*error == Errno::ESTALE || *error == Errno::ENOENT)
+            && self.silences.borrow().iter().any(|silence| silence.node == node)
+        {
+            record_mark("silent_node_got_estale");
+        } else if *error == Errno::ENOSPC && self.has_filled_disk.get() {
+            record_mark("write_got_enospc");
+        } else {
+            assert!(error.is_retryable(), "node {node} got an error without a cause: {error}");
+        }
+    }
+
+    /// Returns the index for [`Self::end_silence`].
+    pub(super) fn start_silence(&self, node: usize) -> usize {
+        let mut silences = self.silences.borrow_mut();
+        silences.push(self.create_call(node, 0, FileOperation::Silence));
+        silences.len() - 1
+    }
+
+    pub(super) fn end_silence(&self, index: usize) {
+        self.silences.borrow_mut()[index].end_time = self.advance_time();
+    }
+
+    /// Panics on a violation. Returns the count of calls.
+    pub(super) fn check_calls(&self) -> usize {
+        let mut call_count = 0;
+        for (inode, mut calls) in self.calls.take() {
+            call_count += calls.len();
+            calls.extend_from_slice(&self.silences.borrow());
+            let report =
+                check_file_history(&calls).unwrap_or_else(|error| panic!("inode {inode}: {error}"));
+            let modify_times = self.modify_times.borrow_mut().remove(&inode).unwrap_or_default();
+            // A full disk discards writes before any call fails.
+            if !self.has_filled_disk.get() {
+                check_modify_times(inode, &calls, &Vec::from_iter(modify_times));
+            }
+            if report.eviction_count > 0 {
+                record_mark("lock_taken_from_silent_node");
+            }
+        }
+        call_count
+    }
+}
+
+/// The time must differ between two stats that surround a change, and only then. That holds until
+/// the first failure or silence.
+fn check_modify_times(inode: InodeId, calls: &[FileCall], stats: &[(usize, Timestamp)]) {
+    use FileOperation::{Append, Truncate, Write};
+    let failures = calls.iter().filter(|call| !call.is_successful);
+    let failure_time = failures.map(|call| call.start_time).min().unwrap_or(u64::MAX);
+    let changes: Vec<_> = calls
+        .iter()
+        .filter(|call| matches!(call.operation, Write { .. } | Append { .. } | Truncate { .. }))
+        .collect();
+    for &[(first_index, first_time), (second_index, second_time)] in stats.array_windows() {
+        let first = &calls[first_index];
+        let second = &calls[second_index];
+        let end_time = first.end_time.max(second.end_time);
+        let is_valid = if first_time == second_time {
+            !changes.iter().any(|change| {
+                first.end_time < change.start_time && change.end_time < second.start_time
+            })
+        } else {
+            changes
+                .iter()
+                .any(|change| first.start_time < change.end_time && change.start_time < end_time)
+        };
+        assert!(
+            is_valid || failure_time < end_time,
+            "inode {inode}: stat {first_index} returned {first_time:?}, and stat {second_index} {second_time:?}"
+        );
+    }
+}

@@ -1,0 +1,267 @@
+//! Random faults for the file workload. They start just after a call, and may outlast the hold term.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use varve_proto::ServerId;
+
+use super::history::History;
+use crate::cluster::Cluster;
+use crate::data_server::DataFault;
+use crate::event_queue::EventQueue;
+use crate::fault::Fault;
+use crate::random::RandomExt;
+use crate::scheduler::Machine;
+
+/// How long a node still counts as silent after a repair: it may have to notice and reconnect.
+const RECONNECT_TIME: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Clone, Copy)]
+enum FaultKind {
+    DataServerCrash,
+    DataServerCrashInsideOperation,
+    FullDataDisk,
+    SlowDataDisk,
+    BlockedDataLink,
+    BrokenDataConnection,
+    MetadataServerKill,
+    MetadataServerPowerLoss,
+    MetadataServerPause,
+    BrokenMetadataConnection,
+    /// The client still reaches the data servers.
+    BlockedMetadataLinks,
+    ClientPartition,
+    ClientPause,
+    ClientDeath,
+}
+
+const FAULT_KINDS: &[FaultKind] = {
+    use FaultKind::*;
+    &[
+        DataServerCrash,
+        DataServerCrashInsideOperation,
+        FullDataDisk,
+        SlowDataDisk,
+        BlockedDataLink,
+        BrokenDataConnection,
+        MetadataServerKill,
+        MetadataServerPowerLoss,
+        MetadataServerPause,
+        BrokenMetadataConnection,
+        BlockedMetadataLinks,
+        ClientPartition,
+        ClientPause,
+        ClientDeath,
+    ]
+};
+
+enum Action {
+    Apply(Fault),
+    /// One of the faults that silence this client has ended.
+    EndSilence(usize),
+}
+
+pub(super) struct FileInjector {
+    random: Rng,
+    kinds: Vec<FaultKind>,
+    /// One call in this many is followed by a fault.
+    period: u32,
+    actions: EventQueue<Action>,
+    history: Rc<History>,
+    /// The node of each client that has callers.
+    pub nodes: Vec<usize>,
+    /// For each client, one open silence of its node for each fault that silences it.
+    silences: Vec<Vec<usize>>,
+}
+
+impl FileInjector {
+    pub(super) fn new(mut random: Rng, client_count: usize, history: Rc<History>) -> Self {
+        let kind_period = random.draw_from(&[1, 2, 4, 8]);
+        Self {
+            kinds: FAULT_KINDS
+                .iter()
+                .copied()
+                .filter(|_| random.draw_one_in(kind_period))
+                .collect(),
+            period: random.draw_from(&[8, 24, 64]),
+            actions: EventQueue::new(),
+            nodes: (0..client_count).collect(),
+            silences: vec![Vec::new(); client_count],
+            history,
+            random,
+        }
+    }
+
+    /// Returns whether a write may have been delayed past the reclamation of its file.
+    pub(super) fn may_leave_orphans(&self) -> bool {
+        use FaultKind::*;
+        self.kinds
+            .iter()
+            .any(|kind| matches!(kind, SlowDataDisk | BlockedDataLink | ClientPartition))
+    }
+
+    /// Advances `cluster` by `duration`, and applies the faults and repairs that fall into it.
+    pub(super) fn run_cluster(&mut self, cluster: &mut Cluster, duration: Duration) {
+        let deadline = cluster.get_time() + duration;
+        while let Some(action) = self.actions.pop_event(deadline) {
+            cluster.run_for(self.actions.get_time() - cluster.get_time());
+            match action {
+                Action::Apply(fault) => {
+                    if let Fault::RestartClient(client) = fault {
+                        self.history.start_silence(self.nodes[client]);
+                        self.nodes[client] += self.nodes.len();
+                        for index in &mut self.silences[client] {
+                            *index = self.history.start_silence(self.nodes[client]);
+                        }
+                    }
+                    cluster.apply_fault(fault);
+                }
+                Action::EndSilence(client) => {
+                    self.history.end_silence(self.silences[client].remove(0))
+                }
+            }
+        }
+        cluster.run_for(deadline - cluster.get_time());
+    }
+
+    /// Returns once every fault has ended.
+    pub(super) fn finish_faults(&mut self, cluster: &mut Cluster) {
+        self.run_cluster(
+            cluster,
+            get_max_duration(cluster) + RECONNECT_TIME + Duration::from_secs(1),
+        );
+        for server in &cluster.data_servers {
+            server.disk.clear_crash();
+        }
+    }
+
+    /// Call after `client` has started a call.
+    pub(super) fn draw_fault(&mut self, cluster: &Cluster, client: usize) {
+        if self.kinds.is_empty() || !self.random.draw_one_in(self.period) {
+            return;
+        }
+        let config = cluster.get_config();
+        let max_delay = (config.disk_latency + config.network_latency) * 12;
+        let start = cluster.get_time() + self.random.draw_duration(max_delay / 64, max_delay);
+        let min_duration = if self.random.draw_one_in(3) {
+            config.settings.hold_term
+        } else {
+            Duration::from_millis(5)
+        };
+        let duration = self.random.draw_duration(min_duration, get_max_duration(cluster));
+        let kind = self.random.draw_from(&self.kinds);
+        if let FaultKind::FullDataDisk = kind {
+            self.history.has_filled_disk.set(true);
+        }
+        for (fault, repair) in self.create_faults(kind, cluster, client, duration) {
+            self.actions.push_event(start, Action::Apply(fault));
+            if let Some(repair) = repair {
+                self.actions.push_event(start + duration, Action::Apply(repair));
+            }
+        }
+        let silent_clients = match kind {
+            FaultKind::MetadataServerPowerLoss | FaultKind::MetadataServerPause => {
+                0..self.nodes.len()
+            }
+            FaultKind::BlockedMetadataLinks
+            | FaultKind::ClientPartition
+            | FaultKind::ClientPause => client..client + 1,
+            _ => 0..0,
+        };
+        for client in silent_clients {
+            self.silences[client].push(self.history.start_silence(self.nodes[client]));
+            self.actions.push_event(start + duration + RECONNECT_TIME, Action::EndSilence(client));
+        }
+    }
+
+    /// Returns faults that start together, each with its repair if it needs one.
+    fn create_faults(
+        &mut self,
+        kind: FaultKind,
+        cluster: &Cluster,
+        client: usize,
+        duration: Duration,
+    ) -> Vec<(Fault, Option<Fault>)> {
+        let config = cluster.get_config();
+        let random = &mut self.random;
+        let server = ServerId(random.u8(..config.server_count as u8));
+        let data_server = random.u16(..config.data_server_count);
+        let create_data_fault = |fault| Fault::DataServer(data_server, fault);
+        let metadata_servers = cluster.get_all_servers().iter().map(Machine::Server);
+        let (fault, repair) = match kind {
+            FaultKind::DataServerCrash => (
+                create_data_fault(DataFault::Crash {
+                    loses_power: random.bool(),
+                    downtime: duration,
+                }),
+                None,
+            ),
+            FaultKind::DataServerCrashInsideOperation => {
+                (create_data_fault(DataFault::CrashAfterOperations(random.u64(..12))), None)
+            }
+            FaultKind::FullDataDisk => (
+                create_data_fault(DataFault::SetFull(true)),
+                Some(create_data_fault(DataFault::SetFull(false))),
+            ),
+            FaultKind::SlowDataDisk => {
+                let set_latency = |latency| create_data_fault(DataFault::SetDiskLatency(latency));
+                (set_latency(duration / 2), Some(set_latency(config.disk_latency)))
+            }
+            FaultKind::BlockedDataLink => {
+                return block_links(client, [Machine::DataServer(data_server)], random);
+            }
+            FaultKind::BrokenDataConnection => (
+                Fault::BreakConnections(Machine::Client(client), Machine::DataServer(data_server)),
+                None,
+            ),
+            FaultKind::MetadataServerKill => {
+                (Fault::KillServer(server), Some(Fault::StartServer(server)))
+            }
+            FaultKind::MetadataServerPowerLoss => {
+                (Fault::CutPower(server), Some(Fault::StartServer(server)))
+            }
+            FaultKind::MetadataServerPause => {
+                (Fault::PauseServer(server), Some(Fault::ResumeServer(server)))
+            }
+            FaultKind::BrokenMetadataConnection => {
+                (Fault::BreakConnections(Machine::Client(client), Machine::Server(server)), None)
+            }
+            FaultKind::BlockedMetadataLinks => {
+                return block_links(client, metadata_servers, random);
+            }
+            FaultKind::ClientPartition => {
+                let data_servers = (0..config.data_server_count).map(Machine::DataServer);
+                return block_links(client, metadata_servers.chain(data_servers), random);
+            }
+            FaultKind::ClientPause => {
+                (Fault::PauseClient(client), Some(Fault::ResumeClient(client)))
+            }
+            FaultKind::ClientDeath => (Fault::RestartClient(client), None),
+        };
+        vec![(fault, repair)]
+    }
+}
+
+fn get_max_duration(cluster: &Cluster) -> Duration {
+    cluster.get_config().settings.hold_term * 3
+}
+
+/// Blocks one or both directions between `client` and each of `servers`.
+fn block_links(
+    client: usize,
+    servers: impl IntoIterator<Item = Machine>,
+    random: &mut Rng,
+) -> Vec<(Fault, Option<Fault>)> {
+    let directions = random.draw_from::<&[usize]>(&[&[0], &[1], &[0, 1]]);
+    let mut faults = Vec::new();
+    for server in servers {
+        let ends = [Machine::Client(client), server];
+        faults.extend(
+            directions
+                .iter()
+                .map(|&source| crate::injector::block_link(ends[source], ends[1 - source])),
+        );
+    }
+    faults
+}
