@@ -76,9 +76,10 @@ fn extract_listing(output: QueryOutput) -> Result<Listing, Error> {
 }
 
 impl Stripe {
-    fn request_page(&mut self, client: &Client) -> Result<(), Error> {
+    fn request_page(&mut self, client: &Client, allows_newer: bool) -> Result<(), Error> {
         if let (None, Some(cursor)) = (&self.next_page, &self.next_cursor) {
-            let query = Query::ReadListing { listing: self.listing, cursor: cursor.clone() };
+            let query =
+                Query::ReadListing { listing: self.listing, cursor: cursor.clone(), allows_newer };
             self.next_page = Some(start_query(client, query)?);
         }
         Ok(())
@@ -87,13 +88,14 @@ impl Stripe {
     fn poll_entry(
         &mut self,
         client: &Client,
+        allows_newer: bool,
         context: &mut Context<'_>,
     ) -> Poll<Result<Option<DirectoryEntry>, Error>> {
         loop {
             if let Some(entry) = self.page.next() {
                 return Poll::Ready(Ok(Some(entry)));
             }
-            self.request_page(client)?;
+            self.request_page(client, allows_newer)?;
             let Some(call) = &mut self.next_page else { return Poll::Ready(Ok(None)) };
             let result = ready!(Pin::new(call).poll(context));
             self.next_page = None;
@@ -106,7 +108,7 @@ impl Stripe {
             let last_entry = entries.last().filter(|_| !is_last);
             self.next_cursor = last_entry.map(|entry| ListingCursor::After(entry.name.clone()));
             self.page = entries.into_iter();
-            self.request_page(client)?;
+            self.request_page(client, allows_newer)?;
         }
     }
 }
@@ -243,11 +245,12 @@ impl DirectoryReader {
     ) -> Poll<Result<Option<DirectoryEntry>, Error>> {
         if self.unread_stripes.len() > 1 {
             for &index in &self.unread_stripes {
-                self.stripes[index].request_page(&self.client)?;
+                self.stripes[index].request_page(&self.client, self.is_resumable)?;
             }
         }
         while let Some(&index) = self.unread_stripes.last() {
-            let entry = ready!(self.stripes[index].poll_entry(&self.client, context))?;
+            let entry =
+                ready!(self.stripes[index].poll_entry(&self.client, self.is_resumable, context))?;
             self.heads.extend(entry.map(|entry| Reverse((entry.name, index, entry.node))));
             self.unread_stripes.pop();
         }

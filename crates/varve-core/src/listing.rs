@@ -22,6 +22,8 @@ struct OpenListing {
     permissions: Permissions,
     reader_count: u32,
     last_use: MonotonicTime,
+    /// Set by the first page read: a client learns of a version only once it is durable.
+    is_durable: bool,
 }
 
 /// Readers of the same version of a stripe share one snapshot.
@@ -73,6 +75,7 @@ impl Listings {
             permissions,
             reader_count,
             last_use: context.now.monotonic,
+            is_durable: false,
         };
         self.open.insert(get_key(listing), open);
     }
@@ -108,19 +111,33 @@ impl Listings {
         keys.into_iter().for_each(|key| self.remove_listing(context, key));
     }
 
-    /// Hands a page read to a store thread. The snapshot's version was durable when the client
-    /// learned of it, so the answer need not wait for the log.
+    /// Returns the key of the newest durable snapshot that is at least as new as `listing`. Readers
+    /// that lost their snapshots share it; if each took a new one, they would evict each other.
+    fn find_replacement(&self, listing: &ListingId) -> Option<(InodeId, u64)> {
+        let candidates = self.open.iter().filter(|((inode, version), open)| {
+            *inode == listing.directory.inode && *version >= listing.version && open.is_durable
+        });
+        candidates.map(|(&key, _)| key).max()
+    }
+
+    /// Hands a page read to a store thread. The snapshot's version is durable, so the answer need
+    /// not wait for the log.
     pub(crate) fn start_page_read(
         &mut self,
         context: &mut Context,
         task: &QueryTask,
         listing: &ListingId,
         cursor: &ListingCursor,
+        allows_newer: bool,
     ) -> Result<(), ReadError> {
         let Origin::Client { connection, tag, timer, .. } = task.origin else {
             unreachable!("a peer asks only for attributes")
         };
-        if !self.open.contains_key(&get_key(listing)) {
+        let mut key = get_key(listing);
+        if allows_newer && !self.open.contains_key(&key) {
+            key = self.find_replacement(listing).unwrap_or(key);
+        }
+        if !self.open.contains_key(&key) {
             let permissions = match context.database.namespace.get_stripe(&listing.directory) {
                 Ok(stripe)
                     if stripe.version == listing.version && stripe.inline_entries.is_none() =>
@@ -133,7 +150,8 @@ impl Listings {
             record_mark("listing_reopened");
             self.open_listing(context, listing, permissions, 1);
         }
-        let open = self.open.get_mut(&get_key(listing)).expect("the listing is open");
+        let open = self.open.get_mut(&key).expect("the listing is open");
+        open.is_durable = true;
         open.permissions.check_access(&task.caller, ACCESS_READ)?;
         open.last_use = context.now.monotonic;
         context.store_requests.push_back(StoreRequest::ReadPage(PageRead {

@@ -296,8 +296,8 @@ impl Reads {
                 add_read(node.get_inode());
                 QueryOutput::Bytes(context.database.namespace.get_xattrs(node)?.list_names(caller))
             }
-            Query::ReadListing { listing, cursor } => {
-                self.listings.start_page_read(context, task, listing, cursor)?;
+            Query::ReadListing { listing, cursor, allows_newer } => {
+                self.listings.start_page_read(context, task, listing, cursor, *allows_newer)?;
                 return Ok(QueryStep::Delegated);
             }
             Query::GetFileState { inode, access } => {

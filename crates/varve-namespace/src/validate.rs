@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::limits::MAX_LINK_COUNT;
-use varve_proto::{ACCESS_WRITE, Credentials, Errno, Node};
+use varve_proto::{
+    ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, MODE_SETGID, MODE_SETUID, Node,
+    Permissions,
+};
 
 use crate::cache::StripeKey;
 use crate::{Action, Namespace, ReadError, Step, StoreKey};
@@ -35,6 +38,21 @@ impl ValidationContext<'_> {
     pub(crate) fn check_space(&self) -> Result<(), Errno> {
         if self.is_full { Err(Errno::ENOSPC) } else { Ok(()) }
     }
+}
+
+/// Linux's `fs.protected_hardlinks` rule. A link keeps a file from being freed, and gives it a path
+/// that a privileged program may trust.
+fn check_link_source(
+    caller: &Credentials,
+    kind: FileKind,
+    file: &Permissions,
+) -> Result<(), Errno> {
+    const EXECUTABLE_SETGID: u16 = MODE_SETGID | 0o010;
+    let is_linkable_by_others = kind == FileKind::Regular
+        && file.mode & MODE_SETUID == 0
+        && file.mode & EXECUTABLE_SETGID != EXECUTABLE_SETGID
+        && file.check_access(caller, ACCESS_READ | ACCESS_WRITE).is_ok();
+    if is_linkable_by_others { Ok(()) } else { file.check_owner(caller) }
 }
 
 impl Namespace {
@@ -80,11 +98,14 @@ impl Namespace {
                     context.check_space()?;
                 }
             }
-            Action::AddLink { file } => match self.get_inode(*file)?.link_count {
-                0 => return Err(Errno::ENOENT.into()),
-                MAX_LINK_COUNT.. => return Err(Errno::EMLINK.into()),
-                _ => {}
-            },
+            Action::AddLink { file } => {
+                let inode = self.get_inode(*file)?;
+                match inode.link_count {
+                    0 => return Err(Errno::ENOENT.into()),
+                    MAX_LINK_COUNT.. => return Err(Errno::EMLINK.into()),
+                    _ => check_link_source(caller, file.kind, &inode.permissions)?,
+                }
+            }
             Action::DropLink { file } => {
                 if self.get_inode(*file)?.link_count == 0 {
                     return Err(Errno::ENOENT.into());

@@ -55,7 +55,8 @@ pub enum Query {
     /// Takes a snapshot of all stripes at one instant. Requires read permission. Returns `Listing`.
     OpenListing { directory: DirectoryHandle },
     /// Returns `Page`. The permission check is that of `OpenListing`, at the snapshot's instant.
-    ReadListing { listing: ListingId, cursor: ListingCursor },
+    /// With `allows_newer`, a newer snapshot of the stripe may replace one that the server has lost.
+    ReadListing { listing: ListingId, cursor: ListingCursor, allows_newer: bool },
     /// Returns `Status`.
     GetStatus { server: ServerId },
     /// Requires the `ACCESS_*` bits of `access`. Returns `FileState`, without expired locks.

@@ -2,11 +2,11 @@
 
 use varve_proto::limits::MAX_PATH_BYTES;
 use varve_proto::{
-    Credentials, DirectoryHandle, Errno, FileHandle, InodeId, LayoutRequest, Name, NewFile,
-    Permissions, ServerSet,
+    Credentials, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, LayoutRequest, Name,
+    NewFile, Permissions, ServerSet,
 };
 
-use super::state::{Contents, Inode, SEARCH, WRITE, is_member_or_root};
+use super::state::{Contents, Inode, READ, SEARCH, WRITE, is_member_or_root};
 use super::{ErrnoSet, Model, Update};
 
 type Plan = Result<Vec<Update>, ErrnoSet>;
@@ -52,6 +52,15 @@ impl Slot<'_> {
         self.set_child(Some(key), &mut updates);
         updates
     }
+}
+
+/// Returns whether `fs.protected_hardlinks` forbids `caller` to link to `inode`.
+fn is_link_protected(caller: &Credentials, inode: &Inode) -> bool {
+    let is_regular = matches!(&inode.contents, Contents::File { file, .. } if file.get_kind() == FileKind::Regular);
+    let mode = inode.permissions.mode;
+    let sets_id = mode & 0o4000 != 0 || mode & 0o2010 == 0o2010;
+    !inode.is_controlled_by(caller)
+        && (!is_regular || sets_id || !inode.permits(caller, READ | WRITE))
 }
 
 fn plan_link_removal(key: InodeId, inode: &Inode) -> Update {
@@ -198,8 +207,10 @@ impl Model {
         caller: &Credentials,
         source: Option<(InodeId, &Inode)>,
         location: Location<'_>,
-        errnos: ErrnoSet,
+        mut errnos: ErrnoSet,
     ) -> Plan {
+        let is_protected = source.is_some_and(|(_, inode)| is_link_protected(caller, inode));
+        errnos.insert_if(is_protected, Errno::EPERM);
         let slot = self.find_free_slot(caller, location, errnos)?;
         let (key, inode) = source.ok_or(errnos)?;
         let mut inode = inode.clone();

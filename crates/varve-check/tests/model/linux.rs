@@ -12,6 +12,10 @@ use varve_check::model::InitialState;
 use varve_check::workload::GeneratorOptions;
 use varve_proto::*;
 
+static HAS_PROTECTED_LINKS: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+    !std::fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|value| value == b"0\n")
+});
+
 const SERVER_COUNT: usize = 4;
 
 struct OpenInode {
@@ -192,28 +196,19 @@ impl LinuxDirectory {
         ChangeOutput::Created { node, permissions, time: change_time }
     }
 
-    /// Returns `None` if `fs.protected_hardlinks`, which Varve does not implement, refused a link.
+    /// Returns `None` for a user's link if this machine has `fs.protected_hardlinks` off.
     pub(crate) fn run_change(
         &mut self,
         caller: &Credentials,
         change: &Change,
     ) -> Option<Result<ChangeOutput, Errno>> {
-        let result = self.call_change(caller, change);
-        if let Change::Link { file, .. } = change
-            && result == Err(Errno::EPERM)
-            && self.get_attributes(file.inode).unwrap().permissions.uid != caller.uid
+        if matches!(change, Change::Link { .. } | Change::LinkEntry { .. })
+            && !caller.is_root()
+            && !*HAS_PROTECTED_LINKS
         {
             return None;
         }
-        if let Change::LinkEntry { source_parent, source_name, .. } = change
-            && result == Err(Errno::EPERM)
-        {
-            let parent = self.get_descriptor(source_parent.inode).unwrap();
-            let source = fs::statat(parent, source_name.as_bytes(), AtFlags::SYMLINK_NOFOLLOW);
-            if source.unwrap().st_uid != caller.uid {
-                return None;
-            }
-        }
+        let result = self.call_change(caller, change);
         Some(result.map(|()| self.register_creation(change)))
     }
 

@@ -1,6 +1,8 @@
 //! One mount serves all users.
 
+use varve_client::Client;
 use varve_cluster::testing::CommandOutput;
+use varve_proto::{Credentials, Errno};
 
 use varve_cluster::testing::require_root;
 
@@ -120,4 +122,21 @@ fn kernel_caches_true_owners_and_modes_during_a_path_walk() {
         stat --cached=always -c '%a %u %g' "$SECOND"/sticky{,/link}"#,
     );
     assert_eq!(output, "1777 1234 99\n777 7 8\n");
+}
+
+#[tokio::test]
+async fn servers_refuse_a_link_to_a_protected_file_of_another_user() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let client = Client::from_cluster_file(mounts.cluster.get_config_path()).unwrap();
+    let user_client = client.with_credentials(Credentials::new(1002, 1002, Vec::new()));
+    for mode in [0o600, 0o644, 0o622, 0o4666, 0o2676, 0o2666, 0o666] {
+        client.create(format!("/{mode}"), mode).await.unwrap();
+        let result = user_client.link(format!("/{mode}"), format!("/link-{mode}")).await;
+        let expected_error = (![0o2666, 0o666].contains(&mode)).then(|| Errno::EPERM.into());
+        assert_eq!(result.err(), expected_error, "mode {mode:o}");
+    }
+    client.symlink("target", "/symlink").await.unwrap();
+    assert_eq!(user_client.link("/symlink", "/link").await, Err(Errno::EPERM.into()));
+    user_client.create("/own", 0).await.unwrap();
+    user_client.link("/own", "/link").await.unwrap();
 }

@@ -197,7 +197,8 @@ fn stripe_keeps_only_the_entries_of_its_own_version() {
     let read_page = |harness: &mut Harness, version| {
         let listing = ListingId { directory, server: ServerId(SERVER), version };
         let client = harness.client.clone();
-        let query = Query::ReadListing { listing, cursor: ListingCursor::AtHash(0) };
+        let query =
+            Query::ReadListing { allows_newer: false, listing, cursor: ListingCursor::AtHash(0) };
         let _task = Task::start_task(async move { client.query(query).await });
         let (tag, _) = harness.expect_query(SERVER);
         harness.send_output(

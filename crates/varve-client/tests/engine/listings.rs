@@ -42,7 +42,7 @@ impl StripedDirectory {
     fn answer_message(&self, message: Received) -> Option<ServerMessage> {
         let Received::Query { tag, query } = message else { panic!("{message:?}") };
         let output = match query {
-            Query::ReadListing { listing, cursor } => {
+            Query::ReadListing { listing, cursor, .. } => {
                 let stripe = &self.stripes[&listing.server];
                 let start = stripe.partition_point(|entry| match &cursor {
                     ListingCursor::AtHash(hash) => entry.name.get_hash() < *hash,

@@ -215,3 +215,39 @@ fn cycle_that_forms_after_the_source_name_is_gone_is_not_reported() {
     cluster.set_blocked(get_machine(1), get_machine(2), false);
     assert_eq!(cluster.finish_task(&rename), Err(Errno::ENOENT.into()));
 }
+
+#[test]
+fn resumable_listings_share_a_snapshot_instead_of_evicting_each_other() {
+    let mut config = ClusterConfig::new(2, 1);
+    config.settings.listing_count = 2;
+    config.settings.page_entry_count = 10;
+    let mut cluster = Cluster::start_cluster(config);
+    let directory = cluster.create_directory("/directory", &[1]);
+    let mut expected_names: Vec<_> =
+        (0..200).map(|index| create_name(&index.to_string())).collect();
+    expected_names.sort();
+    for name in &expected_names {
+        cluster.run_change(build_create(directory, name.clone())).unwrap();
+    }
+    let tasks: Vec<_> = (0..12)
+        .map(|reader_index| {
+            cluster.spawn_task(0, async move |client| {
+                let mut reader =
+                    client.read_directory_of(directory).await.unwrap().into_resumable();
+                let mut names = Vec::new();
+                while let Some(entry) = reader.read_entry().await.unwrap() {
+                    let path = format!("/directory/temporary-{reader_index}");
+                    client.create(&path, 0o644).await.unwrap();
+                    client.unlink(&path).await.unwrap();
+                    names.push(entry.name);
+                }
+                names.retain(|name| !name.as_bytes().starts_with(b"temporary"));
+                names
+            })
+        })
+        .collect();
+    for task in tasks {
+        assert_eq!(cluster.finish_task(&task), expected_names);
+    }
+    cluster.finish_scenario();
+}
