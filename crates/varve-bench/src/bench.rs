@@ -126,6 +126,9 @@ struct LoadOptions {
     /// Use system calls under this directory instead of the client library; once per mount
     #[arg(long, global = true, value_name = "PATH")]
     mount: Vec<PathBuf>,
+    /// Use the client library through this mount's process, as a user without credentials does
+    #[arg(long, global = true, value_name = "PATH", conflicts_with = "mount")]
+    mount_socket: Option<PathBuf>,
     /// Start the timed window at this time, together with other generators
     #[arg(long, global = true, value_name = "UNIX_SECONDS", value_parser = parse_seconds)]
     start_at: Option<Duration>,
@@ -252,6 +255,10 @@ fn create_plan(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<
     let is_mounted = !options.mount.is_empty();
     let (target, default_process_count, client_count) = if is_mounted {
         (Target::open_mounts(&options.mount)?, DEFAULT_MOUNT_PROCESS_COUNT, options.mount.len())
+    } else if let Some(path) = &options.mount_socket {
+        let connector = varve_client::MountConnector::find_mount(path)?;
+        let target = Target::MountSocket { connector, timeout: options.cluster.get_timeout() };
+        (target, DEFAULT_PROCESS_COUNT, options.clients.get())
     } else {
         (Target::load_cluster(&options.cluster)?, DEFAULT_PROCESS_COUNT, options.clients.get())
     };

@@ -2,12 +2,14 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
+use clap::builder::Resettable;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use varve_client::{Client, ClientOptions, Connector};
+use varve_client::{Client, ClientOptions, Connector, MountConnector};
 use varve_net::{ClusterConfig, Role};
 
 const EXIT_FAILURE: u8 = 1;
@@ -18,8 +20,10 @@ const EXIT_SIGNAL_BASE: u8 = 128;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection options")]
 pub(crate) struct ClientArgs {
-    /// The cluster file
+    /// The cluster file [default: that of the mount with the operands or the working directory]
     #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
+    #[arg(default_value = find_mounted_config(), hide_default_value = true)]
+    #[arg(required = find_mounted_config() == Resettable::Reset)]
     pub config: PathBuf,
     /// How long each operation is retried
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
@@ -33,6 +37,26 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {
     let duration = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     (duration.filter(|duration| !duration.is_zero()))
         .ok_or_else(|| "expected a positive number of seconds".into())
+}
+
+/// Returns the cluster file of the mount that contains an argument or the working directory.
+fn find_mounted_config() -> Resettable<clap::builder::OsStr> {
+    static CONFIG_PATH: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
+        let mounts = varve_cluster::list_mounts().ok()?;
+        let mut paths =
+            std::env::args_os().skip(1).map(PathBuf::from).chain(std::env::current_dir());
+        let mount = paths
+            .find_map(|path| mounts.iter().rfind(|mount| path.starts_with(&mount.mount_point)))?;
+        Some(mount.config_path.clone())
+    });
+    CONFIG_PATH.as_ref().map(|path| path.as_os_str().into()).into()
+}
+
+/// How a command reaches the cluster.
+enum Route {
+    Direct(Connector),
+    /// For a user who cannot read the credentials.
+    Mount(MountConnector),
 }
 
 /// A client, and the runtime of its connections. Tasks that use the client run there, so that no
@@ -54,12 +78,25 @@ impl ClientArgs {
         Ok(Connector::with_role(config, if self.admin { Role::Server } else { Role::Client })?)
     }
 
+    fn select_route(&self) -> anyhow::Result<Route> {
+        self.create_connector().map(Route::Direct).or_else(|error| {
+            self.find_mount().filter(|_| !self.admin).map(Route::Mount).ok_or(error)
+        })
+    }
+
+    fn find_mount(&self) -> Option<MountConnector> {
+        let config_path = self.config.canonicalize().ok()?;
+        let mounts = varve_cluster::list_mounts().ok()?.into_iter();
+        let mut mounts = mounts.filter(|mount| mount.config_path == config_path);
+        mounts.find_map(|mount| MountConnector::find_mount(mount.mount_point).ok())
+    }
+
     /// Runs `command` with one client, on this thread.
     pub(crate) fn run_with_client<T>(
         &self,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.run_with_connector(&self.create_connector()?, command)
+        self.run_with_workers(1, async |workers| command(&workers[0].client).await)
     }
 
     pub(crate) fn run_with_connector<T>(
@@ -69,7 +106,7 @@ impl ClientArgs {
     ) -> anyhow::Result<T> {
         let runtime = create_thread_runtime()?;
         let handles = vec![runtime.handle().clone()];
-        self.run_on_runtime(runtime, connector, handles, async |workers| {
+        self.run_on_runtime(runtime, Route::Direct(connector.clone()), handles, async |workers| {
             command(&workers[0].client).await
         })
     }
@@ -83,7 +120,7 @@ impl ClientArgs {
         let runtime =
             Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
         let handles = vec![runtime.handle().clone(); thread_count];
-        self.run_on_runtime(runtime, &self.create_connector()?, handles, async |workers| {
+        self.run_on_runtime(runtime, self.select_route()?, handles, async |workers| {
             command(&workers.iter().map(|worker| worker.client.clone()).collect::<Vec<_>>()).await
         })
     }
@@ -104,7 +141,7 @@ impl ClientArgs {
             std::thread::Builder::new()
                 .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         }
-        self.run_on_runtime(runtime, &self.create_connector()?, handles, command)
+        self.run_on_runtime(runtime, self.select_route()?, handles, command)
     }
 
     /// Creates one client on each of `handles`. Closes the clients, and so their sessions, also
@@ -112,18 +149,24 @@ impl ClientArgs {
     fn run_on_runtime<T>(
         &self,
         runtime: Runtime,
-        connector: &Connector,
+        route: Route,
         handles: Vec<Handle>,
         command: impl AsyncFnOnce(&[Worker]) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         // Without a cache a command holds no lease, so even SIGKILL delays no other client.
         let options =
             ClientOptions { timeout: Some(self.timeout), cache_capacity: 0, ..Default::default() };
-        let create_worker = |runtime: Handle| {
+        let mut workers: Vec<Worker> = Vec::new();
+        for runtime in &handles {
             let _context = runtime.enter();
-            Worker { client: connector.create_client(options.clone()), runtime: runtime.clone() }
-        };
-        let workers: Vec<_> = handles.into_iter().map(create_worker).collect();
+            let client = match (&route, workers.first()) {
+                (Route::Direct(connector), _) => connector.create_client(options.clone()),
+                (Route::Mount(connector), None) => connector.create_client(options.clone())?,
+                // Workers exchange handles, which are valid on one connection.
+                (Route::Mount(_), Some(first_worker)) => first_worker.client.clone(),
+            };
+            workers.push(Worker { client, runtime: runtime.clone() });
+        }
         let result = runtime.block_on(async {
             let mut interrupt = signal(SignalKind::interrupt())?;
             let mut terminate = signal(SignalKind::terminate())?;

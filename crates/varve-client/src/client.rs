@@ -2,6 +2,8 @@
 
 use std::fmt;
 use std::future::poll_fn;
+use std::ops::Deref;
+use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use varve_proto::{
 };
 
 use crate::engine::{CallRequest, CallResponse, ClientCounters, Engine, PendingCall};
+use crate::local::LocalConnection;
 use crate::{EntryRevocationListener, Error};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -89,16 +92,27 @@ impl Changed {
     }
 }
 
+/// A call in this process's engine, or in a mount's process.
+pub(crate) type StartedCall<E> = Either<
+    PendingCall<E>,
+    Pin<Box<dyn Future<Output = Result<CallResponse, Error>> + Send + Sync>>,
+>;
+
 /// What all handles of one client share. The driver holds the engine but not this.
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
     /// Set by [`Client::attach_data_engine`].
     pub(crate) data_service: OnceLock<Arc<crate::file::DataService>>,
+    /// If set, a mount's process runs the calls, and `engine` has no driver.
+    pub(crate) local_connection: OnceLock<Arc<LocalConnection>>,
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
         self.engine.start_close();
+        if let Some(connection) = self.local_connection.get() {
+            connection.close_connection();
+        }
     }
 }
 
@@ -125,7 +139,11 @@ impl fmt::Debug for Client {
 impl Client {
     /// Returns the client of an engine that the caller drives, with root's credentials.
     pub fn from_engine(engine: Arc<Engine>) -> Self {
-        Self::from_shared(Arc::new(Shared { engine, data_service: OnceLock::new() }))
+        Self::from_shared(Arc::new(Shared {
+            engine,
+            data_service: OnceLock::new(),
+            local_connection: OnceLock::new(),
+        }))
     }
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
@@ -208,6 +226,9 @@ impl Client {
     /// Call it before the process exits. Otherwise, the writes of a dropped file may be lost, and
     /// other clients' changes to what this client has cached wait up to one lease term.
     pub async fn close(&self) {
+        if let Some(connection) = self.shared.local_connection.get() {
+            return connection.close_connection();
+        }
         if let Some(service) = self.shared.data_service.get() {
             service.flush_files(&self.with_timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await;
         }
@@ -238,8 +259,22 @@ impl Client {
         deadline: MonotonicTime,
         convert: impl FnOnce(CallResponse) -> Result<T, Error>,
     ) -> impl Future<Output = Result<T, Error>> {
-        let call = PendingCall::start_call(self.get_engine(), request, &self.credentials, deadline);
+        let call = self.start_call(self.get_engine(), request, deadline);
         async move { convert(call?.await?) }
+    }
+
+    /// `engine` is this client's, borrowed or owned.
+    #[inline]
+    pub(crate) fn start_call<E: Deref<Target = Engine>>(
+        &self,
+        engine: E,
+        request: CallRequest,
+        deadline: MonotonicTime,
+    ) -> Result<StartedCall<E>, Error> {
+        if self.is_local() {
+            return Ok(Either::Right(Box::pin(self.clone().forward_call(request, deadline))));
+        }
+        PendingCall::start_call(engine, request, &self.credentials, deadline).map(Either::Left)
     }
 
     #[inline]

@@ -3,10 +3,11 @@
 use std::fmt;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use varve_proto::{Errno, ServerId};
 
 /// Why a call did not succeed.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The file system refused the call, and nothing changed.
     #[error(transparent)]
@@ -33,7 +34,7 @@ pub enum Error {
 }
 
 /// Why a server gave no final answer.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
     /// There is no connection, for this reason.
     Unreachable(Arc<str>),

@@ -12,7 +12,8 @@ use varve_proto::{
     ListingId, Name, Node, Query, QueryOutput,
 };
 
-use crate::engine::{CallRequest, Engine, PendingCall};
+use crate::client::StartedCall;
+use crate::engine::{CallRequest, Engine};
 use crate::{Client, Error};
 
 /// The snapshot of one large stripe.
@@ -22,7 +23,7 @@ struct Stripe {
     /// Where the page after `page` starts, unless that is the last one.
     next_cursor: Option<ListingCursor>,
     /// The read of the page at `next_cursor`.
-    next_page: Option<PendingCall<Arc<Engine>>>,
+    next_page: Option<StartedCall<Arc<Engine>>>,
 }
 
 /// The entries of a directory at one instant, without `.` and `..`, in the order of [`Name`].
@@ -45,7 +46,7 @@ pub struct DirectoryReader {
     cursor: ListingCursor,
     is_resumable: bool,
     /// The request for a snapshot that replaces a lost one.
-    reopening: Option<PendingCall<Arc<Engine>>>,
+    reopening: Option<StartedCall<Arc<Engine>>>,
 }
 
 impl Client {
@@ -56,16 +57,20 @@ impl Client {
     ) -> Result<DirectoryReader, Error> {
         DirectoryReader::from_output(self, self.query(Query::OpenListing { directory }).await?)
     }
+
+    pub(crate) fn close_listing(&self, listing: ListingId) {
+        match self.shared.local_connection.get() {
+            Some(connection) => connection.close_listing(listing),
+            None => self
+                .get_engine()
+                .send_message(listing.server, &ClientMessage::CloseListing { listing }),
+        }
+    }
 }
 
-fn start_query(client: &Client, query: Query) -> Result<PendingCall<Arc<Engine>>, Error> {
+fn start_query(client: &Client, query: Query) -> Result<StartedCall<Arc<Engine>>, Error> {
     let engine = client.shared.engine.clone();
-    PendingCall::start_call(
-        engine,
-        CallRequest::Query(query),
-        &client.credentials,
-        client.compute_deadline(),
-    )
+    client.start_call(engine, CallRequest::Query(query), client.compute_deadline())
 }
 
 fn extract_listing(output: QueryOutput) -> Result<Listing, Error> {
@@ -156,8 +161,7 @@ impl DirectoryReader {
     fn close_stripes(&mut self) {
         for Stripe { listing, next_page, .. } in self.stripes.drain(..) {
             drop(next_page);
-            let message = ClientMessage::CloseListing { listing };
-            self.client.get_engine().send_message(listing.server, &message);
+            self.client.close_listing(listing);
         }
     }
 

@@ -62,13 +62,7 @@ impl Client {
     /// Asks all metadata servers at once, and returns their results in index order. A server fails
     /// when one connection attempt does, or after two seconds of silence.
     pub async fn get_cluster_status(&self) -> Vec<Result<ServerStatus, Error>> {
-        let probe_server = |server| {
-            let now = self.get_engine().get_time();
-            let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
-            self.run_call(CallRequest::Probe(server), deadline, |answer| {
-                extract_status(answer.into_output()?)
-            })
-        };
+        let probe_server = |server| self.probe_server(server);
         let mut results = Vec::new();
         // The answers may reveal servers that were added after this client started.
         while results.len() < self.get_server_count() {
@@ -78,6 +72,15 @@ impl Client {
             self.get_engine().raise_server_count(counts.max().unwrap_or(0));
         }
         results
+    }
+
+    pub(crate) async fn probe_server(&self, server: ServerId) -> Result<ServerStatus, Error> {
+        let now = self.get_engine().get_time();
+        let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
+        self.run_call(CallRequest::Probe(server), deadline, |response| {
+            extract_status(response.into_output()?)
+        })
+        .await
     }
 
     /// Returns inode counts and metadata space. Fails only if no server answers.

@@ -10,6 +10,7 @@ use varve_proto::{
 };
 
 use crate::handle::{extract_attributes, extract_bytes, extract_permissions};
+use crate::local::{LocalCall, LocalConnection, LocalOutput};
 use crate::{Client, Error};
 
 /// Whether a symbolic link in the last component of a path is followed. Others always are.
@@ -168,7 +169,37 @@ impl<'a> Walk<'a> {
         })
     }
 
+    /// Lets the mount's process advance over several directories in one exchange. Returns whether
+    /// it has advanced.
+    async fn skip_components_in_mount(&mut self) -> Result<bool, Error> {
+        let path = &self.path;
+        let components = std::iter::successors(Some(self.component.clone()), |component| {
+            Some(find_component(path, component.end))
+        });
+        let names: Vec<_> = components
+            .take_while(|component| !find_component(path, component.end).is_empty())
+            .map_while(|component| Name::new(&path[component]).ok())
+            .take(LocalConnection::MAX_WALK_NAME_COUNT)
+            .collect();
+        if names.is_empty() {
+            return Ok(false);
+        }
+        let call = LocalCall::Walk { directory: self.directory, names };
+        let directories = match self.client.run_local_call(call, self.get_deadline()).await? {
+            LocalOutput::Directories(directories) => directories,
+            output => return Err(Error::from_unexpected_reply(output)),
+        };
+        for &directory in &directories {
+            self.enter_directory(directory);
+            self.component = find_component(&self.path, self.component.end);
+        }
+        Ok(!directories.is_empty())
+    }
+
     async fn resolve_inner_component(&mut self) -> Result<(), Error> {
+        if self.client.is_local() && self.skip_components_in_mount().await? {
+            return Ok(());
+        }
         match self.parse_component()? {
             LastComponent::Name(name) => {
                 match self.client.fetch_entry(self.directory, name, self.get_deadline()).await? {

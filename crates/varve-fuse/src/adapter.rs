@@ -19,7 +19,7 @@ use fuser::{
     WriteFlags, XattrFlags,
 };
 use varve_client::engine::Clock;
-use varve_client::{BootClock, Client};
+use varve_client::{BootClock, Client, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, XattrChange};
 
 use crate::call_stack::StackClassifier;
@@ -54,6 +54,8 @@ const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 /// The parts of a mount. Each owns its state, and none refers to another.
 pub(crate) struct FileSystem {
     pub(crate) client: Client,
+    /// The value of `SOCKET_XATTR_NAME`.
+    pub(crate) socket_address: String,
     pub(crate) namespace: Namespace,
     pub(crate) directories: OpenDirectories,
     pub(crate) files: OpenFiles,
@@ -283,10 +285,13 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, name: &OsStr, buffer_size: u32,
         reply: ReplyXattr,
     ) {
-        let FileSystem { client, namespace, .. } = self.file_system;
+        let FileSystem { client, namespace, socket_address, .. } = self.file_system;
         let caller = Caller::from(request);
         let name = name.as_bytes().to_vec();
         let operation = async move {
+            if number == INodeNo::ROOT && name == SOCKET_XATTR_NAME.as_bytes() {
+                return Ok(socket_address.clone().into());
+            }
             let read_value = |node| get_xattr(client, caller, node, &name);
             namespace.read_by_name(caller, number, read_value).await
         };

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
-use varve_client::{Client, ClientOptions, Connector};
+use varve_client::{Client, ClientOptions, Connector, LocalServer};
 use varve_proto::Node;
 
 use crate::session::Session;
@@ -22,6 +22,8 @@ const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 const REQUEST_THREAD_COUNT: usize = 2;
 /// Threads for the connections to data servers. Each encrypts about a gigabyte per second.
 const DATA_THREAD_COUNT: usize = 4;
+/// Leased entries, inodes and stripes, of about 200 bytes each.
+const CACHE_CAPACITY: usize = 1 << 19;
 /// Marks the background process, which reports on stdout when it has mounted.
 const BACKGROUND_VARIABLE: &str = "VARVE_MOUNT_BACKGROUND";
 
@@ -104,10 +106,17 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
     let _runtime_context = runtime.enter();
-    let client = runtime.block_on(connect_client(args))?;
+    let (client, connector) = runtime.block_on(connect_client(args))?;
+    let socket_address = LocalServer::start(client.clone(), connector)
+        .context("cannot open the socket for users")?;
     let is_shared = args.allow_other || rustix::process::geteuid().is_root();
-    let session =
-        Session::start(client, &args.config, &args.mount_point.canonicalize()?, is_shared)?;
+    let session = Session::start(
+        client,
+        socket_address,
+        &args.config,
+        &args.mount_point.canonicalize()?,
+        is_shared,
+    )?;
     if !args.foreground {
         detach_process(&log_file)?;
     }
@@ -129,13 +138,18 @@ fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<&'s
 }
 
 /// Returns a client that has reached the root directory.
-async fn connect_client(args: &MountArgs) -> anyhow::Result<Client> {
+async fn connect_client(args: &MountArgs) -> anyhow::Result<(Client, Connector)> {
     let Timeout(unreachable_timeout) = args.timeout;
-    let options = ClientOptions { timeout: None, unreachable_timeout, ..Default::default() };
+    let options = ClientOptions {
+        timeout: None,
+        unreachable_timeout,
+        cache_capacity: CACHE_CAPACITY,
+        ..Default::default()
+    };
     let data_runtime = create_runtime("data", DATA_THREAD_COUNT)?.handle().clone();
     let connector = Connector::from_cluster_file(&args.config)?.with_data_runtime(data_runtime);
     let client = connector.create_client(options);
     let root = Node::Directory(client.get_root());
     client.with_timeout(TRANSITION_TIMEOUT).get_permissions_of(root).await?;
-    Ok(client)
+    Ok((client, connector))
 }

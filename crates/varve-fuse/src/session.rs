@@ -32,6 +32,7 @@ impl Session {
     /// Requests that wait run on the current runtime.
     pub(crate) fn start(
         client: Client,
+        socket_address: String,
         config_path: &Path,
         mount_point: &Path,
         is_shared: bool,
@@ -48,6 +49,7 @@ impl Session {
             directories: OpenDirectories::new(),
             files: OpenFiles::new(client.clone()),
             client,
+            socket_address,
         }));
         let dispatcher = Dispatcher::new(Handle::current());
         let adapter = Adapter { file_system, dispatcher, classifier: classifier.clone() };

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use varve_client::{Client, ClientOptions, Connector};
+use varve_client::{Client, ClientOptions, Connector, MountConnector};
 use varve_net::ClusterConfig;
 use varve_proto::{Errno, ServerId, ServerSet};
 
@@ -32,8 +32,16 @@ pub(crate) struct ClusterArgs {
 /// The file system under load. It creates one [`Backend`] per client.
 #[derive(Debug, Clone)]
 pub(crate) enum Target {
-    Cluster { connector: Connector, timeout: Duration },
+    Cluster {
+        connector: Connector,
+        timeout: Duration,
+    },
     Mounts(Vec<Mount>),
+    /// The library, through a mount's process.
+    MountSocket {
+        connector: MountConnector,
+        timeout: Duration,
+    },
 }
 
 /// One client.
@@ -80,7 +88,7 @@ impl Target {
             Self::Cluster { connector, .. } => {
                 connector.get_cluster_config().metadata_servers.len()
             }
-            Self::Mounts(_) => 0,
+            Self::Mounts(_) | Self::MountSocket { .. } => 0,
         }
     }
 
@@ -97,14 +105,18 @@ impl Target {
     }
 
     /// The client's tasks run on the current runtime.
-    pub(crate) fn create_backend(&self, client_index: usize) -> Backend {
-        match self {
+    pub(crate) fn create_backend(&self, client_index: usize) -> anyhow::Result<Backend> {
+        Ok(match self {
             Self::Cluster { connector, timeout } => {
                 let options = ClientOptions { timeout: Some(*timeout), ..ClientOptions::default() };
                 Backend::Library(connector.create_client(options))
             }
+            Self::MountSocket { connector, timeout } => {
+                let options = ClientOptions { timeout: Some(*timeout), ..ClientOptions::default() };
+                Backend::Library(connector.create_client(options)?)
+            }
             Self::Mounts(mounts) => Backend::Mount(mounts[client_index % mounts.len()].clone()),
-        }
+        })
     }
 }
 

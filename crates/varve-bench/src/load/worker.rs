@@ -60,7 +60,9 @@ pub(super) async fn run_worker<W: Workload>(
     let other_mount_count = if plan.target.is_mounted() { plan.client_count - 1 } else { 0 };
     let usable_clients = own_clients.clone().chain((thread_index + 1..).take(other_mount_count));
     let worker = Rc::new(Worker {
-        backends: usable_clients.map(|index| Rc::new(plan.target.create_backend(index))).collect(),
+        backends: usable_clients
+            .map(|index| plan.target.create_backend(index).map(Rc::new))
+            .collect::<anyhow::Result<_>>()?,
         schedule_offset: Cell::new(cluster_gap * thread_index as f64),
         counted_operation_gap: cluster_gap * plan.paced_process_count as f64 / local_count as f64,
         shared: shared.clone(),

@@ -105,7 +105,7 @@ async fn run_player(shared: Arc<SharedState>, thread_index: usize) -> anyhow::Re
     let mut backends = Vec::new();
     let mut processes = JoinSet::new();
     for client_index in (thread_index..shared.client_count).step_by(shared.thread_count) {
-        let backend = Rc::new(shared.target.create_backend(client_index));
+        let backend = Rc::new(shared.target.create_backend(client_index)?);
         for index in (client_index..shared.trace.programs.len()).step_by(shared.client_count) {
             let (player, backend) = (player.clone(), backend.clone());
             processes.spawn_local(async move {

@@ -127,7 +127,7 @@ impl Population {
 /// Returns the complete trees that `populate` has made. Fails if there is none.
 pub(crate) fn find_populations(target: &Target) -> anyhow::Result<Vec<Population>> {
     let names = block_on_future(async {
-        let backend = target.create_backend(0);
+        let backend = target.create_backend(0)?;
         match backend.list_names(POPULATION_PARENT.as_bytes()).await? {
             Err(Errno::ENOENT) => Ok(Vec::new()),
             result => result.with_context(|| format!("cannot list {POPULATION_PARENT}")),

@@ -7,6 +7,7 @@ mod errors;
 mod failure;
 mod fixture;
 mod listings;
+mod local_access;
 mod locks;
 mod moved_directories;
 mod permissions;

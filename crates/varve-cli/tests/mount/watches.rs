@@ -21,7 +21,7 @@ const USER_ID: u32 = 1002;
 const SUPPLEMENTARY_GROUP_ID: u32 = 500;
 
 /// Runs `test` on a thread of `USER_ID`. The raw system calls change only the calling thread.
-fn run_as_user(test: impl FnOnce() + Send) {
+pub(crate) fn run_as_user(test: impl FnOnce() + Send) {
     let run_test = || {
         // SAFETY: the only pointer is to one group ID, and the count is 1.
         unsafe {

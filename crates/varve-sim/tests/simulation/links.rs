@@ -64,6 +64,8 @@ fn link_gives_the_errors_of_linux() {
     let mut cluster = create_tree();
     cluster.create_directory("/private", &[2]);
     cluster.run_task(0, async |client| client.chmod("/private", 0o700).await).unwrap();
+    cluster.create_file("/single/writable");
+    cluster.run_task(0, async |client| client.chmod("/single/writable", 0o666).await).unwrap();
     for (source, target, expected) in [
         ("/single/missing", "/target/file", Errno::ENOENT),
         ("/single/missing", "/file/link", Errno::ENOENT),
@@ -75,7 +77,8 @@ fn link_gives_the_errors_of_linux() {
         ("/single/file", "/target/link/", Errno::ENOENT),
         ("/single/file", "/target/file", Errno::EEXIST),
         ("/single/file", "/single/file", Errno::EEXIST),
-        ("/single/file", "/target/link", Errno::EACCES),
+        ("/single/file", "/target/link", Errno::EPERM),
+        ("/single/writable", "/target/link", Errno::EACCES),
         ("/single/moved", "/target/file", Errno::EEXIST),
         ("/single/directory", "/target/file", Errno::EEXIST),
         ("/single/directory", "/link", Errno::EPERM),

@@ -1,0 +1,154 @@
+//! The library and the commands, for users without credentials.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use futures::future::join_all;
+use varve_client::{Client, Error, PathChange, Request};
+use varve_proto::{Credentials, Errno, LayoutRequest, Name, Node, ServerId};
+
+use crate::fixture::{MountedCluster, list_names};
+use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
+use crate::watches::run_as_user;
+
+fn start_accessible_mounts() -> Option<MountedCluster> {
+    let mounts = start_shared_mounts()?;
+    for directory in [mounts.first.parent().unwrap(), mounts.cluster.get_directory()] {
+        std::fs::set_permissions(directory, PermissionsExt::from_mode(0o755)).unwrap();
+    }
+    Some(mounts)
+}
+
+fn run_with_client(mount_point: &Path, test: impl AsyncFnOnce(Client)) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { test(Client::from_mount(mount_point).unwrap()).await });
+}
+
+#[test]
+fn calls_have_the_permissions_of_the_connecting_user() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("install -d -m 770 -g 500 project; mkdir -m 700 private; mkdir -p private/a/b; ln -s project/run link");
+    run_as_user(|| {
+        run_with_client(&mounts.first.join("project"), async |client| {
+            client
+                .mkdir_all("/project/run/output", 0o755, LayoutRequest::StripeCount(-1))
+                .await
+                .unwrap();
+            let created = client.create("/link/./output/../file", 0o600).await.unwrap();
+            assert_eq!(created.permissions.uid, 1002);
+            assert_eq!(list_names(&mounts.second.join("project/run")), ["file", "output"]);
+            let mut file = std::fs::File::create(mounts.first.join("link/file")).unwrap();
+            std::io::Write::write_all(&mut file, b"unsynced").unwrap();
+            assert_eq!(client.stat("/project/run/file").await.unwrap().size, 8);
+            assert_eq!(client.stat("/project/run/file/a/b").await, Err(Errno::ENOTDIR.into()));
+            assert_eq!(client.stat("/private/a/b").await, Err(Errno::EACCES.into()));
+            let result = client.with_credentials(Credentials::default()).stat("/").await;
+            assert!(matches!(result, Err(Error::Rejected(_))), "{result:?}");
+            assert_eq!(client.statfs().await.unwrap().file_count, 2);
+            client.close().await;
+        });
+    });
+}
+
+#[test]
+fn handle_is_usable_only_on_the_connection_that_may_search_its_parent() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("mkdir -m 744 readable; mkdir -m 777 readable/open");
+    let mut handle = None;
+    run_with_client(&mounts.first, async |client| {
+        handle = client.resolve_directory("/readable/open").await.ok();
+    });
+    run_as_user(|| {
+        run_with_client(&mounts.first, async |client| {
+            let entries = client.read_directory("/readable").await.unwrap().collect_entries().await;
+            assert_eq!(entries.unwrap()[0].node, Node::Directory(handle.unwrap()));
+            let name = Name::new("new").unwrap();
+            let result =
+                client.mkdir_at(handle.unwrap(), name, 0o755, LayoutRequest::Default).await;
+            assert_eq!(result, Err(Errno::EACCES.into()));
+        });
+    });
+    let result = rustix::fs::getxattr(
+        mounts.first.join("readable"),
+        varve_client::SOCKET_XATTR_NAME,
+        &mut [0u8; 128],
+    );
+    assert_eq!(result, Err(rustix::io::Errno::OPNOTSUPP));
+}
+
+#[test]
+fn saved_request_belongs_to_its_user_and_applies_once_through_any_mount() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    let mut request = None;
+    run_as_user(|| {
+        run_with_client(&mounts.first, async |client| {
+            let change =
+                PathChange::Mkdir { path: b"/run", mode: 0o755, layout: LayoutRequest::Default };
+            request = Some(
+                client.prepare_request(client.resolve_change(change).await.unwrap()).await.unwrap(),
+            );
+        });
+    });
+    let request: Request = request.unwrap();
+    run_with_client(&mounts.first, async |client| {
+        assert_eq!(client.submit_request(&request).await, Err(Errno::EPERM.into()));
+        assert_eq!(client.acknowledge_request(&request).await, Err(Errno::EPERM.into()));
+    });
+    run_as_user(|| {
+        run_with_client(&mounts.second, async |client| {
+            let mut altered_request = request.clone();
+            altered_request.id.slot += 1;
+            assert_eq!(client.submit_request(&altered_request).await, Err(Errno::EPERM.into()));
+            let changed = client.submit_request(&request).await.unwrap();
+            client.rmdir("/run").await.unwrap();
+            assert_eq!(client.submit_request(&request).await, Ok(changed));
+            client.acknowledge_request(&request).await.unwrap();
+            assert!(matches!(client.submit_request(&request).await, Err(Error::Expired { .. })));
+        });
+    });
+    assert!(list_names(&mounts.first).is_empty());
+}
+
+#[test]
+fn calls_that_wait_for_a_dead_server_block_no_others() {
+    const CALL_COUNT: usize = 3000;
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.cluster.run_successfully(["mkdir", "--servers", "3", "/dead"]);
+    mounts.cluster.run_successfully(["mkdir", "--servers", "2", "/healthy"]);
+    run_with_client(&mounts.first, async |client| {
+        client.stat("/dead").await.unwrap();
+        mounts.cluster.kill_server(ServerId(3)).unwrap();
+        let create_files = |directory: &'static str| {
+            join_all(
+                (0..CALL_COUNT).map(|index| client.create(format!("/{directory}/{index}"), 0o644)),
+            )
+        };
+        tokio::select! {
+            biased;
+            _ = create_files("dead") => panic!("the calls to the dead server ended first"),
+            results = create_files("healthy") => assert!(results.iter().all(Result::is_ok)),
+        }
+        let entries = client.read_directory("/healthy").await.unwrap().collect_entries().await;
+        assert_eq!(entries.unwrap().len(), CALL_COUNT);
+        let error =
+            client.with_timeout(Duration::from_millis(300)).stat("/dead/0").await.unwrap_err();
+        assert!(matches!(error, Error::NotApplied { server: ServerId(3), .. }), "{error}");
+    });
+}
+
+#[test]
+fn commands_need_no_credentials_and_no_configuration() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script(&format!(
+        r#"install {} "$LOCAL"; mkdir -p other/run"#,
+        env!("CARGO_BIN_EXE_varve")
+    ));
+    let commands = r#"PATH=$LOCAL:$PATH; varve mkdir -p --stripe-count 2 run/output; varve touch run/output/a
+        for attempt in 1 2; do varve mv --request-file request run/output/a run/b; done
+        cd /; varve ls $FIRST/run; stat -c %u $SECOND/run/b; varve rm -r $FIRST/run; ls $SECOND"#;
+    let output = mounts.run_script(&format!("{NON_MEMBER} sh -ec '{commands}'"));
+    assert_eq!(output, "b\noutput\n1002\nother\nrequest\n");
+    expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm -r other/run", "Permission denied");
+    expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm --admin -r other/run", "credential file");
+}

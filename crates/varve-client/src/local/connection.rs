@@ -1,0 +1,236 @@
+//! The user's end of the socket.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::net::unix::{ReadHalf, WriteHalf};
+use tokio::sync::{Notify, oneshot};
+use varve_net::FrameDecoder;
+use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::{Credentials, Errno, InodeId, ListingId, MonotonicTime, Node};
+
+use super::message::{
+    LocalCall, LocalOutput, LocalReply, LocalRequest, MAX_REQUEST_BYTES, MAX_WALK_NAME_COUNT,
+    Proof, append_message,
+};
+use crate::engine::Clock;
+use crate::{BootClock, Cause, Error};
+
+/// How long after a call's deadline the mount's own report of the timeout may arrive.
+const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const MIN_ADMISSION_DELAY: Duration = Duration::from_millis(1);
+const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(200);
+/// A file's handle stays usable until this many other files have been received after its last use.
+const FILE_GENERATION_CAPACITY: usize = 1 << 23;
+
+type ReplySender = oneshot::Sender<Option<Result<LocalOutput, Error>>>;
+
+pub(crate) struct LocalConnection {
+    /// What the kernel reported to the mount.
+    credentials: Credentials,
+    state: Mutex<State>,
+    output_signal: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    last_tag: u64,
+    calls: FxHashMap<u64, ReplySender>,
+    proofs: ProofTable,
+    output: Vec<u8>,
+    is_closed: bool,
+}
+
+#[derive(Default)]
+struct ProofTable {
+    directories: FxHashMap<varve_proto::DirectoryHandle, Proof>,
+    files: FxHashMap<varve_proto::FileHandle, Proof>,
+    old_files: FxHashMap<varve_proto::FileHandle, Proof>,
+}
+
+impl ProofTable {
+    fn insert_proof(&mut self, node: Node, proof: Proof) {
+        if self.files.len() >= FILE_GENERATION_CAPACITY {
+            self.old_files = std::mem::take(&mut self.files);
+        }
+        match node {
+            Node::Directory(directory) => self.directories.insert(directory, proof),
+            Node::File(file) => self.files.insert(file, proof),
+        };
+    }
+
+    fn find_proof(&mut self, node: Node) -> Option<Proof> {
+        match node {
+            Node::Directory(root) if root.inode == InodeId::ROOT => Some(Proof::default()),
+            Node::Directory(directory) => self.directories.get(&directory).copied(),
+            Node::File(file) => self.files.get(&file).copied().or_else(|| {
+                self.old_files.remove(&file).inspect(|&proof| self.insert_proof(node, proof))
+            }),
+        }
+    }
+}
+
+/// Cancels a call that has no reply yet.
+struct CallGuard<'a> {
+    connection: &'a LocalConnection,
+    tag: u64,
+}
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        let sender = self.connection.state.lock().calls.remove(&self.tag);
+        if sender.is_some() {
+            self.connection.send_request(&LocalRequest::Cancel { tag: self.tag });
+        }
+    }
+}
+
+impl LocalConnection {
+    pub(crate) const MAX_WALK_NAME_COUNT: usize = MAX_WALK_NAME_COUNT;
+
+    pub(super) fn start(mut stream: UnixStream, credentials: Credentials) -> Arc<Self> {
+        let connection =
+            Arc::new(Self { credentials, state: Mutex::default(), output_signal: Notify::new() });
+        let task_connection = connection.clone();
+        tokio::spawn(async move {
+            let (reader, writer) = stream.split();
+            let result = tokio::select! {
+                result = task_connection.receive_replies(reader) => result,
+                result = task_connection.send_output(writer) => result,
+            };
+            tracing::debug!(?result, "the connection to the mount ended");
+            task_connection.close_connection();
+        });
+        connection
+    }
+
+    pub(crate) fn close_connection(&self) {
+        let mut state = self.state.lock();
+        state.is_closed = true;
+        let _failed_calls = std::mem::take(&mut state.calls);
+        drop(state);
+        self.output_signal.notify_one();
+    }
+
+    pub(crate) fn close_listing(&self, listing: ListingId) {
+        self.send_request(&LocalRequest::CloseListing(listing));
+    }
+
+    pub(crate) async fn run_call(
+        &self,
+        call: LocalCall,
+        credentials: &Credentials,
+        deadline: MonotonicTime,
+    ) -> Result<LocalOutput, Error> {
+        let Credentials { uid, gid, groups, .. } = &self.credentials;
+        let is_other_identity =
+            credentials.uid != *uid || credentials.gid != *gid || credentials.groups != *groups;
+        // A saved request has credentials of its own, which the mount verifies.
+        if is_other_identity && !matches!(call, LocalCall::Submit(_)) {
+            return Err(Error::Rejected(
+                "a client of a mount acts only as its process's user and groups".into(),
+            ));
+        }
+        let server = call.get_server();
+        let mut admission_delay = MIN_ADMISSION_DELAY;
+        loop {
+            let timeout =
+                (deadline != MonotonicTime::NEVER).then(|| deadline - BootClock.get_time());
+            let (sender, receiver) = oneshot::channel();
+            let _guard =
+                CallGuard { connection: self, tag: self.send_call(&call, timeout, sender)? };
+            let reply = match timeout {
+                Some(timeout) => tokio::time::timeout(timeout + REPLY_GRACE_PERIOD, receiver).await,
+                None => Ok(receiver.await),
+            };
+            match reply {
+                Ok(Ok(Some(result))) => return result,
+                Ok(Ok(None)) if timeout.is_some_and(|timeout| timeout < admission_delay) => {
+                    return Err(Error::NotApplied { server, cause: Cause::Unavailable });
+                }
+                Ok(Ok(None)) => tokio::time::sleep(admission_delay).await,
+                _ => {
+                    let cause = Cause::Unreachable("the mount's process did not reply".into());
+                    return Err(match call {
+                        LocalCall::Change(_) | LocalCall::Submit(_) => {
+                            Error::OutcomeUnknown { server, cause }
+                        }
+                        _ => Error::NotApplied { server, cause },
+                    });
+                }
+            }
+            admission_delay = MAX_ADMISSION_DELAY.min(admission_delay * 2);
+        }
+    }
+
+    fn send_call(
+        &self,
+        call: &LocalCall,
+        timeout: Option<Duration>,
+        sender: ReplySender,
+    ) -> Result<u64, Error> {
+        let nodes = call.list_nodes().ok_or(Errno::EPERM)?;
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return Err(Error::Rejected("the connection to the mount has ended".into()));
+        }
+        let proofs = nodes.into_iter().map(|node| state.proofs.find_proof(node));
+        let proofs = proofs.collect::<Option<_>>().ok_or(Errno::EACCES)?;
+        state.last_tag += 1;
+        let tag = state.last_tag;
+        let request = encode_value(&LocalRequest::Call { tag, timeout, call, proofs });
+        if request.len() + varve_net::FRAME_HEADER_BYTES > MAX_REQUEST_BYTES {
+            return Err(Errno::E2BIG.into());
+        }
+        varve_net::append_frame(&mut state.output, &request);
+        state.calls.insert(tag, sender);
+        self.output_signal.notify_one();
+        Ok(tag)
+    }
+
+    fn send_request(&self, request: &LocalRequest) {
+        append_message(request, &mut self.state.lock().output);
+        self.output_signal.notify_one();
+    }
+
+    async fn send_output(&self, mut writer: WriteHalf<'_>) -> io::Result<()> {
+        let mut output = Vec::new();
+        while !self.state.lock().is_closed {
+            self.output_signal.notified().await;
+            std::mem::swap(&mut output, &mut self.state.lock().output);
+            writer.write_all(&output).await?;
+            output.clear();
+        }
+        Ok(())
+    }
+
+    async fn receive_replies(&self, mut reader: ReadHalf<'_>) -> io::Result<()> {
+        let mut decoder = FrameDecoder::default();
+        loop {
+            while let Some(frame) = decoder.pop_frame()? {
+                self.deliver_reply(decode_value(frame).map_err(io::Error::other)?);
+            }
+            match reader.read(decoder.get_read_buffer()).await? {
+                0 => return Ok(()),
+                byte_count => decoder.commit_read(byte_count),
+            }
+        }
+    }
+
+    fn deliver_reply(&self, reply: LocalReply) {
+        let mut state = self.state.lock();
+        let Some(sender) = state.calls.remove(&reply.tag) else { return };
+        if let Some(Ok(output)) = &reply.result {
+            for (node, proof) in output.list_nodes().into_iter().zip(reply.proofs) {
+                state.proofs.insert_proof(node, proof);
+            }
+        }
+        drop(state);
+        _ = sender.send(reply.result);
+    }
+}

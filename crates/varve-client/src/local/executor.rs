@@ -1,0 +1,184 @@
+//! Runs the calls of one connection on the mount's client.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::SemaphorePermit;
+use varve_proto::{Change, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput};
+
+use super::authority::{HandleAuthority, RequestAuthority};
+use super::message::{LocalCall, LocalOutput, LocalReply};
+use super::user_limits::UserLimits;
+use crate::{Changed, Client, Connector, Error};
+
+pub(super) struct Executor<'a> {
+    /// Acts as the connection's user.
+    client: Client,
+    connector: &'a Connector,
+    request_authority: &'a RequestAuthority,
+    limits: &'a UserLimits,
+    pub(super) handle_authority: HandleAuthority,
+    /// Readers share a snapshot, so a connection may release only what it has opened.
+    snapshots: Mutex<Vec<(ListingId, SemaphorePermit<'a>)>>,
+}
+
+impl From<Changed> for LocalOutput {
+    fn from(Changed { output, participant_count }: Changed) -> Self {
+        Self::Changed { output, participant_count }
+    }
+}
+
+impl<'a> Executor<'a> {
+    pub(super) fn new(
+        client: Client,
+        connector: &'a Connector,
+        request_authority: &'a RequestAuthority,
+        limits: &'a UserLimits,
+    ) -> Self {
+        let handle_authority = HandleAuthority::new(client.get_root());
+        Self {
+            client,
+            connector,
+            request_authority,
+            limits,
+            handle_authority,
+            snapshots: Mutex::default(),
+        }
+    }
+
+    pub(super) async fn answer_call(
+        &self,
+        tag: u64,
+        call: LocalCall,
+        timeout: Option<Duration>,
+    ) -> LocalReply {
+        let client = self.client.with_timeout(timeout);
+        let mut proofs = Vec::new();
+        let result = async {
+            let grants_handles = has_search_permission(&client, &call).await?;
+            let output = self.run_call(&client, call).await?;
+            if grants_handles {
+                let nodes = output.list_nodes();
+                proofs.extend(nodes.iter().map(|node| self.handle_authority.create_proof(node)));
+            }
+            Ok(output)
+        };
+        LocalReply { tag, result: Some(result.await), proofs }
+    }
+
+    async fn run_call(&self, client: &Client, call: LocalCall) -> Result<LocalOutput, Error> {
+        let credentials = client.get_credentials();
+        let timeout = client.get_timeout();
+        Ok(match call {
+            LocalCall::Change(change) => {
+                if let Change::SetAttributes { node, .. } = &change {
+                    // A later commit of the mount's writes would overwrite the time or the mode.
+                    Box::pin(client.sync_file(node.get_inode())).await?;
+                }
+                client.change(change).await?.into()
+            }
+            LocalCall::Probe(server) | LocalCall::Query(Query::GetStatus { server })
+                if server.to_index() >= client.get_server_count() =>
+            {
+                return Err(Errno::EINVAL.into());
+            }
+            LocalCall::Query(query) => {
+                let mut output = client.query(query).await?;
+                match &mut output {
+                    QueryOutput::Attributes(attributes) => {
+                        *attributes = client.complete_attributes(*attributes).await?;
+                    }
+                    QueryOutput::Listing(listing) => self.register_snapshots(&listing.listings),
+                    _ => {}
+                }
+                LocalOutput::Query(output)
+            }
+            LocalCall::Probe(server) => {
+                LocalOutput::Query(QueryOutput::Status(client.probe_server(server).await?.into()))
+            }
+            LocalCall::Walk { directory, names } => {
+                LocalOutput::Directories(walk_directories(client, directory, names).await?)
+            }
+            LocalCall::Prepare(change) => {
+                let request = self.limits.prepare_request(
+                    self.connector,
+                    credentials.clone(),
+                    timeout,
+                    change,
+                );
+                LocalOutput::Prepared(self.request_authority.sign_request(Box::pin(request).await?))
+            }
+            LocalCall::Submit(request) => {
+                let request = self.request_authority.verify_request(request, credentials.uid)?;
+                Box::pin(client.submit_request(&request)).await?.into()
+            }
+            LocalCall::Acknowledge(request) => {
+                let request = self.request_authority.verify_request(request, credentials.uid)?;
+                Box::pin(self.limits.acknowledge_request(self.connector, timeout, &request))
+                    .await?;
+                LocalOutput::Acknowledged
+            }
+        })
+    }
+
+    fn register_snapshots(&self, listings: &[ListingId]) {
+        for &listing in listings {
+            match self.limits.snapshot_permits.try_acquire() {
+                Ok(permit) => self.snapshots.lock().push((listing, permit)),
+                Err(_) => self.client.close_listing(listing),
+            }
+        }
+    }
+
+    pub(super) fn close_listing(&self, listing: ListingId) {
+        let mut snapshots = self.snapshots.lock();
+        if snapshots.extract_if(.., |(open, _)| *open == listing).next().is_some() {
+            self.client.close_listing(listing);
+        }
+    }
+}
+
+impl Drop for Executor<'_> {
+    fn drop(&mut self) {
+        for (listing, _) in self.snapshots.get_mut().drain(..) {
+            self.client.close_listing(listing);
+        }
+    }
+}
+
+/// Listing a directory needs only read permission, but using its entries needs search permission.
+async fn has_search_permission(client: &Client, call: &LocalCall) -> Result<bool, Error> {
+    let directory = match call {
+        LocalCall::Query(Query::OpenListing { directory }) => *directory,
+        LocalCall::Query(Query::ReadListing { listing, .. }) => listing.directory,
+        _ => return Ok(true),
+    };
+    match client.get_permissions_of(Node::Directory(directory)).await {
+        // A snapshot outlives its directory.
+        Err(error) if error == Errno::ENOENT => Ok(false),
+        result => Ok(client.check_search_permission(result?).is_ok()),
+    }
+}
+
+/// Only the first lookup may wait, because the call counts against that server's limit.
+async fn walk_directories(
+    client: &Client,
+    mut parent: DirectoryHandle,
+    names: Vec<Name>,
+) -> Result<Vec<DirectoryHandle>, Error> {
+    let mut directories = Vec::with_capacity(names.len());
+    for name in names {
+        let node = if directories.is_empty() {
+            client.lookup_at(parent, name).await?
+        } else if let Some((directory, permissions)) = client.find_cached_directory(parent, &name) {
+            client.check_search_permission(permissions)?;
+            Node::Directory(directory)
+        } else {
+            break;
+        };
+        let Node::Directory(directory) = node else { break };
+        directories.push(directory);
+        parent = directory;
+    }
+    Ok(directories)
+}

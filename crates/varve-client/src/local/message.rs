@@ -1,0 +1,189 @@
+//! The messages on the socket. Each frame holds one.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+use varve_net::append_frame_with;
+use varve_proto::codec::append_encoded;
+use varve_proto::{
+    Change, ChangeOutput, Credentials, DirectoryHandle, ListingId, Name, NewFile, Node, Query,
+    QueryOutput, ServerId,
+};
+
+use crate::{Error, Request};
+
+/// On the root of a mount: the wire version, the socket's abstract name and the access token,
+/// separated by spaces. A container that has only a subdirectory of the mount cannot read it.
+pub const SOCKET_XATTR_NAME: &str = "system.varve.socket";
+/// Holds the largest extended attribute with a saved request's credentials.
+pub(super) const MAX_REQUEST_BYTES: usize = 80 << 10;
+pub(super) const MAX_WALK_NAME_COUNT: usize = 16;
+
+/// Shows that this connection has received a handle.
+pub(super) type Proof = [u8; 8];
+pub(super) type NodeList = SmallVec<[Node; 2]>;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub(super) token: String,
+    pub(super) job_id: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ClusterDescription {
+    pub(super) cluster_id: u64,
+    pub(super) initial_server_count: usize,
+    pub(super) server_count: usize,
+    pub(super) root_squash: bool,
+    /// What the kernel reported for the connection.
+    pub(super) credentials: Credentials,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum LocalRequest<Call = LocalCall> {
+    /// `proofs` are for `call.list_nodes()`. Tags increase.
+    Call {
+        tag: u64,
+        timeout: Option<Duration>,
+        call: Call,
+        proofs: SmallVec<[Proof; 2]>,
+    },
+    /// Ends the retries of a call, which then gets no reply.
+    Cancel {
+        tag: u64,
+    },
+    CloseListing(ListingId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct LocalReply {
+    pub(super) tag: u64,
+    /// `None` if the call was not started, because its user has too many in progress.
+    pub(super) result: Option<Result<LocalOutput, Error>>,
+    /// For the output's `list_nodes()`.
+    pub(super) proofs: Vec<Proof>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum LocalCall {
+    Change(Change),
+    Query(Query),
+    Probe(ServerId),
+    /// Looks up successive path components, and stops before the first that is not a directory.
+    Walk {
+        directory: DirectoryHandle,
+        names: Vec<Name>,
+    },
+    Prepare(Change),
+    Submit(Request),
+    Acknowledge(Request),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum LocalOutput {
+    Changed { output: ChangeOutput, participant_count: u8 },
+    Query(QueryOutput),
+    Directories(Vec<DirectoryHandle>),
+    Prepared(Request),
+    Acknowledged,
+}
+
+pub(super) fn append_message(message: &impl Serialize, output: &mut Vec<u8>) {
+    append_frame_with(output, |output| append_encoded(message, output));
+}
+
+impl LocalCall {
+    /// Returns the server that the call waits for first.
+    pub(super) fn get_server(&self) -> ServerId {
+        match self {
+            Self::Change(change) | Self::Prepare(change) => change.get_coordinator(),
+            Self::Submit(request) | Self::Acknowledge(request) => request.change.get_coordinator(),
+            Self::Query(query) => query.get_servers().get_first().unwrap_or_default(),
+            Self::Probe(server) => *server,
+            Self::Walk { directory, names } => {
+                names.first().map(|name| directory.get_entry_server(name)).unwrap_or_default()
+            }
+        }
+    }
+
+    /// Returns the handles that need a proof, or `None` if users may not make this call. Servers
+    /// trust a client to have checked the calls on file data and leases.
+    pub(super) fn list_nodes(&self) -> Option<NodeList> {
+        match self {
+            Self::Change(change) | Self::Prepare(change) => list_change_nodes(change),
+            Self::Query(query) => list_query_nodes(query),
+            Self::Walk { directory, names } => {
+                (names.len() <= MAX_WALK_NAME_COUNT).then(|| smallvec![Node::Directory(*directory)])
+            }
+            // A saved request's signature covers its handles.
+            Self::Probe(_) | Self::Submit(_) | Self::Acknowledge(_) => Some(NodeList::new()),
+        }
+    }
+}
+
+fn list_change_nodes(change: &Change) -> Option<NodeList> {
+    Some(match *change {
+        Change::Create {
+            parent,
+            file: NewFile::Regular | NewFile::Symlink { .. } | NewFile::Fifo | NewFile::Socket,
+            ..
+        }
+        | Change::Mkdir { parent, .. }
+        | Change::Unlink { parent, .. }
+        | Change::Rmdir { parent, .. } => {
+            smallvec![Node::Directory(parent)]
+        }
+        Change::Link { file, parent, .. } => smallvec![Node::File(file), Node::Directory(parent)],
+        Change::Rename { source_parent, target_parent, .. }
+        | Change::LinkEntry { source_parent, target_parent, .. } => {
+            smallvec![Node::Directory(source_parent), Node::Directory(target_parent)]
+        }
+        Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => smallvec![node],
+        _ => return None,
+    })
+}
+
+fn list_query_nodes(query: &Query) -> Option<NodeList> {
+    let node = match *query {
+        Query::Lookup { parent, .. } | Query::Stat { parent, .. } => Node::Directory(parent),
+        Query::GetAttributes { node }
+        | Query::GetPermissions { node }
+        | Query::GetXattr { node, .. }
+        | Query::ListXattrs { node } => node,
+        Query::ReadLink { file } => Node::File(file),
+        Query::OpenListing { directory } => Node::Directory(directory),
+        Query::ReadListing { listing, .. }
+            if listing.directory.servers.contains(listing.server) =>
+        {
+            Node::Directory(listing.directory)
+        }
+        Query::GetStatus { .. } => return Some(NodeList::new()),
+        _ => return None,
+    };
+    Some(smallvec![node])
+}
+
+impl LocalOutput {
+    /// Returns the handles that the caller learns.
+    pub(super) fn list_nodes(&self) -> NodeList {
+        match self {
+            Self::Changed {
+                output: ChangeOutput::Created { node, .. } | ChangeOutput::SourceFound { node },
+                ..
+            }
+            | Self::Query(QueryOutput::Entry { node, .. }) => smallvec![*node],
+            Self::Query(QueryOutput::Attributes(attributes)) => smallvec![attributes.node],
+            Self::Query(QueryOutput::Listing(listing)) => {
+                listing.entries.iter().map(|entry| entry.node).collect()
+            }
+            Self::Query(QueryOutput::Page { entries, .. }) => {
+                entries.iter().map(|entry| entry.node).collect()
+            }
+            Self::Directories(directories) => {
+                directories.iter().copied().map(Node::Directory).collect()
+            }
+            _ => NodeList::new(),
+        }
+    }
+}

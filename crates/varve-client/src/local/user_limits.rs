@@ -1,0 +1,125 @@
+//! One user's share of the mount's memory, and of the servers' slots and snapshots.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{Change, Credentials, Query, RequestId, ServerId};
+
+use super::message::LocalCall;
+use crate::{Client, ClientOptions, Connector, Error, Request};
+
+pub(super) const MAX_CONNECTION_COUNT: usize = 1024;
+/// Calls in progress per server, so that a dead server blocks no call to another.
+const MAX_CALL_COUNT: usize = 1024;
+/// A call whose request or reply can exceed `SMALL_CALL_BYTES` counts as this many.
+const LARGE_CALL_WEIGHT: u32 = 32;
+const SMALL_CALL_BYTES: usize = 2048;
+/// Further snapshots are released at once, and their readers take new ones.
+const MAX_SNAPSHOT_COUNT: usize = 1024;
+/// Unacknowledged saved requests in one `SESSION_DURATION`.
+const MAX_SAVED_REQUEST_COUNT: usize = 1 << 16;
+/// A session in use never expires, and keeps each unacknowledged result. So it is used this long.
+const SESSION_DURATION: Duration = Duration::from_secs(600);
+
+pub(super) struct UserLimits {
+    pub(super) connection_permits: Semaphore,
+    pub(super) snapshot_permits: Semaphore,
+    /// Indexed by server.
+    call_permits: [Semaphore; MAX_SERVER_COUNT],
+    sessions: Mutex<Option<Arc<RequestSessions>>>,
+}
+
+/// The sessions in which a user's saved requests get their IDs.
+struct RequestSessions {
+    client: Client,
+    start_time: Instant,
+    permits: Arc<Semaphore>,
+    requests: Mutex<FxHashMap<(ServerId, RequestId), OwnedSemaphorePermit>>,
+}
+
+impl Default for UserLimits {
+    fn default() -> Self {
+        Self {
+            connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
+            snapshot_permits: Semaphore::new(MAX_SNAPSHOT_COUNT),
+            call_permits: std::array::from_fn(|_| Semaphore::new(MAX_CALL_COUNT)),
+            sessions: Mutex::default(),
+        }
+    }
+}
+
+impl UserLimits {
+    /// Returns `None` if the user has too many calls in progress on the server of `call`.
+    pub(super) fn admit_call(
+        &self,
+        call: &LocalCall,
+        request_bytes: usize,
+    ) -> Option<SemaphorePermit<'_>> {
+        use Query::{GetXattr, ListXattrs, OpenListing, ReadListing};
+        let has_large_reply = matches!(
+            call,
+            LocalCall::Query(
+                GetXattr { .. } | ListXattrs { .. } | OpenListing { .. } | ReadListing { .. }
+            )
+        );
+        let weight =
+            if has_large_reply || request_bytes > SMALL_CALL_BYTES { LARGE_CALL_WEIGHT } else { 1 };
+        self.call_permits.get(call.get_server().to_index())?.try_acquire_many(weight).ok()
+    }
+
+    pub(super) async fn prepare_request(
+        &self,
+        connector: &Connector,
+        credentials: Credentials,
+        timeout: Option<Duration>,
+        change: Change,
+    ) -> Result<Request, Error> {
+        let sessions = self.select_sessions(connector);
+        let permit = sessions.permits.clone().try_acquire_owned().map_err(|_| {
+            Error::Rejected(
+                format!("this user has {MAX_SAVED_REQUEST_COUNT} unacknowledged saved requests")
+                    .into(),
+            )
+        })?;
+        let client = sessions.client.with_credentials(credentials).with_timeout(timeout);
+        let request = client.prepare_request(change).await?;
+        sessions.requests.lock().insert((request.change.get_coordinator(), request.id), permit);
+        Ok(request)
+    }
+
+    pub(super) async fn acknowledge_request(
+        &self,
+        connector: &Connector,
+        timeout: Option<Duration>,
+        request: &Request,
+    ) -> Result<(), Error> {
+        let sessions = self.select_sessions(connector);
+        sessions.client.with_timeout(timeout).acknowledge_request(request).await?;
+        sessions.requests.lock().remove(&(request.change.get_coordinator(), request.id));
+        Ok(())
+    }
+
+    fn select_sessions(&self, connector: &Connector) -> Arc<RequestSessions> {
+        let create_sessions = || {
+            Arc::new(RequestSessions {
+                client: connector
+                    .create_client(ClientOptions { cache_capacity: 0, ..Default::default() }),
+                start_time: Instant::now(),
+                permits: Arc::new(Semaphore::new(MAX_SAVED_REQUEST_COUNT)),
+                requests: Mutex::default(),
+            })
+        };
+        self.sessions.lock().get_or_insert_with(create_sessions).clone()
+    }
+
+    /// Stops using sessions that are older than `SESSION_DURATION`. Returns whether any remain.
+    pub(super) fn retire_sessions(&self) -> bool {
+        let mut sessions = self.sessions.lock();
+        sessions.take_if(|sessions| sessions.start_time.elapsed() >= SESSION_DURATION);
+        sessions.is_some()
+    }
+}
