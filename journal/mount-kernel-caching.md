@@ -57,3 +57,10 @@ The first guard was incomplete, and it left EISDIR and ENOTDIR from two lookups 
 - The test that restarts servers under an open file hung for two minutes. Each server process that the test started
   inherited the descriptor, closed it at `exec`, and waited in FLUSH for the server that it was about to become. The test
   now writes from a separate process.
+
+## syncfs
+
+A plain FUSE mount receives SYNCFS only from protocol 7.47, which the mount requests where it is offered. Linux 7.3 offers
+7.46: a write, `syncfs` and SIGKILL of the mount left an empty file. So the handler has not run against a kernel. Other
+nodes do see such a write, because reads are coherent. `fuseblk` mounts get SYNCFS earlier, but need a block device, and
+would change the source and the type by which tools recognize a network file system.

@@ -213,7 +213,7 @@ impl Namespace {
                 Err(error) => *error == Errno::ENOENT,
             };
             if has_left {
-                relocator.reattach_directory(number);
+                relocator.reattach_directory(number).await;
             }
         }
         result

@@ -19,6 +19,8 @@ use crate::mount_point::MountPoint;
 
 /// Bound on each query, and on a caller's wait. The caller may not need the parent's servers.
 const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bound on a lookup's wait. Its caller may hold a lock that the move needs.
+const REATTACH_TIMEOUT: Duration = Duration::from_millis(100);
 /// The kernel forgets an unused directory within this time after a failed revalidation.
 const FORGET_DELAY: Duration = Duration::from_millis(5);
 /// The kernel refuses to move a dentry while the rename lock or the old parent's lock is held.
@@ -82,7 +84,7 @@ impl Relocator {
             for delay in REVOCATION_CHECK_DELAYS {
                 tokio::time::sleep(delay).await;
                 for &number in numbers.iter().filter(|&&number| self.needs_check(number)) {
-                    self.start_update(number, Duration::ZERO);
+                    self.start_update(number, false);
                 }
             }
         }
@@ -109,21 +111,28 @@ impl Relocator {
 
     /// Moves the dentry of `number` if it is stale. The caller must hold no inode lock.
     pub(crate) async fn update_dentry(self: &Arc<Self>, number: INodeNo) {
-        let mut completion = self.start_update(number, Duration::ZERO);
+        let mut completion = self.start_update(number, false);
         _ = tokio::time::timeout(RELOCATION_TIMEOUT, completion.changed()).await;
     }
 
     /// Call this when a lookup no longer finds `number`. If that directory is in use, the kernel
     /// keeps it detached, and `getcwd` fails in it.
-    pub(crate) fn reattach_directory(self: &Arc<Self>, number: INodeNo) {
-        self.start_update(number, FORGET_DELAY);
+    ///
+    /// The first such lookup is a revalidation, whose reply detaches the dentry wherever it is by
+    /// then. So only the kernel's second lookup waits for the move.
+    pub(crate) async fn reattach_directory(self: &Arc<Self>, number: INodeNo) {
+        let is_repeated = self.tasks.lock().contains_key(&number);
+        let mut completion = self.start_update(number, true);
+        if is_repeated {
+            _ = tokio::time::timeout(REATTACH_TIMEOUT, completion.changed()).await;
+        }
     }
 
-    fn start_update(self: &Arc<Self>, number: INodeNo, delay: Duration) -> watch::Receiver<()> {
+    fn start_update(self: &Arc<Self>, number: INodeNo, is_detached: bool) -> watch::Receiver<()> {
         let mut tasks = self.tasks.lock();
         let completion = tasks.entry(number).or_insert_with(|| {
             let (sender, receiver) = watch::channel(());
-            tokio::spawn(self.clone().run_update(number, delay, sender));
+            tokio::spawn(self.clone().run_update(number, is_detached, sender));
             receiver
         });
         completion.clone()
@@ -132,13 +141,13 @@ impl Relocator {
     async fn run_update(
         self: Arc<Self>,
         number: INodeNo,
-        delay: Duration,
+        is_detached: bool,
         completion: watch::Sender<()>,
     ) {
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
+        if is_detached {
+            tokio::time::sleep(FORGET_DELAY).await;
         }
-        if let Err(error) = self.relocate_directory(number).await {
+        if let Err(error) = self.relocate_directory(number, is_detached).await {
             tracing::debug!(number = number.0, %error, "cannot move a directory's dentry");
             drop(completion);
             tokio::time::sleep(FAILURE_BACKOFF).await;
@@ -146,11 +155,15 @@ impl Relocator {
         self.tasks.lock().remove(&number);
     }
 
-    async fn relocate_directory(self: &Arc<Self>, number: INodeNo) -> Result<(), Error> {
+    async fn relocate_directory(
+        self: &Arc<Self>,
+        number: INodeNo,
+        mut is_detached: bool,
+    ) -> Result<(), Error> {
         for _ in 0..MAX_MOVE_ATTEMPT_COUNT {
             let Some(entry) = self.find_entry(number) else { return Ok(()) };
             let inode = entry.node.get_inode();
-            if self.has_entry(entry.parent, &entry.name, inode).await? {
+            if !is_detached && self.has_entry(entry.parent, &entry.name, inode).await? {
                 return Ok(());
             }
             let (parent, path) = self.find_path(inode).await?;
@@ -158,7 +171,7 @@ impl Relocator {
             let task =
                 tokio::task::spawn_blocking(move || relocator.move_dentry(number, parent, path));
             match task.await.map_err(|_| Errno::EIO)? {
-                Ok(()) => {}
+                Ok(()) => is_detached = false,
                 Err(rustix::io::Errno::STALE | rustix::io::Errno::NOENT) => {
                     tokio::time::sleep(MOVE_RETRY_DELAY).await;
                 }
@@ -232,7 +245,7 @@ impl Relocator {
         let alias = self.inodes.lock().resolve_path(&path).nth(path.len() - 1);
         let name = path.pop().expect("the root has no dentry");
         let kernel_name = match alias {
-            Some(alias) if self.list_entered_directories().contains(&alias) => {
+            Some(alias) if alias != number && self.list_entered_directories().contains(&alias) => {
                 Name::new(format!(".varve-moved-{}", number.0)).expect("the name is valid")
             }
             _ => name.clone(),

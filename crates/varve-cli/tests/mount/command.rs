@@ -65,3 +65,26 @@ fn sigterm_to_a_detached_mount_keeps_its_successor() {
         program = env!("CARGO_BIN_EXE_varve"),
     ));
 }
+
+/// A mount in a user namespace cannot read kernel stacks.
+#[test]
+fn mount_without_stack_hints_gives_exact_answers() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    for (uid, expected_output) in [(0, "1\n1\n2 0\n"), (1002, "0\n0\n2 1002\n")] {
+        let output = mounts.run_script(&format!(
+            r#"install -d -o {uid} -g {uid} {uid}; cd "$LOCAL"; mkdir {uid}
+            unshare --mount --map-user {uid} --map-group {uid} --keep-caps sh -ec '
+            {program} mount --config {config:?} {uid} 2> {uid}.stderr
+            unmount_path() {{ python3 -c "import ctypes; ctypes.CDLL(None).umount2(b\"$LOCAL/{uid}\", 2)"; }}
+            trap unmount_path EXIT
+            grep "$LOCAL/{uid}" /proc/mounts | grep -c default_permissions || :
+            grep -c "every stripe" {uid}.stderr || :
+            cd {uid}/{uid}; echo data > a; ln a b
+            python3 -c "import os; os.rename(\"a\", \"b\")"; cmp a b; test ! -x a; stat -c "%s %u" .
+            ' "#,
+            config = mounts.cluster.get_config_path(),
+            program = env!("CARGO_BIN_EXE_varve"),
+        ));
+        assert_eq!(output, expected_output);
+    }
+}

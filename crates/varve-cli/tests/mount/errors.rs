@@ -73,3 +73,28 @@ fn statfs_does_not_report_dead_data_servers_as_a_full_disk() {
     }
     assert_eq!(rustix::fs::statfs(&mounts.first).map(drop), Err(rustix::io::Errno::AGAIN));
 }
+
+#[test]
+fn failed_lookup_during_an_outage_keeps_the_working_directory() {
+    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    mounts.cluster.run_successfully(["mkdir", "--servers", "3", "/faulty"]);
+    mounts.cluster.run_successfully(["mkdir", "--servers", "2", "/faulty/run"]);
+    let path = mounts.first.join("faulty/run");
+    let directory = File::open(&path).unwrap();
+    mounts.cluster.kill_server(varve_proto::ServerId(3)).unwrap();
+    varve_cluster::testing::wait_until("the lease has run out", || fs::metadata(&path).is_err());
+    rustix::fs::mkdirat(&directory, "output", rustix::fs::Mode::RWXU).unwrap();
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&directory);
+    assert_eq!(fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap(), path);
+}
+
+#[test]
+fn file_handles_for_nfs_are_refused_at_once() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_script(
+        r#"touch file; python3 -c "from ctypes import *
+libc = CDLL(None, use_errno=True)
+print(libc.name_to_handle_at(-100, b'file', (c_uint * 34)(128), byref(c_int()), 0), get_errno())""#,
+    );
+    assert_eq!(output, format!("-1 {}\n", libc::EOPNOTSUPP));
+}
