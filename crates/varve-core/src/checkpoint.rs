@@ -6,18 +6,21 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Generation, InodeCounts, StoreKey, StoreReader, Stripe, WriteBatch};
 use varve_proto::codec::{append_encoded, decode_next, decode_value};
-use varve_proto::{DISK_VERSION, InodeId, LogPosition, MonotonicTime, ServerId, Timestamp};
+use varve_proto::{InodeId, LogPosition, MonotonicTime, ServerId, SessionId, Timestamp};
 use varve_txn::EngineRecord;
 
 use crate::RootCopy;
 use crate::context::Context;
 use crate::database::Database;
 use crate::incarnation::Incarnations;
-use crate::session::Sessions;
+use crate::session::{SessionChanges, Sessions, Slots};
 use crate::store::Completion;
 use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult};
 
-/// The part of a checkpoint that is not namespace.
+/// The version of `ServerState` that this program writes. It reads all earlier ones.
+pub(crate) const STATE_VERSION: u32 = 2;
+
+/// The part of a checkpoint other than the namespace and the sessions.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ServerState {
     /// First, so that every later version can read it.
@@ -25,7 +28,9 @@ pub struct ServerState {
     /// The checkpoint holds the effects of exactly the records before this position.
     pub position: LogPosition,
     pub counts: InodeCounts,
-    pub(crate) sessions: Sessions,
+    last_session_id: u64,
+    /// Format 1 has all sessions here. The next checkpoint moves each to its `StoreKey::Session`.
+    format1_sessions: Vec<(SessionId, Slots)>,
     pub(crate) incarnations: Incarnations,
     /// Encoded `LogRecord`s that rebuild the unsettled transactions, so that none pins the log.
     #[serde(with = "serde_bytes")]
@@ -35,10 +40,11 @@ pub struct ServerState {
 impl ServerState {
     pub(crate) fn create_empty() -> Self {
         Self {
-            disk_version: DISK_VERSION,
+            disk_version: STATE_VERSION,
             position: LogPosition::default(),
             counts: InodeCounts::default(),
-            sessions: Sessions::default(),
+            last_session_id: 0,
+            format1_sessions: Vec::new(),
             incarnations: Incarnations::default(),
             records: Vec::new(),
         }
@@ -49,9 +55,20 @@ impl ServerState {
             .get_value(&StoreKey::ServerState.encode())?
             .ok_or(StartError::MissingCheckpoint)?;
         match decode_next(&mut bytes.as_slice())? {
-            DISK_VERSION => Ok(decode_value(&bytes)?),
+            1..=STATE_VERSION => Ok(decode_value(&bytes)?),
             version => Err(StartError::UnknownVersion(version)),
         }
+    }
+
+    pub(crate) fn load_sessions(
+        &mut self,
+        store: &dyn StoreReader,
+    ) -> Result<Sessions, StartError> {
+        let mut sessions = Sessions::read_from_store(store, self.last_session_id)?;
+        for (id, slots) in self.format1_sessions.drain(..) {
+            sessions.insert_unwritten(id, slots, MonotonicTime::default());
+        }
+        Ok(sessions)
     }
 }
 
@@ -83,7 +100,7 @@ pub fn create_replacement_writes(
     root: Option<&RootCopy>,
 ) -> WriteBatch {
     let mut state = ServerState::create_empty();
-    state.sessions = Sessions::start_after(replacement.first_sequence);
+    state.last_session_id = replacement.first_sequence;
     state
         .incarnations
         .begin_incarnation(replacement.incarnation, replacement.get_log_version().position);
@@ -106,12 +123,13 @@ pub fn create_replacement_writes(
 /// The changes since the previous checkpoint.
 pub struct Checkpoint {
     generation: Arc<Generation>,
+    sessions: SessionChanges,
     state: Box<ServerState>,
 }
 
 impl Checkpoint {
     /// Freezes the changes since the previous checkpoint, at the log's current end.
-    pub(crate) fn capture_state(context: &mut Context, sessions: &Sessions) -> Self {
+    pub(crate) fn capture_state(context: &mut Context, sessions: &mut Sessions) -> Self {
         let Database { namespace, engine, .. } = &mut context.database;
         let (generation, evicted) = namespace.freeze_generation(context.settings.cache);
         if !evicted.is_empty() {
@@ -132,14 +150,15 @@ impl Checkpoint {
             append_encoded(&record, &mut records);
         }
         let state = Box::new(ServerState {
-            disk_version: DISK_VERSION,
+            disk_version: STATE_VERSION,
             position: context.outbox.get_end_position(),
             counts: namespace.get_counts(),
-            sessions: sessions.clone(),
+            last_session_id: sessions.get_last_id(),
+            format1_sessions: Vec::new(),
             incarnations: context.membership.get_incarnations().clone(),
             records,
         });
-        Self { generation, state }
+        Self { generation, sessions: sessions.take_changes(), state }
     }
 
     /// Once the writes are durable, the log below this position can be reused.
@@ -151,6 +170,9 @@ impl Checkpoint {
     pub fn encode_writes(&self) -> WriteBatch {
         let mut batch = WriteBatch::default();
         self.generation.encode_writes(&mut batch);
+        for (id, slots) in &self.sessions {
+            batch.push_write(&StoreKey::Session(*id), slots.as_ref());
+        }
         batch.push_write(&StoreKey::ServerState, Some(&self.state));
         batch
     }
@@ -213,7 +235,9 @@ impl Checkpointer {
     }
 
     pub(crate) fn is_due(&self, context: &Context) -> bool {
-        let is_interval_over = context.outbox.get_last_transaction_end() > self.position
+        let has_changes = context.outbox.get_last_transaction_end() > self.position
+            || context.database.get_update_count() > self.update_count;
+        let is_interval_over = has_changes
             && context.now.monotonic - self.start_time >= context.settings.checkpoint_interval;
         // Without new records or store reads, a checkpoint would free no memory.
         let has_grown = context.outbox.get_end_position() > self.position
@@ -221,7 +245,7 @@ impl Checkpointer {
         self.is_requested || is_interval_over || (has_grown && self.has_backlog(context, 1))
     }
 
-    pub(crate) fn start_checkpoint(&mut self, context: &mut Context, sessions: &Sessions) {
+    pub(crate) fn start_checkpoint(&mut self, context: &mut Context, sessions: &mut Sessions) {
         assert!(!self.is_in_progress, "the checkpoint at {:?} is in progress", self.position);
         let checkpoint = Checkpoint::capture_state(context, sessions);
         *self = Self {

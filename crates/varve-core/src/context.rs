@@ -89,8 +89,13 @@ impl Context {
         self.counters.lock_wait_count += 1;
         let mut wake_time = deadline.min(conflict.reserved_until.unwrap_or(deadline));
         let mut reserved_until = MonotonicTime::default();
-        if conflict.held_mode == LockMode::Commute && conflict.requested_mode > LockMode::Commute {
-            // `Commute` holders can overlap indefinitely, so new ones are excluded. The reservation
+        let may_starve = match conflict.held_mode {
+            LockMode::Commute => conflict.requested_mode > LockMode::Commute,
+            LockMode::Escrow { .. } => conflict.reserved_until.is_none(),
+            _ => false,
+        };
+        if may_starve {
+            // These holders can overlap indefinitely, so new ones are excluded. The reservation
             // ends at the first holder's drain timeout, so that a stuck holder blocks no others.
             reserved_until = deadline.min(conflict.first_holder.since + self.get_drain_timeout());
             wake_time = wake_time.min(self.now.monotonic + self.get_drain_timeout() / 2);

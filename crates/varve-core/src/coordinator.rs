@@ -325,6 +325,7 @@ impl Coordinator {
             placement: &mut Placer {
                 server: context.id,
                 membership: &context.membership,
+                topology: context.database.engine.get_topology(),
                 window_usage: context.database.engine.get_window_usage(),
                 now: context.now.monotonic,
                 peer_timeout: context.settings.peer_timeout,
@@ -357,7 +358,10 @@ impl Coordinator {
         let header = match context.database.engine.create_header(participants) {
             Ok(header) => header,
             // A refusal would discard what earlier attempts learned, and they occupy the window too.
-            Err(server) if task.retry_count > 0 => return self.retry_change(context, task, server),
+            Err(server) if task.retry_count > 0 => {
+                record_mark("replan_waited_for_window");
+                return self.retry_change(context, task, server);
+            }
             Err(server) => return self.refuse_change(context, &task, server),
         };
         let record = task.create_record(context.now.wall, header, steps, result);

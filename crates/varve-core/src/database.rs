@@ -150,11 +150,16 @@ impl Database {
 
     /// Applies this server's updates of a committed transaction.
     #[inline]
-    pub(crate) fn apply_updates(&mut self, record: &TransactionRecord) {
+    fn apply_updates(&mut self, record: &TransactionRecord) {
         for action in record.iterate_updates(self.server) {
-            self.namespace.apply_action(action, record.header.id, record.time);
-            self.update_count += 1;
+            self.apply_update(record, action);
         }
+    }
+
+    #[inline]
+    pub(crate) fn apply_update(&mut self, record: &TransactionRecord, action: &Action) {
+        self.namespace.apply_action(action, record.header.id, record.time);
+        self.update_count += 1;
     }
 
     /// Unlocks a transaction whose outcome was just appended. If that is a commit, the caller calls

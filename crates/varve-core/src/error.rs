@@ -1,7 +1,9 @@
 //! Errors that end a connection, a start or the server.
 
 use varve_proto::codec::DecodeError;
-use varve_proto::{DISK_VERSION, LogPosition, ServerId, ServerSet, TransactionId};
+use varve_proto::{LogPosition, ServerId, ServerSet, TransactionId};
+
+use crate::checkpoint::STATE_VERSION;
 
 /// A frame that breaks the protocol. The driver closes its connection; nothing stored is affected.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -24,15 +26,19 @@ pub enum ProtocolError {
 pub enum StartError {
     #[error("the store has no checkpoint: it is empty or was never formatted")]
     MissingCheckpoint,
-    #[error("the store has format version {0}, but this program reads version {DISK_VERSION}")]
+    #[error(
+        "the store has format version {0}, but this program reads versions 1 to {STATE_VERSION}"
+    )]
     UnknownVersion(u32),
     #[error("the checkpoint or the update log is damaged: {0}")]
     Malformed(#[from] DecodeError),
+    #[error("the checkpoint or the update log is damaged: at position {}, transaction {id} {cause}", .position.0)]
+    InapplicableRecord { position: LogPosition, id: TransactionId, cause: String },
     #[error("cannot read the store: {0}")]
     Store(#[from] std::io::Error),
 }
 
-/// Evidence that this server's disk has lost acknowledged changes. The server must stop.
+/// Evidence that a disk has lost acknowledged changes. The server must stop.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum FatalError {
     #[error(
@@ -45,4 +51,9 @@ pub enum FatalError {
          incarnation ends at position {} on the disk", .seen.0, .end.0
     )]
     LogTooShort { peer: ServerId, seen: LogPosition, end: LogPosition },
+    #[error(
+        "metadata server {peer} reports another outcome of transaction {id} than this server has \
+         logged: one of the two disks is damaged or an old copy"
+    )]
+    ConflictingOutcome { peer: ServerId, id: TransactionId },
 }

@@ -13,6 +13,8 @@ use crate::context::Context;
 use crate::query::{Origin, QueryTask};
 use crate::{PageRead, SnapshotId, StoreRequest};
 
+/// What a page that is being read counts toward the unsent bytes of its connection.
+pub(crate) const PAGE_RESERVATION_BYTES: usize = 64 << 10;
 /// Entries that all snapshots together may hold in memory.
 const MAX_OVERLAY_COUNT: usize = 2 << 20;
 
@@ -154,6 +156,7 @@ impl Listings {
         open.is_durable = true;
         open.permissions.check_access(&task.caller, ACCESS_READ)?;
         open.last_use = context.now.monotonic;
+        context.outbox.reserve_client_bytes(connection, PAGE_RESERVATION_BYTES);
         context.store_requests.push_back(StoreRequest::ReadPage(PageRead {
             connection,
             tag,

@@ -15,6 +15,9 @@ use varve_txn::{Effects, EngineMessage, EngineRecord, SendPolicy};
 
 use crate::{LogRecord, PeerMessage, Settings, TransactionRecord};
 
+/// Queries are refused while their connection has this many bytes that the driver has not taken.
+const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
+
 /// A client's connection. The number is not reused while the server runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -45,6 +48,8 @@ struct Queue {
     /// Frames that have reached their size.
     full_frames: VecDeque<Vec<u8>>,
     frame: Vec<u8>,
+    /// The bytes of `full_frames`, and of messages that wait for the log or for the store.
+    backlog_bytes: usize,
     prepare_count: u64,
     is_reported: bool,
 }
@@ -78,11 +83,20 @@ impl Queues {
             return;
         }
         if queue.frame.len() >= frame_bytes {
+            queue.backlog_bytes += queue.frame.len();
             queue.full_frames.push_back(std::mem::take(&mut queue.frame));
         }
         if !std::mem::replace(&mut queue.is_reported, true) {
             self.ready.push(destination);
         }
+    }
+
+    #[inline]
+    fn push_reserved(&mut self, connection: ConnectionId, reserved_bytes: usize, bytes: &[u8]) {
+        self.push_message(Destination::Client(connection), |queue| {
+            queue.backlog_bytes -= reserved_bytes;
+            queue.frame.extend_from_slice(bytes);
+        });
     }
 
     #[inline]
@@ -231,6 +245,9 @@ impl Outbox {
 
     #[inline]
     fn hold_message(&mut self, recipients: Recipients, byte_count: usize, policy: SendPolicy) {
+        if let Recipients::Client(connection) = recipients {
+            self.reserve_client_bytes(connection, byte_count);
+        }
         self.held.push_back(HeldMessage {
             position: self.get_end_position(),
             recipients,
@@ -278,8 +295,28 @@ impl Outbox {
         self.send_message(Recipients::Client(connection), message, policy);
     }
 
-    pub(crate) fn send_encoded_to_client(&mut self, connection: ConnectionId, bytes: &[u8]) {
-        self.queues.push_bytes(Recipients::Client(connection), bytes);
+    /// Counts a later message toward the backlog of `connection`.
+    #[inline]
+    pub(crate) fn reserve_client_bytes(&mut self, connection: ConnectionId, byte_count: usize) {
+        if let Some(queue) = self.queues.clients.get_mut(&connection) {
+            queue.backlog_bytes += byte_count;
+        }
+    }
+
+    /// Sends an encoded message at once, in place of `reserved_bytes`.
+    pub(crate) fn send_reserved_to_client(
+        &mut self,
+        connection: ConnectionId,
+        reserved_bytes: usize,
+        bytes: &[u8],
+    ) {
+        self.queues.push_reserved(connection, reserved_bytes, bytes);
+    }
+
+    #[inline]
+    pub(crate) fn is_client_backlogged(&self, connection: ConnectionId) -> bool {
+        let queue = self.queues.clients.get(&connection);
+        queue.is_some_and(|queue| queue.backlog_bytes >= MAX_CLIENT_BACKLOG_BYTES)
     }
 
     /// Returns when a message may leave that depends on the log through `position`.
@@ -296,8 +333,13 @@ impl Outbox {
             if self.durable < self.taken { self.now } else { MonotonicTime::NEVER };
         let mut start = 0;
         while let Some(message) = self.held.pop_front_if(|message| message.position <= position) {
-            self.queues
-                .push_bytes(message.recipients, &self.held_bytes[start..][..message.byte_count]);
+            let bytes = &self.held_bytes[start..][..message.byte_count];
+            match message.recipients {
+                Recipients::Client(connection) => {
+                    self.queues.push_reserved(connection, bytes.len(), bytes)
+                }
+                recipients => self.queues.push_bytes(recipients, bytes),
+            }
             start += message.byte_count;
         }
         self.held_bytes.drain(..start);
@@ -356,7 +398,10 @@ impl Outbox {
         let Some(queue) = self.queues.get_queue(destination) else { return false };
         let start = output.len();
         match queue.full_frames.pop_front() {
-            Some(frame) => output.extend_from_slice(&frame),
+            Some(frame) => {
+                queue.backlog_bytes -= frame.len();
+                output.extend_from_slice(&frame);
+            }
             None => output.append(&mut queue.frame),
         }
         queue.is_reported = !queue.frame.is_empty() || !queue.full_frames.is_empty();

@@ -99,7 +99,10 @@ impl PrepareTask {
         if !context.database.engine.is_vote_open(id) {
             return record_mark("late_prepare_ignored");
         }
-        let locks = self.record.collect_locks(context.id);
+        let mut locks = LockSet::default();
+        for (_, step) in self.record.iterate_steps(context.id) {
+            context.database.namespace.add_locks(&step.action, &mut locks);
+        }
         match self.check_record(context, checkpointer, &locks) {
             Ok(()) => {
                 match encoded_record {

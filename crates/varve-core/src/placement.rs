@@ -5,6 +5,7 @@ use std::time::Duration;
 use varve_namespace::{Placement, PlanError};
 use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
 use varve_proto::{Errno, MonotonicTime, ServerId, ServerSet};
+use varve_txn::Topology;
 
 use crate::membership::Membership;
 
@@ -16,6 +17,7 @@ const IDLE_WINDOW_USAGE: u64 = 2;
 pub(crate) struct Placer<'a> {
     pub(crate) server: ServerId,
     pub(crate) membership: &'a Membership,
+    pub(crate) topology: &'a Topology,
     /// By server index: this coordinator's transactions that wait for that server.
     pub(crate) window_usage: &'a [u32],
     pub(crate) now: MonotonicTime,
@@ -47,6 +49,24 @@ impl Placer<'_> {
         let remaining = candidates - slow_servers;
         let is_exception = slow_servers.len() <= candidates.len() / 4;
         if is_exception && remaining.len() as i16 >= stripe_count { remaining } else { candidates }
+    }
+
+    /// Keeps one of `candidates` on each host, unless that leaves fewer than `stripe_count`.
+    fn pick_one_shard_per_host(&mut self, candidates: ServerSet, stripe_count: i16) -> ServerSet {
+        let mut remaining = candidates;
+        let mut picked = ServerSet::EMPTY;
+        while let Some(first) = remaining.get_first() {
+            let shards = remaining & self.topology.get_colocated(first);
+            remaining = remaining - shards;
+            if shards.contains(self.server) {
+                picked.insert(self.server);
+            } else if shards.len() == 1 {
+                picked.insert(first);
+            } else {
+                picked.insert(self.pick_random_server(shards));
+            }
+        }
+        if picked.len() as i16 >= stripe_count { picked } else { candidates }
     }
 
     fn pick_random_server(&mut self, servers: ServerSet) -> ServerId {
@@ -91,6 +111,7 @@ impl Placement for Placer<'_> {
         let mut candidates: ServerSet =
             reachable.iter().filter(|&server| !self.membership.is_full(server)).collect();
         candidates = self.exclude_slow_servers(candidates, stripe_count);
+        candidates = self.pick_one_shard_per_host(candidates, stripe_count);
         let count = usize::try_from(stripe_count)
             .unwrap_or(candidates.len().clamp(1, MAX_AUTOMATIC_STRIPE_COUNT));
         if count > candidates.len() {

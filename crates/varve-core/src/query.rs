@@ -37,6 +37,23 @@ pub(crate) enum Origin {
 }
 
 impl Origin {
+    /// Sends a retryable refusal and returns true, if the client has too many unsent bytes. A reply
+    /// can be thousands of times as large as its query.
+    #[inline]
+    fn refuse_if_backlogged(self, context: &mut Context) -> bool {
+        let Self::Client { connection, .. } = self else { return false };
+        let is_backlogged = context.outbox.is_client_backlogged(connection);
+        if is_backlogged {
+            record_mark("query_refused_for_backlog");
+            self.send_response(
+                context,
+                Err(ReadFailure::Unavailable(context.id)),
+                SendPolicy::Immediate,
+            );
+        }
+        is_backlogged
+    }
+
     /// Returns the client that other shards grant their part of the result to.
     pub(crate) fn find_lease_client(self, context: &Context) -> Option<ClientId> {
         match self {
@@ -101,6 +118,9 @@ impl QueryTask {
         result: Result<QueryOutput, ReadFailure>,
         policy: SendPolicy,
     ) {
+        if self.origin.refuse_if_backlogged(context) {
+            return;
+        }
         match self.origin {
             Origin::Client { connection, tag, lease_scope: Some(scope), .. } => {
                 if let Some(mut builder) = GrantBuilder::new(context, connection, scope) {
@@ -185,6 +205,10 @@ impl Reads {
     }
 
     pub(crate) fn run_query(&mut self, context: &mut Context, task: QueryTask) {
+        if task.origin.refuse_if_backlogged(context) {
+            return;
+        }
+
         let mut locks = LockSet::default();
         let step = self.evaluate_query(context, &task, &mut locks);
         if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)

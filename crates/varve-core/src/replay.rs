@@ -2,9 +2,10 @@
 
 use varve_namespace::{Action, LoadedValue, StoreKey, StoreReader};
 use varve_proto::codec::decode_next;
-use varve_proto::{LogPosition, ServerId};
+use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::{LogPosition, ServerId, TransactionId};
 use varve_txn::coverage::record_mark;
-use varve_txn::{LockSet, Outcome};
+use varve_txn::{EngineRecord, LockSet, Outcome};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
@@ -28,8 +29,9 @@ pub struct Replay {
 
 impl Replay {
     pub fn load_checkpoint(config: Config, store: &dyn StoreReader) -> Result<Self, StartError> {
-        let ServerState { position, counts, sessions, incarnations, records, .. } =
-            ServerState::read_from_store(store)?;
+        let mut state = ServerState::read_from_store(store)?;
+        let sessions = state.load_sessions(store)?;
+        let ServerState { position, counts, incarnations, records, .. } = state;
         let context = Box::new(Context {
             id: config.server,
             now: Now::default(),
@@ -95,11 +97,44 @@ impl Replay {
         Ok(())
     }
 
+    fn create_record_error(&self, id: TransactionId, cause: impl Into<String>) -> StartError {
+        StartError::InapplicableRecord { position: self.get_position(), id, cause: cause.into() }
+    }
+
+    /// Checks what the engine asserts of a live server's records.
+    fn check_record(&mut self, record: &LogRecord) -> Result<(), StartError> {
+        let (id, is_first_record) = match *record {
+            LogRecord::Transaction(ref record) => (record.header.id, true),
+            LogRecord::Engine(EngineRecord::Decided { id, .. }) => (id, true),
+            LogRecord::Engine(
+                EngineRecord::Outcome { id, .. }
+                | EngineRecord::Promised { id, .. }
+                | EngineRecord::Accepted { id, .. },
+            ) => (id, false),
+            LogRecord::Engine(EngineRecord::Settled { coordinator, ref announcement }) => {
+                let id = TransactionId { coordinator, sequence: announcement.start };
+                if announcement.start > announcement.end {
+                    return Err(self.create_record_error(id, "starts a range that ends before it"));
+                }
+                (id, false)
+            }
+            _ => return Ok(()),
+        };
+        if id.coordinator.to_index() >= MAX_SERVER_COUNT {
+            return Err(self.create_record_error(id, "has an invalid coordinator"));
+        }
+        if is_first_record && self.context.database.engine.is_prepared_or_decided(id) {
+            return Err(self.create_record_error(id, "is already prepared or decided"));
+        }
+        Ok(())
+    }
+
     fn apply_record(
         &mut self,
         record: LogRecord,
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
+        self.check_record(&record)?;
         let Context { database, membership, outbox, .. } = &mut *self.context;
         match record {
             LogRecord::Transaction(record) if record.is_local() => {
@@ -117,6 +152,9 @@ impl Replay {
             }
             LogRecord::Engine(record) => {
                 database.engine.apply_record(&record);
+                if let Some(id) = database.engine.get_conflicting_outcome() {
+                    return Err(self.create_record_error(id, "has two outcomes"));
+                }
                 if let Some(decision) = database.engine.pop_decision()
                     && decision.outcome == Outcome::Commit
                 {
@@ -147,8 +185,15 @@ impl Replay {
         record: &TransactionRecord,
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
-        self.load_modified_keys(record, store)?;
-        self.context.database.apply_updates(record);
+        let id = record.header.id;
+        for action in record.iterate_updates(self.context.id) {
+            self.load_modified_key(action, store)?;
+            let database = &mut self.context.database;
+            if let Err(error) = database.namespace.check_applicable(action) {
+                return Err(self.create_record_error(id, format!("cannot be applied: {error}")));
+            }
+            database.apply_update(record, action);
+        }
         if record.header.id.coordinator == self.context.id
             && let Some((request, reply)) = record.get_reply()
         {
@@ -157,17 +202,15 @@ impl Replay {
         Ok(())
     }
 
-    fn load_modified_keys(
+    fn load_modified_key(
         &mut self,
-        record: &TransactionRecord,
+        action: &Action,
         store: &dyn StoreReader,
     ) -> Result<(), StartError> {
         let namespace = &mut self.context.database.namespace;
-        for action in record.iterate_updates(self.context.id) {
-            if let Err(key) = namespace.pin_modified_key(action) {
-                let value = LoadedValue::decode(&key, store.get_value(&key.encode())?.as_deref())?;
-                namespace.insert_loaded(value, namespace.get_generation_number());
-            }
+        if let Err(key) = namespace.pin_modified_key(action) {
+            let value = LoadedValue::decode(&key, store.get_value(&key.encode())?.as_deref())?;
+            namespace.insert_loaded(value, namespace.get_generation_number());
         }
         Ok(())
     }
@@ -175,7 +218,7 @@ impl Replay {
     /// Returns a checkpoint of everything replayed so far. Nothing is logged.
     pub fn into_checkpoint(mut self, store: &dyn StoreReader) -> Result<Checkpoint, StartError> {
         self.load_in_doubt(store)?;
-        Ok(Checkpoint::capture_state(&mut self.context, &self.sessions))
+        Ok(Checkpoint::capture_state(&mut self.context, &mut self.sessions))
     }
 
     /// Caches the keys that the transactions without an outcome modify, and returns their records.
@@ -186,7 +229,9 @@ impl Replay {
         let prepared = self.context.database.engine.iterate_prepared();
         let records: Vec<_> = prepared.map(|prepared| prepared.record.clone()).collect();
         for record in &records {
-            self.load_modified_keys(record, store)?;
+            for action in record.iterate_updates(self.context.id) {
+                self.load_modified_key(action, store)?;
+            }
         }
         Ok(records)
     }

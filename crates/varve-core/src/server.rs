@@ -7,10 +7,11 @@ use std::time::Duration;
 use varve_namespace::OpenFileLeases;
 use varve_proto::codec::{decode_next, decode_value};
 use varve_proto::{
-    ChangeBody, ClientMessage, Credentials, LeaseRequest, LeaseScope, LogPosition, MonotonicTime,
-    Query, QueryOutput, RequestId, ServerId, ServerMessage, ServerSet, TransactionId,
+    ChangeBody, ClientMessage, Credentials, HostId, LeaseRequest, LeaseScope, LogPosition,
+    MAX_RENEWAL_INODE_COUNT, MonotonicTime, Query, QueryOutput, RequestId, ServerId, ServerMessage,
+    ServerSet, TransactionId,
 };
-use varve_txn::{Outcome, SendPolicy, WaiterId};
+use varve_txn::{Outcome, SendPolicy, Topology, WaiterId};
 
 use crate::activity::ActivitySampler;
 use crate::caller::CallerPolicy;
@@ -19,6 +20,7 @@ use crate::cluster_snapshot::ClusterSnapshots;
 use crate::context::Context;
 use crate::coordinator::{ChangeRequest, Coordinator, handle_lease_update, handle_refusal};
 use crate::latency::RequestTimer;
+use crate::listing::PAGE_RESERVATION_BYTES;
 use crate::participant::{ForwardedLeaseRequests, PrepareTask};
 use crate::query::{Origin, Reads};
 use crate::rank_update::RankCall;
@@ -295,6 +297,15 @@ impl Server {
         if !query.get_servers().contains(self.context.id) {
             return Err(ProtocolError::WrongServer(self.context.id));
         }
+        if let Query::RenewOpenLeases { inodes, .. } = &query
+            && inodes.len() > MAX_RENEWAL_INODE_COUNT
+        {
+            return Err(ProtocolError::LimitExceeded {
+                name: "the inode count of a renewal",
+                value: inodes.len(),
+                limit: MAX_RENEWAL_INODE_COUNT,
+            });
+        }
         self.context.counters.query_count += 1;
         let now = self.context.now.monotonic;
         let origin = Origin::Client {
@@ -320,6 +331,11 @@ impl Server {
     /// Records that the cluster has at least `server_count` servers.
     pub fn raise_server_count(&mut self, server_count: usize) {
         self.context.membership.raise_server_count(server_count);
+    }
+
+    /// Sets the leading host of each shard, by shard index. Witnesses and stripes prefer distinct hosts.
+    pub fn set_shard_hosts(&mut self, leaders: &[HostId]) {
+        self.context.database.engine.set_topology(Topology::from_leaders(leaders));
     }
 
     /// Reports peers that were already unresponsive for the start timeout while the log was
@@ -391,7 +407,10 @@ impl Server {
                 task.attempt_prepare(context, &self.checkpointer, Some(encoded_record));
             }
             PeerMessage::Engine(message) => {
-                context.database.engine.handle_message(peer, message, &mut context.outbox)
+                context.database.engine.handle_message(peer, message, &mut context.outbox);
+                if let Some(id) = context.database.engine.get_conflicting_outcome() {
+                    self.stop_with_error(FatalError::ConflictingOutcome { peer, id });
+                }
             }
             PeerMessage::Refusal { sequence, cause } => {
                 let id = TransactionId { coordinator: context.id, sequence };
@@ -561,7 +580,11 @@ impl Server {
             }
             Completion::Page { connection, timer, message } => {
                 context.record_reply(timer, 1, SendPolicy::Immediate);
-                context.outbox.send_encoded_to_client(connection, &message);
+                context.outbox.send_reserved_to_client(
+                    connection,
+                    PAGE_RESERVATION_BYTES,
+                    &message,
+                );
             }
             Completion::Checkpoint => {
                 self.checkpointer.finish_checkpoint(context);
@@ -581,7 +604,7 @@ impl Server {
         if !checkpointer.is_in_progress() {
             cluster_snapshots.cancel_overdue(context, checkpointer);
             if !cluster_snapshots.is_active() && checkpointer.is_due(context) {
-                checkpointer.start_checkpoint(context, &self.coordinator.sessions);
+                checkpointer.start_checkpoint(context, &mut self.coordinator.sessions);
             }
         }
         checkpointer.submit_when_durable(context);

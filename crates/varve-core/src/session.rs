@@ -1,42 +1,91 @@
 //! Sessions and the reply table, which make a retry apply at most once.
 
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use varve_namespace::{StoreKey, StoreReader, create_decode_error};
+use varve_proto::codec::decode_value;
 use varve_proto::limits::MAX_SLOT_COUNT;
 use varve_proto::{ChangeReply, MonotonicTime, Refusal, RequestId, SessionId};
 use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{LogRecord, ProtocolError};
+use crate::{LogRecord, ProtocolError, StartError};
 
 /// The latest request that was answered or acknowledged in a slot.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Slot {
+pub(crate) struct Slot {
     sequence: u64,
     /// The digest of the arguments and the reply, until they are acknowledged.
     stored: Option<(u64, ChangeReply)>,
 }
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+/// By slot index. A map, so that memory follows the slots in use and not the highest index.
+pub(crate) type Slots = FxHashMap<u32, Slot>;
+
+#[derive(Debug, Default)]
 struct Session {
-    /// A map, so that memory follows the slots in use and not the highest index.
-    slots: FxHashMap<u32, Slot>,
+    slots: Slots,
     /// A restart resets it, so sessions age only while the server is serving.
-    #[serde(skip)]
     last_use: MonotonicTime,
+    /// The session is in `Sessions::dirty_ids`.
+    is_dirty: bool,
 }
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+/// The sessions that a checkpoint writes, sorted by ID. `None` removes one.
+pub(crate) type SessionChanges = Vec<(SessionId, Option<Slots>)>;
+
+#[derive(Debug, Default)]
 pub(crate) struct Sessions {
     last_id: u64,
     sessions: FxHashMap<SessionId, Session>,
+    /// The sessions that were opened, changed or closed since the last checkpoint, each once.
+    dirty_ids: Vec<SessionId>,
 }
 
 impl Sessions {
-    /// Returns an empty table whose session numbers are above `last_id`.
-    pub(crate) fn start_after(last_id: u64) -> Self {
-        Self { last_id, ..Self::default() }
+    pub(crate) fn read_from_store(
+        store: &dyn StoreReader,
+        last_id: u64,
+    ) -> Result<Self, StartError> {
+        let mut table = Self { last_id, ..Self::default() };
+        let mut result = Ok(());
+        let [start, end] = [0, u64::MAX].map(|id| StoreKey::Session(SessionId(id)).encode());
+        store.scan_range(&start, &end, &mut |key, value| {
+            let (Some(StoreKey::Session(id)), Ok(slots)) =
+                (StoreKey::decode(key), decode_value(value))
+            else {
+                result = Err(create_decode_error(key, "not a session"));
+                return ControlFlow::Break(());
+            };
+            table.sessions.insert(id, Session { slots, ..Session::default() });
+            ControlFlow::Continue(())
+        })?;
+        result?;
+        Ok(table)
+    }
+
+    pub(crate) fn get_last_id(&self) -> u64 {
+        self.last_id
+    }
+
+    pub(crate) fn list_sorted_slots(&self) -> BTreeMap<SessionId, BTreeMap<&u32, &Slot>> {
+        self.sessions.iter().map(|(&id, session)| (id, session.slots.iter().collect())).collect()
+    }
+
+    pub(crate) fn take_changes(&mut self) -> SessionChanges {
+        self.dirty_ids.sort_unstable();
+        let changes = self.dirty_ids.drain(..).map(|id| {
+            let slots = self.sessions.get_mut(&id).map(|session| {
+                session.is_dirty = false;
+                session.slots.clone()
+            });
+            (id, slots)
+        });
+        changes.collect()
     }
 
     pub(crate) fn get_count(&self) -> usize {
@@ -70,16 +119,29 @@ impl Sessions {
         let slot = session.slots.entry(id.slot).or_default();
         if id.sequence > slot.sequence || (id.sequence == slot.sequence && stored.is_none()) {
             *slot = Slot { sequence: id.sequence, stored };
+            if !std::mem::replace(&mut session.is_dirty, true) {
+                self.dirty_ids.push(id.session);
+            }
         }
     }
 
     pub(crate) fn insert_session(&mut self, id: SessionId, now: MonotonicTime) {
         self.last_id = id.0;
-        self.sessions.insert(id, Session { slots: FxHashMap::default(), last_use: now });
+        self.insert_unwritten(id, Slots::default(), now);
+    }
+
+    /// Adds a session that has no key in the store yet.
+    pub(crate) fn insert_unwritten(&mut self, id: SessionId, slots: Slots, now: MonotonicTime) {
+        let replaced = self.sessions.insert(id, Session { slots, last_use: now, is_dirty: true });
+        if replaced.is_none_or(|session| !session.is_dirty) {
+            self.dirty_ids.push(id);
+        }
     }
 
     pub(crate) fn remove_session(&mut self, id: SessionId) {
-        self.sessions.remove(&id);
+        if self.sessions.remove(&id).is_some_and(|session| !session.is_dirty) {
+            self.dirty_ids.push(id);
+        }
     }
 
     /// Logs a new session. At `session_count`, it first closes the least recently used ones.
@@ -161,8 +223,26 @@ mod tests {
         let mut sessions = Sessions::default();
         sessions.insert_session(session, now);
         sessions.store_reply(id, None);
-        assert!(encode_value(&sessions).len() < 32);
+        assert!(encode_value(&sessions.take_changes()).len() < 32);
         assert_eq!(sessions.find_result(id, 0, now), Some(Err(Refusal::Expired)));
         assert_eq!(sessions.find_result(RequestId { slot: 0, ..id }, 0, now), None);
+    }
+
+    #[test]
+    fn checkpoint_takes_each_changed_session_once() {
+        let mut sessions = Sessions::default();
+        let take_ids = |sessions: &mut Sessions| -> Vec<_> {
+            sessions.take_changes().iter().map(|(id, slots)| (id.0, slots.is_some())).collect()
+        };
+        for id in 1..=3 {
+            sessions.insert_session(SessionId(id), MonotonicTime::default());
+        }
+        assert_eq!(take_ids(&mut sessions), [(1, true), (2, true), (3, true)]);
+        for slot in 0..2 {
+            sessions.store_reply(RequestId { session: SessionId(3), slot, sequence: 1 }, None);
+        }
+        sessions.remove_session(SessionId(1));
+        assert_eq!(take_ids(&mut sessions), [(1, false), (3, true)]);
+        assert_eq!(take_ids(&mut sessions), []);
     }
 }

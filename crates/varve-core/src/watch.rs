@@ -54,7 +54,7 @@ struct WatchedKey {
     version: u64,
 }
 
-/// Detects exclusive changes to some keys. It must be passed to `Watches::end_watch`.
+/// Detects changes to some keys, except `Commute` ones. It must be passed to `Watches::end_watch`.
 pub(crate) struct Watch {
     pub(crate) locks: LockSet,
     version_sum: u64,
@@ -93,7 +93,7 @@ impl Watches {
 
     #[inline]
     pub(crate) fn record_write(&mut self, locks: &LockSet) {
-        for (key, _) in locks.iter().filter(|&(_, mode)| mode == LockMode::Exclusive) {
+        for (key, _) in locks.iter().filter(|&(_, mode)| mode > LockMode::Commute) {
             if let Some(watched) = self.0.get_mut(&key) {
                 watched.version += 1;
             }

@@ -145,6 +145,7 @@ impl Action {
         }
     }
 
+    /// Adds locks that suffice in any state. See [`crate::Namespace::add_locks`] for weaker ones.
     #[inline]
     pub fn add_locks(&self, locks: &mut LockSet) {
         use LockMode::{Commute, Exclusive};
@@ -158,13 +159,14 @@ impl Action {
                 locks.insert(get_inode_lock(*inode), Commute);
                 locks.insert(get_position_lock(*inode), Exclusive);
             }
+            Self::AddLink { file } | Self::DropLink { file } => {
+                locks.insert(get_inode_lock(file.inode), LockMode::Escrow { max_holder_count: 0 })
+            }
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::PutInode { id: inode, .. }
             | Self::SetQueueEntry { id: inode, .. }
             | Self::RemoveInode { id: inode }
-            | Self::AddLink { file: FileHandle { inode, .. } }
-            | Self::DropLink { file: FileHandle { inode, .. } }
             | Self::CreateDirectory(NewDirectory {
                 handle: DirectoryHandle { inode, .. }, ..
             })
@@ -202,7 +204,7 @@ impl Action {
         });
         locks.iter().any(|(key, mode)| {
             let mut shared = other_locks.iter().filter(|(other_key, _)| *other_key == key);
-            shared.any(|(_, other_mode)| mode.max(other_mode) == LockMode::Exclusive)
+            shared.any(|(_, other_mode)| mode.max(other_mode) > LockMode::Commute)
         })
     }
 

@@ -1,9 +1,12 @@
 //! Updates of actions. They cannot fail, and depend only on the record and the stored state.
 
+mod applicability;
+
 use std::sync::Arc;
 
 use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, Timestamp, TransactionId};
 
+pub use self::applicability::ApplyError;
 use crate::action::mix_bits;
 use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
 use crate::{Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, Stripe};
@@ -12,7 +15,8 @@ impl Inode {
     #[inline]
     pub fn change_link_count(&mut self, difference: i32, time: Timestamp) {
         self.link_count = self.link_count.strict_add_signed(difference);
-        self.times.change = time;
+        // Concurrent changes of a link count commit in any order.
+        self.times.change = self.times.change.max(time);
     }
 }
 
@@ -81,8 +85,9 @@ impl Namespace {
             Action::LowerRank { directory, parent_rank, target_rank, .. } => {
                 let position = self.get_position_mut(*directory);
                 position.parent_rank_bound = position.parent_rank_bound.min(*parent_rank);
-                position.rank =
-                    position.rank.min((position.parent_rank_bound + 1).max(*target_rank));
+                position.rank = position
+                    .rank
+                    .min(position.parent_rank_bound.saturating_add(1).max(*target_rank));
             }
             Action::SetDirectoryAttributes { directory, changes } => {
                 let stripe = self.change_stripe(*directory, id, time);
@@ -145,7 +150,9 @@ impl Namespace {
         };
         match (entries.binary_search_by(|entry| entry.name.cmp(name)), new) {
             (Ok(index), Some(node)) => entries[index].node = node,
-            (Ok(index), None) => drop(entries.remove(index)),
+            (Ok(index), None) => {
+                entries.remove(index);
+            }
             (Err(index), Some(node)) => {
                 entries.insert(index, DirectoryEntry { name: name.clone(), node })
             }

@@ -226,7 +226,7 @@ impl LoadedValue {
             StoreKey::Stripe(id) => {
                 value.map(decode_value).transpose().map(|stripe| Self::Stripe(*id, stripe))
             }
-            StoreKey::Queue(_) | StoreKey::ServerState => {
+            StoreKey::Queue(_) | StoreKey::Session(_) | StoreKey::ServerState => {
                 return Err(create_decode_error(&key.encode(), "not a cached key"));
             }
         };

@@ -1,11 +1,12 @@
 //! The keys in the store.
 
-use varve_proto::{InodeId, Name};
+use varve_proto::{InodeId, Name, SessionId};
 
 const ENTRY_PREFIX: u8 = b'e';
 const INODE_PREFIX: u8 = b'i';
 const QUEUE_PREFIX: u8 = b'q';
 const STRIPE_PREFIX: u8 = b's';
+const SESSION_PREFIX: u8 = b'u';
 const SERVER_STATE_KEY: u8 = b'z';
 
 /// Encoded keys sort as these values do.
@@ -19,7 +20,9 @@ pub enum StoreKey {
     Queue(InodeId),
     /// The value is a `Stripe`.
     Stripe(InodeId),
-    /// Everything in a checkpoint other than the namespace.
+    /// The value holds the session's stored replies.
+    Session(SessionId),
+    /// The rest of a checkpoint.
     ServerState,
 }
 
@@ -38,11 +41,15 @@ impl StoreKey {
             Self::Inode(inode) => append_inode_key(INODE_PREFIX, *inode, output),
             Self::Queue(inode) => append_inode_key(QUEUE_PREFIX, *inode, output),
             Self::Stripe(inode) => append_inode_key(STRIPE_PREFIX, *inode, output),
+            Self::Session(session) => {
+                output.push(SESSION_PREFIX);
+                output.extend_from_slice(&session.0.to_be_bytes());
+            }
             Self::ServerState => output.push(SERVER_STATE_KEY),
         }
     }
 
-    /// Returns the ranges, in order, that hold all keys other than `ServerState`.
+    /// Returns the ranges, in order, that hold all keys other than `Session` and `ServerState`.
     pub fn list_namespace_ranges() -> [(Vec<u8>, Vec<u8>); 4] {
         [ENTRY_PREFIX, INODE_PREFIX, QUEUE_PREFIX, STRIPE_PREFIX].map(|it| (vec![it], vec![it + 1]))
     }
@@ -61,12 +68,14 @@ impl StoreKey {
             return Some(Self::ServerState);
         }
         let (&prefix, bytes) = bytes.split_first()?;
-        let (inode, bytes) = bytes.split_first_chunk()?;
-        let inode = InodeId(u64::from_be_bytes(*inode));
+        let (number, bytes) = bytes.split_first_chunk()?;
+        let number = u64::from_be_bytes(*number);
+        let inode = InodeId(number);
         match prefix {
             INODE_PREFIX if bytes.is_empty() => Some(Self::Inode(inode)),
             QUEUE_PREFIX if bytes.is_empty() => Some(Self::Queue(inode)),
             STRIPE_PREFIX if bytes.is_empty() => Some(Self::Stripe(inode)),
+            SESSION_PREFIX if bytes.is_empty() => Some(Self::Session(SessionId(number))),
             ENTRY_PREFIX => {
                 let (hash, name) = bytes.split_first_chunk()?;
                 let name = Name::new(name).ok()?;

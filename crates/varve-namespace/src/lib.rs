@@ -21,6 +21,7 @@ mod validate;
 pub use action::{
     Action, DirectoryChanges, NewDirectory, Step, get_entry_lock, get_inode_lock, get_position_lock,
 };
+pub use apply::ApplyError;
 pub use cache::{CacheLimits, Generation, LoadedValue};
 pub use hold::OpenFileLeases;
 pub use key::StoreKey;

@@ -57,7 +57,7 @@ pub struct RemoteStateHints {
 }
 
 impl RemoteStateHints {
-    /// Records that `server` objected to `steps[step_index]`. Returns the errno that ends the
+    /// Records that `server` found a false precondition in `steps[step_index]`. Returns the errno that ends the
     /// operation, or `None` if it must be planned again.
     pub fn record_precondition_failure(
         &mut self,
@@ -269,7 +269,7 @@ impl<'a> Planner<'a> {
             return Err(Errno::ESTALE.into());
         }
         if servers.contains(server) {
-            step.action.add_locks(&mut self.locks);
+            self.namespace.add_locks(&step.action, &mut self.locks);
             match self
                 .namespace
                 .validate_step(&step, self.context.validation)
@@ -318,7 +318,7 @@ impl<'a> Planner<'a> {
         self.steps.extend(self.failed_step.take());
         let server = self.get_server();
         for step in self.steps.iter().filter(|step| step.servers.contains(server)) {
-            step.action.add_locks(&mut self.locks);
+            self.namespace.add_locks(&step.action, &mut self.locks);
         }
     }
 }

@@ -115,7 +115,7 @@ impl Namespace {
                 let rank =
                     stripe.position.map_or(i64::MAX, |it| it.rank).min(directory.initial_rank);
                 stripe.position =
-                    Some(ParentLink::with_highest_bound(parent, rank, move_count + 1));
+                    Some(ParentLink::with_highest_bound(parent, rank, move_count.wrapping_add(1)));
             }
             Repair::RemoveEntryKey { directory, ref name } => {
                 self.cache.put_value(EntryKey(directory, name), None, true);

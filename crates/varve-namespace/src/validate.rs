@@ -6,9 +6,10 @@ use varve_proto::{
     ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, MODE_SETGID, MODE_SETUID, Node,
     Permissions,
 };
+use varve_txn::{LockMode, LockSet};
 
 use crate::cache::StripeKey;
-use crate::{Action, Namespace, ReadError, Step, StoreKey};
+use crate::{Action, Inode, Namespace, ReadError, Step, StoreKey, get_inode_lock};
 
 /// Why a precondition does not hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +57,23 @@ fn check_link_source(
 }
 
 impl Namespace {
-    /// Returns the failure to `step`, if any, or the key to load first.
+    /// Adds the locks that `action` needs in the current state.
+    ///
+    /// Changes of one link count share its lock while the count stays from 1 to `MAX_LINK_COUNT`,
+    /// whichever of them commit. No outcome can then change another's precondition or effect.
+    #[inline]
+    pub fn add_locks(&mut self, action: &Action, locks: &mut LockSet) {
+        action.add_locks(locks);
+        if let Action::AddLink { file } | Action::DropLink { file } = action
+            && let Ok(&Inode { link_count, .. }) = self.get_inode(*file)
+        {
+            let max_holder_count =
+                link_count.saturating_sub(1).min(MAX_LINK_COUNT.saturating_sub(link_count));
+            locks.insert(get_inode_lock(file.inode), LockMode::Escrow { max_holder_count });
+        }
+    }
+
+    /// Returns the failure of `step`, if any, or the key to load first.
     #[inline]
     pub fn validate_step(
         &mut self,
@@ -93,6 +110,12 @@ impl Namespace {
                 }
                 if old != new {
                     permissions.check_access(caller, ACCESS_WRITE)?;
+                }
+                // A damaged count must not make a committed record inapplicable.
+                if let Some(old) = old
+                    && Some(*old) != *new
+                {
+                    self.get_stripe(directory)?.check_counts(*old).map_err(|_| Errno::EIO)?;
                 }
                 if old.is_none() && new.is_some() {
                     context.check_space()?;

@@ -1,14 +1,12 @@
 //! Checks that all replicas of a shard have one log and one sequence of checkpoints.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 
-use varve_core::{ServerState, StoreReader};
+use varve_core::{Config, Replay, ServerState, StartError, compute_state_digest};
 use varve_host::LogReplay;
-use varve_namespace::StoreKey;
 use varve_proto::{LogPosition, ServerId};
 use varve_replica::{GroupId, Replicator};
-use xxhash_rust::xxh3::Xxh3;
+use varve_txn::coverage::record_mark;
 
 use crate::disk::MemoryStore;
 
@@ -18,8 +16,10 @@ pub(crate) struct ReplicaAudit {
     logs: BTreeMap<ServerId, Vec<u8>>,
     /// The latest epoch in each of those logs.
     epochs: BTreeMap<ServerId, u64>,
-    /// A hash of the namespace in each checkpoint that some replica has written.
+    /// The digest of each checkpoint that some replica has written.
     digests: BTreeMap<(ServerId, LogPosition), u64>,
+    /// The base from which replay must reproduce the next checkpoint.
+    latest_checkpoints: BTreeMap<ServerId, (LogPosition, MemoryStore)>,
 }
 
 impl ReplicaAudit {
@@ -57,17 +57,33 @@ impl ReplicaAudit {
     pub(crate) fn check_checkpoint(&mut self, shard: ServerId, store: &MemoryStore) {
         let store = &store.without_damage();
         let position = ServerState::read_from_store(store).expect("it has a checkpoint").position;
-        let mut hasher = Xxh3::new();
-        let mut hash_pair = |key: &[u8], value: &[u8]| {
-            hasher.update(key);
-            hasher.update(value);
-            ControlFlow::Continue(())
-        };
-        for (start, end) in StoreKey::list_namespace_ranges() {
-            store.scan_range(&start, &end, &mut hash_pair).expect("the store is readable");
-        }
-        let digest = hasher.digest();
+        let digest = compute_state_digest(store).expect("the store is readable");
         let expected = *self.digests.entry((shard, position)).or_insert(digest);
         assert_eq!(digest, expected, "two replicas of shard {shard} differ at {position:?}");
+
+        let (base_position, base) =
+            self.latest_checkpoints.entry(shard).or_insert_with(|| (position, store.clone()));
+        let range = base_position.0 as usize..position.0 as usize;
+        if let Some(records) = self.logs.get(&shard).and_then(|log| log.get(range))
+            && !records.is_empty()
+        {
+            record_mark("live_state_compared_with_replay");
+            let replayed = compute_replayed_digest(shard, base, records).expect("the log is valid");
+            assert_eq!(digest, replayed, "replay of shard {shard} differs at {position:?}");
+            self.latest_checkpoints.insert(shard, (position, store.clone()));
+        }
     }
+}
+
+fn compute_replayed_digest(
+    shard: ServerId,
+    base: &MemoryStore,
+    records: &[u8],
+) -> Result<u64, StartError> {
+    let config = Config { server: shard, server_count: 1, settings: Default::default() };
+    let mut replay = Replay::load_checkpoint(config, base)?;
+    replay.apply_records(records, base)?;
+    let mut store = base.clone();
+    store.apply_writes(&replay.into_checkpoint(base)?.encode_writes());
+    compute_state_digest(&store)
 }

@@ -18,7 +18,7 @@ impl<P> Engine<P> {
     /// Marks `id` as used by a logged record of this server.
     #[inline]
     pub fn consume_id(&mut self, id: TransactionId) {
-        self.next_sequence = self.next_sequence.max(id.sequence + 1);
+        self.next_sequence = self.next_sequence.max(id.sequence.saturating_add(1));
     }
 
     /// Returns the header of the next transaction, or a participant that is down or whose window
@@ -35,10 +35,22 @@ impl<P> Engine<P> {
         }
         let mut witness = None;
         if participants.len() == 2 {
-            let candidates = self.reachable - participants;
-            witness = candidates.iter().nth(id.sequence as usize % candidates.len().max(1));
+            witness = self.choose_witness(id, participants);
         }
         Ok(Header { id, participants, witness })
+    }
+
+    /// Prefers a shard that does not fail together with a participant.
+    #[inline]
+    fn choose_witness(&self, id: TransactionId, participants: ServerSet) -> Option<ServerId> {
+        let mut candidates = self.reachable;
+        for participant in participants.iter() {
+            candidates = candidates - self.topology.get_colocated(participant);
+        }
+        if candidates.is_empty() {
+            candidates = self.reachable - participants;
+        }
+        candidates.iter().nth(id.sequence as usize % candidates.len().max(1))
     }
 
     /// Enters a transaction whose record is in the log. Replay calls this directly.
@@ -74,6 +86,11 @@ impl<P> Engine<P> {
             deadline = deadline + self.settings.retry_interval * (2 + u32::from(self.server.0 % 4));
         }
         let transaction = self.get_or_create_transaction(header.id);
+        assert!(
+            matches!(transaction.phase, Phase::Unprepared),
+            "transaction {} is already prepared or decided",
+            header.id
+        );
         transaction.phase = Phase::Prepared { header, payload };
         if is_coordinator {
             transaction.awaited = header.get_voters();
@@ -168,7 +185,9 @@ impl<P> Engine<P> {
         let (server, deadline) = (self.server, self.now + self.settings.decision_timeout);
         let transaction = self.get_or_create_transaction(id);
         if let Phase::Decided(known_outcome) = transaction.phase {
-            assert_eq!(known_outcome, outcome, "transaction {id} has two outcomes");
+            if known_outcome != outcome {
+                self.conflicting_outcome = Some(id);
+            }
             return None;
         }
         transaction.recovery = None;
@@ -226,7 +245,8 @@ impl<P> Engine<P> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::EngineSettings;
+    use crate::{EngineSettings, Topology};
+    use varve_proto::HostId;
 
     #[test]
     fn window_is_an_equal_share_of_the_total() {
@@ -239,5 +259,23 @@ mod tests {
             engine.get_window_usage()[1]
         };
         assert_eq!([2, 16, 64].map(count_admitted), [16_384, 4096, 1024]);
+    }
+
+    #[test]
+    fn witness_is_on_a_third_host_if_one_is_reachable() {
+        let mut engine = Engine::new(ServerId(0), EngineSettings::default());
+        engine.set_topology(Topology::from_leaders(&[0, 1, 0, 1, 2, 2].map(HostId)));
+        for (reachable_count, expected) in [(6, [4, 5]), (4, [2, 3])] {
+            engine.reachable = ServerSet::from_count(reachable_count);
+            let witnesses = (0..8).map(|_| {
+                let header = engine.create_header(ServerSet::from_count(2)).unwrap();
+                engine.restore_prepared(header, ());
+                header.witness.unwrap()
+            });
+            assert_eq!(
+                witnesses.collect::<ServerSet>(),
+                expected.into_iter().map(ServerId).collect()
+            );
+        }
     }
 }

@@ -10,7 +10,7 @@ use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
 use crate::coverage::record_mark;
 use crate::proposer::Proposer;
 use crate::settlement::{SettlementPublisher, Watermark};
-use crate::{Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy};
+use crate::{Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, Topology};
 
 /// Timeouts and bounds. They affect progress, never correctness.
 #[derive(Debug, Clone)]
@@ -121,6 +121,9 @@ pub struct Engine<P> {
     pub(crate) reachable: ServerSet,
     /// Servers whose disk is lost and not yet replaced. They never answer again.
     pub(crate) lost: ServerSet,
+    pub(crate) topology: Topology,
+    /// A transaction for which a message or a record contradicted the known outcome.
+    pub(crate) conflicting_outcome: Option<TransactionId>,
     pub(crate) window_usage: [u32; MAX_SERVER_COUNT],
     pub(crate) announcer: SettlementPublisher,
     pub(crate) decisions: VecDeque<Decision<P>>,
@@ -146,6 +149,8 @@ impl<P> Engine<P> {
             tables: (0..MAX_SERVER_COUNT).map(create_table).collect(),
             reachable: server.into(),
             lost: ServerSet::EMPTY,
+            topology: Topology::default(),
+            conflicting_outcome: None,
             window_usage: [0; MAX_SERVER_COUNT],
             announcer: SettlementPublisher::default(),
             decisions: VecDeque::new(),
@@ -167,6 +172,21 @@ impl<P> Engine<P> {
     #[inline]
     pub fn set_time(&mut self, now: MonotonicTime) {
         self.now = now;
+    }
+
+    pub fn set_topology(&mut self, topology: Topology) {
+        self.topology = topology;
+    }
+
+    pub fn get_topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// Returns a transaction that was reported with both outcomes. The engine kept the first. Only
+    /// a damaged or old disk can cause this, so the caller stops the server.
+    #[inline]
+    pub fn get_conflicting_outcome(&self) -> Option<TransactionId> {
+        self.conflicting_outcome
     }
 
     #[inline]
@@ -247,6 +267,12 @@ impl<P> Engine<P> {
             }
             EngineMessage::Rejected { id, promised } => self.handle_rejection(sender, id, promised),
         }
+    }
+
+    /// Returns whether the table has a record or an outcome of transaction `id`.
+    pub fn is_prepared_or_decided(&mut self, id: TransactionId) -> bool {
+        self.get_transaction(id)
+            .is_some_and(|transaction| !matches!(transaction.phase, Phase::Unprepared))
     }
 
     /// Changes the table as `record` says. Live operation and replay both pass through here.
@@ -438,8 +464,10 @@ impl<P> Engine<P> {
 
     pub fn get_status(&self) -> EngineStatus {
         let mut status = EngineStatus::default();
+        let mut awaited_count = 0;
         for (_, transaction) in self.iterate_transactions() {
             status.unsettled_count += 1;
+            awaited_count += transaction.awaited.len();
             let Phase::Prepared { header, .. } = &transaction.phase else { continue };
             status.undecided_count += 1;
             if let Some(recovery) = &transaction.recovery {
@@ -451,7 +479,8 @@ impl<P> Engine<P> {
             }
         }
         status.awaited_peers.remove(self.server);
-        debug_assert!(status.unsettled_count > 0 || self.window_usage == [0; MAX_SERVER_COUNT]);
+        let window_usage: u32 = self.window_usage.iter().sum();
+        assert_eq!(window_usage as usize, awaited_count, "window_usage counts each awaited peer");
         status
     }
 }

@@ -11,9 +11,11 @@ mod lock;
 mod message;
 mod proposer;
 mod settlement;
+mod topology;
 
 pub use engine::{Decision, Engine, EngineSettings, EngineStatus};
 pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, WaiterId};
 pub use message::{
     Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, SettledRange,
 };
+pub use topology::Topology;

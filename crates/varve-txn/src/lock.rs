@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::mem::discriminant;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -23,16 +24,14 @@ pub enum LockMode {
     Read,
     /// For changes that commute with each other.
     Commute,
+    /// For changes of a counter, which commute while it cannot reach a bound. Unlike `Commute`, it
+    /// excludes readers. A locked key admits it if it then has at most `max_holder_count` holders.
+    Escrow {
+        max_holder_count: u32,
+    },
     /// Keeps all changes out, for a reader of several servers.
     Shared,
     Exclusive,
-}
-
-impl LockMode {
-    #[inline]
-    fn conflicts_with(self, held_mode: Self) -> bool {
-        held_mode == Self::Exclusive || (self != Self::Read && self != held_mode)
-    }
 }
 
 /// The keys that one operation needs on one server.
@@ -96,6 +95,30 @@ struct Lock {
     reserved_until: MonotonicTime,
 }
 
+impl Lock {
+    #[inline]
+    fn conflicts_with(&self, requested_mode: LockMode) -> bool {
+        match (self.mode, requested_mode) {
+            (LockMode::Escrow { .. }, LockMode::Escrow { max_holder_count }) => {
+                self.later_holders.len() + 1 >= max_holder_count as usize
+            }
+            (LockMode::Escrow { .. } | LockMode::Exclusive, _) => true,
+            _ => requested_mode != LockMode::Read && requested_mode != self.mode,
+        }
+    }
+
+    fn add_holder(&mut self, mode: LockMode, holder: LockHolder) {
+        assert!(
+            discriminant(&mode) == discriminant(&self.mode) && mode != LockMode::Exclusive,
+            "transaction {} acquires {mode:?}, but transaction {} holds {:?}",
+            holder.id,
+            self.first_holder.id,
+            self.mode
+        );
+        self.later_holders.push_back(holder);
+    }
+}
+
 #[derive(Default)]
 pub struct LockTable {
     locks: FxHashMap<LockKey, Lock>,
@@ -110,7 +133,7 @@ impl LockTable {
     pub fn find_conflict(&self, locks: &LockSet, now: MonotonicTime) -> Option<Conflict> {
         locks.iter().find_map(|(key, requested_mode)| {
             let lock = self.locks.get(&key)?;
-            let is_held = requested_mode.conflicts_with(lock.mode);
+            let is_held = lock.conflicts_with(requested_mode);
             let is_reserved = requested_mode != LockMode::Read && now < lock.reserved_until;
             (is_held || is_reserved).then(|| Conflict {
                 key,
@@ -139,16 +162,15 @@ impl LockTable {
     #[inline]
     pub fn acquire_locks(&mut self, locks: &LockSet, holder: LockHolder) {
         for (key, mode) in locks.iterate_held() {
-            self.locks
-                .entry(key)
-                .and_modify(|lock| lock.later_holders.push_back(holder))
-                .or_insert_with(|| Lock {
+            self.locks.entry(key).and_modify(|lock| lock.add_holder(mode, holder)).or_insert_with(
+                || Lock {
                     mode,
                     first_holder: holder,
                     later_holders: VecDeque::new(),
                     waiters: Vec::new(),
                     reserved_until: MonotonicTime::default(),
-                });
+                },
+            );
         }
     }
 
@@ -245,5 +267,26 @@ mod tests {
         table.release_locks(&locks, create_holder(2).id, &mut woken);
         assert_eq!(woken, [WaiterId(9)]);
         assert_eq!(table.get_locked_key_count(), 0);
+    }
+
+    #[test]
+    fn escrow_admits_holders_up_to_the_requested_count_and_no_other_mode() {
+        let mut table = LockTable::default();
+        let create_mode = |max_holder_count| LockMode::Escrow { max_holder_count };
+        assert!(!is_blocked(&table, create_mode(0), 0));
+        for sequence in 1..=2 {
+            assert!(!is_blocked(&table, create_mode(2), 0));
+            table.acquire_locks(&[(KEY, create_mode(2))].into(), create_holder(sequence));
+        }
+        assert!(!is_blocked(&table, create_mode(3), 0));
+        for mode in [
+            create_mode(2),
+            LockMode::Read,
+            LockMode::Commute,
+            LockMode::Shared,
+            LockMode::Exclusive,
+        ] {
+            assert!(is_blocked(&table, mode, 0), "{mode:?}");
+        }
     }
 }

@@ -57,7 +57,7 @@ impl Proposer {
 }
 
 impl<P> Engine<P> {
-    fn get_recovery(&mut self, id: TransactionId) -> Option<(Header, &mut Recovery)> {
+    fn get_or_create_recovery(&mut self, id: TransactionId) -> Option<(Header, &mut Recovery)> {
         let transaction = self.get_transaction(id)?;
         let Phase::Prepared { header, .. } = transaction.phase else { return None };
         Some((header, transaction.recovery.get_or_insert_default()))
@@ -68,13 +68,13 @@ impl<P> Engine<P> {
         id: TransactionId,
         ballot: Ballot,
     ) -> Option<(Header, &mut Proposer)> {
-        let (header, recovery) = self.get_recovery(id)?;
+        let (header, recovery) = self.get_or_create_recovery(id)?;
         Some((header, recovery.proposer.as_mut().filter(|proposer| proposer.ballot == ballot)?))
     }
 
     /// Sets the next attempt after a randomized delay that doubles up to `limit`.
     fn schedule_attempt(&mut self, id: TransactionId, limit: Duration) {
-        let Some((_, recovery)) = self.get_recovery(id) else { return };
+        let Some((_, recovery)) = self.get_or_create_recovery(id) else { return };
         let doubling_count = recovery.attempt_count.min(10);
         let delay = (self.settings.retry_interval * (1 << doubling_count)).min(limit);
         let deadline = self.now + delay.mul_f32(0.5 + self.random.f32());
@@ -85,7 +85,7 @@ impl<P> Engine<P> {
     /// proposer may have finished while it could not reach this server. Returns whether it did.
     fn poll_while_deferring(&mut self, id: TransactionId, effects: &mut impl Effects) -> bool {
         let now = self.now;
-        let Some((header, recovery)) = self.get_recovery(id) else { return false };
+        let Some((header, recovery)) = self.get_or_create_recovery(id) else { return false };
         let deferral_end = recovery.deferral_end;
         if now < deferral_end {
             let message = EngineMessage::Query { id, ballot: Ballot::default(), is_witness: false };
@@ -107,7 +107,7 @@ impl<P> Engine<P> {
         }
         self.schedule_attempt(id, self.settings.decision_timeout);
         let (server, incarnation, reachable) = (self.server, self.incarnation, self.reachable);
-        let Some((header, recovery)) = self.get_recovery(id) else { return };
+        let Some((header, recovery)) = self.get_or_create_recovery(id) else { return };
         recovery.attempt_count += 1;
         let proposer = recovery.proposer.get_or_insert_with(|| {
             record_mark(if id.coordinator == server {
@@ -207,7 +207,7 @@ impl<P> Engine<P> {
         outcome: Outcome,
         effects: &mut impl Effects,
     ) {
-        let Some((header, _)) = self.get_recovery(id) else { return };
+        let Some((header, _)) = self.get_or_create_recovery(id) else { return };
         self.learn_outcome(id, outcome, effects);
         // A coordinator has just done so.
         if id.coordinator != self.server {
@@ -226,14 +226,15 @@ impl<P> Engine<P> {
         id: TransactionId,
         promised: Ballot,
     ) {
-        let Some((_, recovery)) = self.get_recovery(id) else { return };
+        let Some((_, recovery)) = self.get_or_create_recovery(id) else { return };
         let has_promised = recovery.promised != Ballot::default();
         if recovery.proposer.as_ref().is_some_and(|proposer| proposer.ballot < promised) {
             record_mark("ballot_rejected");
             self.defer_to_proposer(id, promised);
         }
         // A coordinator that defers gets only rejections, and an undecidable transaction must not
-        // fill a live peer's window. This is no vote: after a promise, votes decide nothing.
+        // fill a live peer's window. `mark_prepared` only frees the window slot: `handle_vote`
+        // does not commit once `promised` is set.
         if has_promised {
             self.mark_prepared(sender, id);
         }
@@ -243,7 +244,7 @@ impl<P> Engine<P> {
     /// duration of a ballot on slow disks, or two proposers would preempt each other forever.
     pub(crate) fn defer_to_proposer(&mut self, id: TransactionId, ballot: Ballot) {
         let is_own_ballot = ballot.server == self.server;
-        let Some((_, recovery)) = self.get_recovery(id) else { return };
+        let Some((_, recovery)) = self.get_or_create_recovery(id) else { return };
         recovery.highest_round = recovery.highest_round.max(ballot.round);
         recovery.proposer.take_if(|proposer| proposer.ballot < ballot);
         // The others defer to this server if it has, or had before a restart, the highest ballot.

@@ -85,7 +85,7 @@ impl Server {
     /// Starts the checkpoint of snapshot `id`, if it is `Ready`. A peer's marker does the same.
     pub fn take_cluster_snapshot(&mut self, id: u64) {
         if self.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready {
-            self.checkpointer.start_checkpoint(&mut self.context, &self.coordinator.sessions);
+            self.checkpointer.start_checkpoint(&mut self.context, &mut self.coordinator.sessions);
             self.cluster_snapshots.mark_taken(&mut self.context, id);
             self.advance_checkpoint();
         }

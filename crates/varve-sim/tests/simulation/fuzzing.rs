@@ -1,13 +1,19 @@
-//! Malformed input, and well-formed input with absurd values, never stops or damages a server.
+//! Malformed input, and well-formed input with absurd values, causes no panic and no damage.
+//! Only a peer's evidence of an old disk stops a server.
 
 mod generator;
 
 use serde::Serialize;
-use varve_core::{ConnectionId, LogRecord, PeerMessage, Replay, Server, TransactionRecord};
+use varve_core::{
+    ConnectionId, Destination, FatalError, LogRecord, PeerMessage, Replay, Server, StartError,
+    TransactionRecord,
+};
 use varve_proto::codec::{decode_next, decode_value, encode_value};
+use varve_proto::limits::MAX_XATTR_VALUE_BYTES;
 use varve_proto::{
-    Change, ChangeBody, ClientMessage, Credentials, DataLayout, NewFile, Node, Query, RequestId,
-    ServerId, SessionId, TransactionId,
+    Change, ChangeBody, ClientId, ClientMessage, Credentials, DataLayout, InodeId,
+    MAX_RENEWAL_INODE_COUNT, NewFile, Node, Query, RequestId, ServerId, ServerMessage, SessionId,
+    TransactionId, XattrChange,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault, decode_all};
 use varve_txn::{EngineMessage, Outcome};
@@ -238,6 +244,78 @@ fn peer_frames_cause_no_panic() {
 }
 
 #[test]
+fn second_outcome_from_a_peer_stops_the_server_and_keeps_the_first() {
+    for outcomes in [[Outcome::Abort, Outcome::Commit], [Outcome::Commit, Outcome::Abort]] {
+        let (mut cluster, _) = start_populated_cluster(0, false);
+        let id = TransactionId { coordinator: SENDER, sequence: 1000 };
+        cluster
+            .update_server(RECEIVER, |server| {
+                let mut log_ends = Vec::new();
+                for outcome in outcomes {
+                    let message = PeerMessage::Engine(EngineMessage::Outcome { id, outcome });
+                    server.handle_peer_frame(SENDER, &encode_value(&message)).unwrap();
+                    log_ends.push(server.request_log_flush());
+                }
+                assert_eq!(log_ends[0], log_ends[1]);
+                assert_eq!(
+                    server.get_fatal_error(),
+                    Some(&FatalError::ConflictingOutcome { peer: SENDER, id })
+                );
+                assert!(!server.is_serving());
+            })
+            .unwrap();
+    }
+}
+
+#[test]
+fn replies_to_one_frame_are_bounded_and_the_other_queries_are_refused() {
+    const QUERY_COUNT: usize = 20_000;
+    let mut cluster = start_cluster(1);
+    let node = Node::File(cluster.create_file("/file"));
+    let name = b"user.large".to_vec();
+    let change = XattrChange::Set(vec![7; MAX_XATTR_VALUE_BYTES]);
+    cluster.run_change(Change::ChangeXattr { node, name: name.clone(), change }).unwrap();
+    let query = encode_value(&ClientMessage::from_query(
+        0,
+        Credentials::default(),
+        Query::GetXattr { node, name },
+    ));
+    cluster
+        .update_server(ServerId(0), |server| {
+            let connection = server.connect_client();
+            // Taking the output of the first round makes room for the second.
+            for _ in 0..2 {
+                server.handle_client_frame(connection, &query.repeat(QUERY_COUNT)).unwrap();
+                let mut output = Vec::new();
+                while server.take_frame(Destination::Client(connection), &mut output) {}
+                let (refusals, replies): (Vec<_>, Vec<_>) = decode_all(&output)
+                    .partition(|message| matches!(message, ServerMessage::Refused { .. }));
+                assert_eq!((replies.len(), refusals.len()), (256, QUERY_COUNT - 256));
+            }
+        })
+        .unwrap();
+}
+
+#[test]
+fn renewal_of_too_many_inodes_is_rejected() {
+    start_cluster(1)
+        .update_server(ServerId(0), |server| {
+            let connection = server.connect_client();
+            for (inode_count, is_accepted) in
+                [(MAX_RENEWAL_INODE_COUNT, true), (MAX_RENEWAL_INODE_COUNT + 1, false)]
+            {
+                let inodes = vec![InodeId::ROOT; inode_count];
+                let query =
+                    Query::RenewOpenLeases { server: ServerId(0), holder: ClientId(1), inodes };
+                let frame =
+                    encode_value(&ClientMessage::from_query(0, Credentials::default(), query));
+                assert_eq!(server.handle_client_frame(connection, &frame).is_ok(), is_accepted);
+            }
+        })
+        .unwrap();
+}
+
+#[test]
 fn undecodable_peer_frames_are_rejected_and_change_nothing() {
     let (mut cluster, mut generator) = start_populated_cluster(0, true);
     let tree = cluster.read_tree();
@@ -276,4 +354,37 @@ fn log_records_decode_as_they_were_encoded_or_fail_the_start() {
         let mut replay = Replay::load_checkpoint(config.clone(), store).unwrap();
         assert!(replay.apply_records(truncated, store).is_err());
     }
+}
+
+#[test]
+fn inapplicable_log_records_fail_the_start_without_a_panic() {
+    let (mut cluster, mut generator) = start_populated_cluster(0, true);
+    cluster.write_checkpoint(RECEIVER);
+    let transactions: Vec<_> =
+        cluster.get_audit().iterate_transactions().map(|logged| logged.record.clone()).collect();
+    let store = &cluster.get_disk(RECEIVER).store;
+    let config = varve_core::Config {
+        server: RECEIVER,
+        server_count: SERVER_COUNT.into(),
+        settings: Default::default(),
+    };
+    let mut applied_count = 0;
+    let mut rejected_count = 0;
+    for _ in 0..get_seed_count() * 50 {
+        let mut replay = Replay::load_checkpoint(config.clone(), store).unwrap();
+        for sequence in 1000..1020 {
+            let mut transaction = generate_record(&mut generator, &transactions, sequence);
+            transaction.header.participants = RECEIVER.into();
+            let records = [LogRecord::Transaction(transaction), generator.generate_variant()];
+            match replay.apply_records(&encode_value(&records), store) {
+                Ok(()) => applied_count += 1,
+                Err(error) => {
+                    assert!(matches!(error, StartError::InapplicableRecord { .. }), "{error}");
+                    rejected_count += 1;
+                    break;
+                }
+            }
+        }
+    }
+    assert!(applied_count > 100 && rejected_count > 100, "{applied_count}, {rejected_count}");
 }

@@ -1,7 +1,7 @@
 //! Hard links by path: requests, participants and errors.
 
 use varve_client::Error;
-use varve_proto::{Credentials, Errno, ServerId};
+use varve_proto::{Change, Credentials, Errno, ServerId};
 use varve_sim::{Cluster, Fault};
 
 use crate::support::*;
@@ -97,4 +97,36 @@ fn link_from_the_root_needs_only_one_replica() {
     cluster.wait_until_settled();
     cluster.apply_fault(Fault::KillServer(ServerId(0)));
     cluster.run_task(0, async |client| client.link("/moved", "/target/link").await).unwrap();
+}
+
+/// Serial commits would need two log flushes for each link.
+#[test]
+fn concurrent_changes_of_one_link_count_commit_in_batches() {
+    const LINK_COUNT: u32 = 3000;
+    let mut cluster = create_tree();
+    let directory = cluster.create_directory("/links", &[0, 1, 2, 3]);
+    let file = cluster.create_file("/other/file");
+    let link_time =
+        cluster.time_change(Change::Link { file, parent: directory, name: create_name("first") });
+    for (is_removal, expected_link_count) in [(false, LINK_COUNT + 2), (true, 2)] {
+        let start_time = cluster.get_time();
+        let create_change = |index: u32| {
+            let name = create_name(&index.to_string());
+            if is_removal {
+                Change::Unlink { parent: directory, name }
+            } else {
+                Change::Link { file, parent: directory, name }
+            }
+        };
+        let tasks: Vec<_> =
+            (0..LINK_COUNT).map(|index| cluster.spawn_change(create_change(index))).collect();
+        for task in &tasks {
+            cluster.finish_task(task).unwrap();
+        }
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < link_time * LINK_COUNT / 10, "{duration:?}, and {link_time:?} for one");
+        let attributes = cluster.run_task(0, async |client| client.stat("/other/file").await);
+        assert_eq!(attributes.unwrap().link_count, expected_link_count);
+    }
+    cluster.finish_scenario();
 }

@@ -173,7 +173,29 @@ fn rename_that_needs_two_attempts_gets_through_a_nearly_full_window() {
         [1, 2].map(|index| cluster.create_directory(&format!("/d{index}"), &[index]));
     cluster.create_file("/d1/file");
     cluster.create_file("/d2/file");
+    cluster.wait_until_settled();
+    take_marks();
     cluster.run_change(build_rename((source, "file"), (target, "file"))).unwrap();
+    assert!(take_marks().contains_key("replan_waited_for_window"));
+    assert_eq!(Vec::from_iter(cluster.read_tree().into_keys()), ["/d1", "/d2", "/d2/file"]);
+    cluster.finish_scenario();
+}
+
+#[test]
+fn idle_server_writes_a_transaction_that_commits_after_a_checkpoint() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[1]);
+    cluster.set_blocked(get_machine(2), get_machine(1), true);
+    let mkdir = cluster.spawn_change(build_mkdir(parent, "child", &[2]));
+    assert!(
+        cluster.run_until(SECOND, |cluster| cluster.get_status(ServerId(2)).undecided_count == 1)
+    );
+    cluster.write_checkpoint(ServerId(2));
+    let initial_count = cluster.get_status(ServerId(2)).counters.checkpoint_count;
+    cluster.set_blocked(get_machine(2), get_machine(1), false);
+    cluster.finish_task(&mkdir).unwrap();
+    cluster.run_for(cluster.get_config().settings.checkpoint_interval * 3);
+    assert_eq!(cluster.get_status(ServerId(2)).counters.checkpoint_count, initial_count + 1);
 }
 
 #[test]

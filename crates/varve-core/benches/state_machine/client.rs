@@ -1,0 +1,72 @@
+//! A client engine with its processes. Its time is not measured.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Waker;
+
+use futures::executor::LocalPool;
+use futures::task::LocalSpawnExt;
+use varve_client::Client;
+use varve_client::engine::{ConnectionId, DriverEvent, Engine, EngineConfig};
+use varve_core::Destination;
+use varve_proto::{MonotonicTime, ServerId};
+
+use crate::SERVER_COUNT;
+use crate::server::ServerNode;
+
+pub(crate) struct ClientNode {
+    index: usize,
+    engine: Arc<Engine>,
+    client: Client,
+    tasks: LocalPool,
+    /// Each connection's ID in the client and in the server.
+    connections: BTreeMap<ServerId, (ConnectionId, Destination)>,
+    received_frames: Vec<(ServerId, Vec<u8>)>,
+}
+
+impl ClientNode {
+    pub(crate) fn new(index: usize, clock: Arc<AtomicU64>) -> Self {
+        let config = EngineConfig::new(SERVER_COUNT, index as u64);
+        let engine = Engine::new(config, move || MonotonicTime(clock.load(Ordering::Relaxed)));
+        Self {
+            index,
+            client: Client::from_engine(engine.clone()),
+            engine,
+            tasks: LocalPool::new(),
+            connections: BTreeMap::new(),
+            received_frames: Vec::new(),
+        }
+    }
+
+    pub(crate) fn spawn_task(&mut self, task: impl AsyncFnOnce(Client) + 'static) {
+        let client = self.client.clone();
+        self.tasks.spawner().spawn_local(async move { task(client).await }).unwrap();
+    }
+
+    pub(crate) fn push_frame(&mut self, sender: ServerId, frame: Vec<u8>) {
+        self.received_frames.push((sender, frame));
+    }
+
+    pub(crate) fn run_iteration(&mut self, servers: &mut [ServerNode]) {
+        for (sender, frame) in self.received_frames.drain(..) {
+            self.engine.handle_frame(self.connections[&sender].0, &frame).unwrap();
+        }
+        self.engine.handle_tick();
+        self.tasks.run_until_stalled();
+        while let Some(event) = self.engine.pop_event() {
+            let DriverEvent::Connect(connection) = event else {
+                panic!("client {} has the event {event:?} without a fault", self.index);
+            };
+            let sender = servers[connection.server.to_index()].connect_client(self.index);
+            self.connections.insert(connection.server, (connection, sender));
+            self.engine.handle_connected(connection, Waker::noop().clone());
+        }
+        for (server, &(connection, sender)) in &self.connections {
+            let mut frame = Vec::new();
+            while self.engine.take_frame(connection, &mut frame) {
+                servers[server.to_index()].push_frame(sender, std::mem::take(&mut frame));
+            }
+        }
+    }
+}

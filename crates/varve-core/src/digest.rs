@@ -1,0 +1,48 @@
+//! A hash of a checkpoint's logical state, to compare replicas, or replayed with live state.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use serde::Serialize;
+use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, create_decode_error};
+use varve_proto::codec::{DecodeError, decode_value, encode_value};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{CheckpointSummary, ServerState, StartError};
+
+/// Hashes the namespace, the inode counts, the sessions and the prepared transactions in `store`.
+///
+/// The result depends only on the log up to the checkpoint's position: not on earlier checkpoints'
+/// positions, on hash table order, or on the disk format in which a value was last written.
+pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> {
+    let mut hasher = Xxh3::new();
+    for (start, end) in StoreKey::list_namespace_ranges() {
+        let mut result: io::Result<()> = Ok(());
+        store.scan_range(&start, &end, &mut |key, value| {
+            result =
+                hash_pair(&mut hasher, key, value).map_err(|error| create_decode_error(key, error));
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result?;
+    }
+    let mut state = ServerState::read_from_store(store)?;
+    let sessions = state.load_sessions(store)?;
+    let mut prepared = CheckpointSummary::read_from_store(store)?.prepared;
+    prepared.sort_unstable_by_key(|record| record.header.id);
+    hash_value(&mut hasher, &(state.counts, state.incarnations, prepared));
+    hash_value(&mut hasher, &(sessions.get_last_id(), sessions.list_sorted_slots()));
+    Ok(hasher.digest())
+}
+
+fn hash_pair(hasher: &mut Xxh3, key: &[u8], value: &[u8]) -> Result<(), DecodeError> {
+    match StoreKey::decode(key) {
+        Some(StoreKey::Inode(_)) => hash_value(hasher, &(key, decode_value::<Inode>(value)?)),
+        Some(StoreKey::Stripe(_)) => hash_value(hasher, &(key, decode_value::<Stripe>(value)?)),
+        _ => hash_value(hasher, &(key, value)),
+    }
+    Ok(())
+}
+
+fn hash_value(hasher: &mut Xxh3, value: &impl Serialize) {
+    hasher.update(&encode_value(value));
+}

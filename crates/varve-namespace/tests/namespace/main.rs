@@ -1,0 +1,5 @@
+//! Tests of planning, validation, updates and the cache, without a commit protocol.
+
+mod cache;
+mod planning;
+mod shard;
