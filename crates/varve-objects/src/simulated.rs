@@ -73,6 +73,7 @@ struct State {
     operation_budget: Option<u64>,
     has_crashed: bool,
     is_full: bool,
+    is_nearly_full: bool,
 }
 
 /// Clones refer to the same disk. Dropping a store and opening another one models `kill -9`.
@@ -99,6 +100,7 @@ impl SimulatedDisk {
             operation_budget: None,
             has_crashed: false,
             is_full: false,
+            is_nearly_full: false,
         };
         let disk = Self { id, journal, state: Arc::new(Mutex::new(state)) };
         disk.write_index_rows(vec![create_initial_row(0)]).expect("the disk has no fault");
@@ -150,6 +152,11 @@ impl SimulatedDisk {
         self.journal.set_full(is_full);
     }
 
+    /// Changes only the space that the disk reports.
+    pub fn set_nearly_full(&self, is_nearly_full: bool) {
+        self.state.lock().is_nearly_full = is_nearly_full;
+    }
+
     pub fn list_files(&self) -> BTreeSet<InodeId> {
         self.state.lock().files.keys().copied().collect()
     }
@@ -185,7 +192,13 @@ impl Disk for SimulatedDisk {
 
     fn get_space(&self) -> io::Result<DiskSpace> {
         let mut state = self.state.lock();
-        let free_bytes = if state.is_full && state.random.bool() { 0 } else { TOTAL_BYTES };
+        let free_bytes = if state.is_full && state.random.bool() {
+            0
+        } else if state.is_nearly_full {
+            TOTAL_BYTES / 100
+        } else {
+            TOTAL_BYTES
+        };
         Ok(DiskSpace { free_bytes, total_bytes: TOTAL_BYTES, ..DiskSpace::default() })
     }
 

@@ -37,6 +37,7 @@ pub enum DataFault {
     /// The process dies, with or without its page cache, after this many disk operations.
     CrashAfterOperations(u64),
     SetFull(bool),
+    SetNearlyFull(bool),
     SetDiskLatency(Duration),
 }
 
@@ -101,6 +102,7 @@ impl DataServerMachine {
                 self.is_full = is_full;
                 self.disk.set_full(is_full);
             }
+            DataFault::SetNearlyFull(is_nearly_full) => self.disk.set_nearly_full(is_nearly_full),
             DataFault::SetDiskLatency(latency) => self.disk_latency = latency,
         }
     }

@@ -108,7 +108,7 @@ impl FileRun {
                 client.run_reclaim_worker(|_, _| Ok(Vec::from_iter(queue.borrow().clone()))).await;
             panic!("the reclaim worker stopped: {error}");
         });
-        let history = Rc::new(History::new(is_tracing));
+        let history = Rc::new(History::new(cluster.get_config()));
         let injector = FileInjector::new(random.fork(), client_count, history.clone());
         let mut run =
             Self { random, cluster, injector, workload, history, slots: Vec::new(), reclaim_queue };

@@ -8,6 +8,7 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
+use varve_sim::FIRST_FILE_SEED;
 
 /// Characters of a failure's cause that the report shows.
 const CAUSE_LENGTH: usize = 90;
@@ -49,7 +50,10 @@ impl SeededBug {
 }
 
 fn load_bugs() -> Result<Vec<SeededBug>> {
-    Ok(toml::from_str::<Table>(include_str!("../seeded-bugs.toml"))?.bug)
+    let mut bugs = toml::from_str::<Table>(include_str!("../seeded-bugs.toml"))?.bug;
+    let file_bugs = toml::from_str::<Table>(include_str!("../seeded-file-bugs.toml"))?.bug;
+    bugs.extend(file_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_FILE_SEED, ..bug }));
+    Ok(bugs)
 }
 
 fn get_workspace() -> PathBuf {
@@ -181,6 +185,6 @@ mod tests {
         let bugs = load_bugs().unwrap();
         let errors: Vec<_> =
             bugs.iter().filter_map(|bug| bug.substitute_text(&get_workspace()).err()).collect();
-        assert!(errors.is_empty(), "update crates/varve-sim/seeded-bugs.toml: {errors:#?}");
+        assert!(errors.is_empty(), "update crates/varve-sim/seeded-*.toml: {errors:#?}");
     }
 }

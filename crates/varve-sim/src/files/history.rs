@@ -8,6 +8,8 @@ use varve_client::Error;
 use varve_proto::{Errno, InodeId, Timestamp};
 use varve_txn::coverage::record_mark;
 
+use crate::config::ClusterConfig;
+
 /// An open file. A client's machine is a new node after each restart.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Handle {
@@ -19,6 +21,8 @@ pub(super) struct Handle {
 #[derive(Default)]
 pub(super) struct History {
     is_tracing: bool,
+    /// False if one stripe's time, from a faster clock, can hide a later write to another stripe.
+    has_ordered_times: bool,
     /// Counts the starts and ends of calls, which orders them exactly.
     time: Cell<u64>,
     calls: RefCell<BTreeMap<InodeId, Vec<FileCall>>>,
@@ -50,8 +54,9 @@ fn describe_operation(operation: &FileOperation) -> String {
 }
 
 impl History {
-    pub(super) fn new(is_tracing: bool) -> Self {
-        Self { is_tracing, ..Self::default() }
+    pub(super) fn new(config: &ClusterConfig) -> Self {
+        let has_ordered_times = config.max_drift_ppm == 0 || config.data_server_count == 1;
+        Self { is_tracing: config.is_tracing, has_ordered_times, ..Self::default() }
     }
 
     pub(super) fn advance_time(&self) -> u64 {
@@ -148,7 +153,12 @@ impl History {
             let modify_times = self.modify_times.borrow_mut().remove(&inode).unwrap_or_default();
             // A full disk discards writes before any call fails.
             if !self.has_filled_disk.get() {
-                check_modify_times(inode, &calls, &Vec::from_iter(modify_times));
+                check_modify_times(
+                    inode,
+                    &calls,
+                    &Vec::from_iter(modify_times),
+                    self.has_ordered_times,
+                );
             }
             if report.eviction_count > 0 {
                 record_mark("lock_taken_from_silent_node");
@@ -160,7 +170,12 @@ impl History {
 
 /// The time must differ between two stats that surround a change, and only then. That holds until
 /// the first failure or silence.
-fn check_modify_times(inode: InodeId, calls: &[FileCall], stats: &[(usize, Timestamp)]) {
+fn check_modify_times(
+    inode: InodeId,
+    calls: &[FileCall],
+    stats: &[(usize, Timestamp)],
+    has_ordered_times: bool,
+) {
     use FileOperation::{Append, Truncate, Write};
     let failures = calls.iter().filter(|call| !call.is_successful);
     let failure_time = failures.map(|call| call.start_time).min().unwrap_or(u64::MAX);
@@ -173,9 +188,10 @@ fn check_modify_times(inode: InodeId, calls: &[FileCall], stats: &[(usize, Times
         let second = &calls[second_index];
         let end_time = first.end_time.max(second.end_time);
         let is_valid = if first_time == second_time {
-            !changes.iter().any(|change| {
-                first.end_time < change.start_time && change.end_time < second.start_time
-            })
+            !has_ordered_times
+                || !changes.iter().any(|change| {
+                    first.end_time < change.start_time && change.end_time < second.start_time
+                })
         } else {
             changes
                 .iter()

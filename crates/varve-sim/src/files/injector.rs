@@ -22,6 +22,7 @@ enum FaultKind {
     DataServerCrash,
     DataServerCrashInsideOperation,
     FullDataDisk,
+    NearlyFullDataDisk,
     SlowDataDisk,
     BlockedDataLink,
     BrokenDataConnection,
@@ -42,6 +43,7 @@ const FAULT_KINDS: &[FaultKind] = {
         DataServerCrash,
         DataServerCrashInsideOperation,
         FullDataDisk,
+        NearlyFullDataDisk,
         SlowDataDisk,
         BlockedDataLink,
         BrokenDataConnection,
@@ -203,6 +205,10 @@ impl FileInjector {
             FaultKind::FullDataDisk => (
                 create_data_fault(DataFault::SetFull(true)),
                 Some(create_data_fault(DataFault::SetFull(false))),
+            ),
+            FaultKind::NearlyFullDataDisk => (
+                create_data_fault(DataFault::SetNearlyFull(true)),
+                Some(create_data_fault(DataFault::SetNearlyFull(false))),
             ),
             FaultKind::SlowDataDisk => {
                 let set_latency = |latency| create_data_fault(DataFault::SetDiskLatency(latency));
