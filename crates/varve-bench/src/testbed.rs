@@ -40,13 +40,8 @@ pub(crate) struct Testbed {
 }
 
 impl Testbed {
-    /// `server_count` applies only to a new cluster, which has one replica.
-    pub(crate) fn start_cluster(args: &TestbedArgs, server_count: usize) -> anyhow::Result<Self> {
-        Self::start_replicated_cluster(args, server_count, 1)
-    }
-
     /// The counts apply only to a new cluster.
-    pub(crate) fn start_replicated_cluster(
+    pub(crate) fn start_cluster(
         args: &TestbedArgs,
         server_count: usize,
         replica_count: usize,

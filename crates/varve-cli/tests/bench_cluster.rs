@@ -147,6 +147,14 @@ fn chaos_finds_no_broken_promise() {
 }
 
 #[test]
+fn chaos_with_replicas_finds_no_broken_promise() {
+    let options = "--replicas 3 --duration 15 --groups 4 --rate 500 --seed 1";
+    let report = run_with_own_cluster(&format!("chaos {options}"));
+    assert!(report["checked_operation_count"].as_u64().unwrap() > 0);
+    assert!(!report["faults"].as_object().unwrap().is_empty());
+}
+
+#[test]
 fn mkdir_after_the_end_of_a_pause_does_not_count_as_misplaced() {
     // The measured window is rounded to 0.1 s, so it ends about 45 ms after this duration.
     let options = "--metadata-servers 4 --rate 2000 --processes 256 --clients 4 --duration 2.052";
@@ -165,6 +173,8 @@ fn every_fault_scenario_ends_with_correct_answers() {
         ("broken-connections", "broken_connections"),
         ("restart --in-doubt 20 --dead-server 1", "in_doubt_at_start"),
         ("dead-server", "healthy_directories_probed"),
+        ("failover kill", "longest_wait_ms"),
+        ("failover kill-all", "longest_wait_ms"),
     ];
     let run_scenario = |(scenario, figure)| {
         let options = "--metadata-servers 4 --rate 1000 --processes 256 --clients 4 --duration 2";

@@ -185,12 +185,12 @@ impl DirectoryReads {
         phase: Phase,
         timeout: Duration,
     ) -> u64 {
-        let directory = read.directory.inode;
+        let directory = read.directory;
         read.phase = phase;
         read.round_start = context.now.monotonic;
         read.awaited = read.servers;
         read.responses.clear();
-        self.reads.insert(directory, read);
+        self.reads.insert(directory.inode, read);
         context
             .tasks
             .suspend_task(Task::DirectoryRead(directory), context.now.monotonic + timeout)
@@ -264,7 +264,8 @@ impl DirectoryReads {
         response: StripeResponse,
     ) {
         let Some(&Task::DirectoryRead(directory)) = context.tasks.get_task(round) else { return };
-        let read = self.reads.get_mut(&directory).expect("the directory of a round has a read");
+        let read =
+            self.reads.get_mut(&directory.inode).expect("the directory of a round has a read");
         if !read.awaited.contains(sender) || read.phase == Phase::Pause {
             return;
         }
@@ -277,8 +278,9 @@ impl DirectoryReads {
     }
 
     /// Ends the current round or pause, whether all responses have come or not.
-    pub(crate) fn end_round(&mut self, context: &mut Context, directory: InodeId) {
-        let mut read = self.reads.remove(&directory).expect("the directory of a round has a read");
+    pub(crate) fn end_round(&mut self, context: &mut Context, directory: DirectoryHandle) {
+        let mut read =
+            self.reads.remove(&directory.inode).expect("the directory of a round has a read");
         let is_collect = matches!(read.phase, Phase::Collect { .. });
         let is_expected = |response: &StripeResponse| match response {
             StripeResponse::Version { .. } => !is_collect,

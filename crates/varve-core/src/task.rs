@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_namespace::StoreKey;
-use varve_proto::{ClientId, InodeId, MonotonicTime, ServerId};
+use varve_proto::{ClientId, DirectoryHandle, InodeId, MonotonicTime, ServerId};
 use varve_txn::{LockKey, LockTable, WaiterId};
 
 use crate::coordinator::ChangeTask;
@@ -27,7 +27,7 @@ pub(crate) enum Task {
     RankCall(Box<RankCall>),
     Stripe(Box<StripeTask>),
     /// The current round or pause of this directory's `DirectoryRead`.
-    DirectoryRead(InodeId),
+    DirectoryRead(DirectoryHandle),
     Thaw(InodeId),
     /// The timeout of a notice to this holder of an exclusive lease.
     Recall(ClientId),
@@ -77,6 +77,7 @@ impl Tasks {
         let callers = self.waiting.iter().filter(|(_, (task, _))| match task {
             Task::RemoteStat(stat) => stat.home == peer,
             Task::RankUpdate(update) => update.callee == peer,
+            Task::DirectoryRead(directory) => directory.servers.contains(peer),
             _ => false,
         });
         let mut callers: Vec<_> = callers.map(|(&waiter, _)| waiter).collect();

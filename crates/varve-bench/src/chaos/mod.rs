@@ -92,7 +92,7 @@ pub fn run_chaos(args: ChaosArgs) -> anyhow::Result<()> {
     let result = if args.external_faults {
         run_and_check_load(&args, seed, args.cluster.load_connector()?, None)
     } else {
-        let testbed = Testbed::start_replicated_cluster(
+        let testbed = Testbed::start_cluster(
             &args.testbed,
             args.metadata_servers.into(),
             args.replicas.into(),

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod dead_server;
+mod failover;
 mod figures;
 mod log_audit;
 mod restart;
@@ -96,6 +97,12 @@ enum Scenario {
     },
     /// Keep one server dead, and check locks, directories, job starts, memory and logs elsewhere
     DeadServer,
+    /// Fail a server of a cluster with three replicas, and measure all operations
+    Failover {
+        /// What happens to the server
+        #[arg(value_enum)]
+        fault: failover::FailoverFault,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -117,7 +124,10 @@ type Findings = (Measurements, Vec<Figure>);
 
 /// Runs a scenario and prints the report. Fails on a wrong answer, but not on a missed target.
 pub fn run_fault_scenario(args: FaultRunArgs) -> anyhow::Result<()> {
-    let testbed = Testbed::start_cluster(&args.testbed, args.metadata_servers.into())?;
+    let is_replicated = matches!(args.scenario, Scenario::Failover { .. });
+    let replica_count = if is_replicated { failover::REPLICA_COUNT } else { 1 };
+    let testbed =
+        Testbed::start_cluster(&args.testbed, args.metadata_servers.into(), replica_count)?;
     let seed = args.seed.unwrap_or_else(generate_seed);
     let experiment =
         Experiment { args: &args, testbed: &testbed, server: ServerId(args.server), seed };
@@ -140,6 +150,7 @@ impl Experiment<'_> {
                 restart::run_restart(self, in_doubt, dead_servers)
             }
             Scenario::DeadServer => dead_server::run_dead_server(self),
+            Scenario::Failover { fault } => failover::run_failover(self, fault),
         }?;
         self.testbed.verify_cluster()?;
         // Targets are relative to the baseline, so an overloaded one would make them easy.

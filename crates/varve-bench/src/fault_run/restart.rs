@@ -97,7 +97,7 @@ fn withhold_outcomes(
 }
 
 /// Returns completed operations per second; with a dead server, those that avoid it.
-fn get_rate(measurements: &Measurements, (start, end): (f64, f64)) -> f64 {
+pub(super) fn get_rate(measurements: &Measurements, (start, end): (f64, f64)) -> f64 {
     let (sum, seconds) = measurements.sum_intervals(start, end);
     let has_dead_server = !measurements.faulty_servers.is_empty();
     let count = if has_dead_server { sum.isolated_count } else { sum.latencies.get_count() };
@@ -107,15 +107,15 @@ fn get_rate(measurements: &Measurements, (start, end): (f64, f64)) -> f64 {
 /// Each time is the end of an interval that reaches the required rate, as does the window that it
 /// begins. It is infinite if there is none.
 #[derive(Debug, PartialEq)]
-struct Recovery {
+pub(super) struct Recovery {
     first_time: f64,
     /// The lowest rate of any window from `first_time` on.
     lowest_rate: f64,
     /// No later window is below the rate, so a burst of resent requests cannot hide a stall.
-    lasting_time: f64,
+    pub(super) lasting_time: f64,
 }
 
-fn find_recovery(measurements: &Measurements, start: f64, rate: f64) -> Recovery {
+pub(super) fn find_recovery(measurements: &Measurements, start: f64, rate: f64) -> Recovery {
     let step = to_seconds(INTERVAL);
     let last_time = measurements.duration_seconds - RATE_WINDOW_SECONDS - step;
     let indexes = (start / step).ceil() as usize..(last_time / step) as usize;

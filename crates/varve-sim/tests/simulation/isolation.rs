@@ -209,6 +209,28 @@ fn connection_that_breaks_in_a_batch_applies_each_operation_once() {
 }
 
 #[test]
+fn directory_read_does_not_wait_for_a_response_that_a_restart_lost() {
+    for event_count in 0.. {
+        let mut cluster = start_cluster(3);
+        let directory = cluster.create_directory("/striped", &[1, 2]);
+        let peer = (directory.servers - directory.inode.get_home().into()).get_first().unwrap();
+        cluster.wait_until_settled();
+        cluster.apply_fault(Fault::RestartClient(0));
+        let task = cluster.spawn_task(0, async |client| client.stat("/striped").await);
+        if cluster.run_events(event_count, || task.is_finished()) {
+            assert!(event_count > 10);
+            break;
+        }
+        cluster.apply_fault(Fault::KillServer(peer));
+        cluster.apply_fault(Fault::StartServer(peer));
+        let start_time = cluster.get_time();
+        cluster.finish_task(&task).unwrap();
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < MILLISECOND * 900, "the stat took {duration:?} at event {event_count}");
+    }
+}
+
+#[test]
 fn restart_with_thousands_in_doubt_serves_at_once_while_another_server_is_dead() {
     const IN_DOUBT_COUNT: u64 = 5000;
     let mut cluster = start_cluster(5);
