@@ -9,6 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use varve_net::ClusterConfig;
 use varve_proto::ServerId;
 
+use crate::ReopenRequired;
 use crate::inbox::Event;
 use crate::server::{DEFAULT_STORE_CACHE_MIB, ServerHandle, ServerOptions, ShardTask};
 
@@ -57,13 +58,25 @@ pub fn run_server(args: MdsArgs, shard_task: ShardTask) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let server = ServerHandle::start(options)?;
-        let inbox = server.inbox.clone();
-        tokio::spawn(async move {
-            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-            tracing::info!("stopping");
-            inbox.push_event(Event::Stop);
-        });
-        tokio::task::spawn_blocking(|| server.wait_until_stopped()).await?
+        loop {
+            let server = ServerHandle::start(options.clone())?;
+            let inbox = server.inbox.clone();
+            let mut task = tokio::task::spawn_blocking(|| server.wait_until_stopped());
+            let wait_for_signal = async {
+                tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            };
+            let result = tokio::select! {
+                result = &mut task => result?,
+                () = wait_for_signal => {
+                    tracing::info!("stopping");
+                    inbox.push_event(Event::Stop);
+                    return task.await?;
+                }
+            };
+            match result {
+                Err(error) if error.is::<ReopenRequired>() => tracing::error!("{error:#}"),
+                result => return result,
+            }
+        }
     })
 }

@@ -33,3 +33,4 @@ mod system;
 pub use command::{MdsArgs, run_server};
 pub use directory::{format_replacement, format_server, get_log_directory, read_server_id};
 pub use server::{ServerHandle, ServerOptions, ShardTask};
+pub use store::ReopenRequired;

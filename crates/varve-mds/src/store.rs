@@ -23,6 +23,7 @@ use varve_host::StoreId;
 
 pub(crate) use self::database::Database;
 use self::database::RocksDb;
+pub use self::jobs::ReopenRequired;
 pub(crate) use self::jobs::{ShardHook, Worker, describe_failure};
 pub(crate) use self::options::start_compaction_threads;
 pub(crate) use self::workers::{StoreWorkers, complete_cached_reads};

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use parking_lot::Mutex;
 use varve_core::{KeyRead, PageRead, StartError};
 use varve_host::{
     CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay, Shard,
@@ -26,8 +27,12 @@ const MAX_UNMERGED_FILE_COUNT: u64 = 24;
 /// Bounds that wait, so that a compaction error surfaces as the checkpoint's error.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// Time for the host to quarantine a store before the server stops.
-const QUARANTINE_DELAY: Duration = Duration::from_secs(1);
+const QUARANTINE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The error of a server that can continue as soon as it is started again.
+#[derive(Debug, thiserror::Error)]
+#[error("a compaction found a damaged store, so the database must be reopened without it")]
+pub struct ReopenRequired;
 
 /// Prepares a replayed shard. Its result is dropped when the shard stops.
 pub(crate) type ShardHook =
@@ -38,6 +43,7 @@ pub(crate) struct Worker {
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
     prepare_shard: ShardHook,
+    damage_search: Mutex<()>,
     pub(super) is_stopping: AtomicBool,
 }
 
@@ -48,7 +54,14 @@ impl Worker {
         metrics: Arc<Metrics>,
         prepare_shard: ShardHook,
     ) -> Self {
-        Self { database, inbox, metrics, prepare_shard, is_stopping: AtomicBool::new(false) }
+        Self {
+            database,
+            inbox,
+            metrics,
+            prepare_shard,
+            damage_search: Mutex::new(()),
+            is_stopping: AtomicBool::new(false),
+        }
     }
 
     /// Passes the event that `run_job` returns, or its error, to the event loop.
@@ -151,13 +164,27 @@ impl Worker {
         match self.retry_while_full(|| store.ingest_staged_writes()) {
             // A compaction has met damage, in any store. RocksDB refuses writes until it is reopened.
             Err(error) if error.kind() == InvalidData => {
-                if let Some((store, error)) = self.database.find_damage() {
-                    self.inbox.push_event(describe_failure("compact", store, error.into()));
-                    std::thread::sleep(QUARANTINE_DELAY);
-                }
+                self.request_reopening();
                 bail!("the database must be reopened: {error}")
             }
             result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    /// Finds and reports the damaged store, and waits for the stop that follows.
+    fn request_reopening(&self) {
+        // Other writes fail too, and must not stop the server during the search.
+        let _guard = self.damage_search.lock();
+        let damage = (!self.is_stopping.load(Relaxed)).then(|| self.database.find_damage());
+        let Some((store, error)) = damage.flatten() else { return };
+        // The host quarantines the store or, without another replica, stops the server itself.
+        self.inbox.push_event(describe_failure("compact", store, error.into()));
+        let store = self.database.get_store(store);
+        let deadline = Instant::now() + QUARANTINE_TIMEOUT;
+        while Instant::now() < deadline && self.wait_unless_stopping() {
+            if self.database.is_quarantined(&store) {
+                self.inbox.push_event(Event::Failed(ReopenRequired.into()));
+            }
         }
     }
 
