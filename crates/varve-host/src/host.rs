@@ -1,6 +1,7 @@
 //! The calls of a server's driver.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use varve_core::{FatalError, ProtocolError, Server, StoreRequest, StoreResult};
 use varve_proto::codec::decode_value;
@@ -48,6 +49,8 @@ pub struct Host {
     start_time: MonotonicTime,
     replicas: Replicas,
     shards: LedShards,
+    /// Each shard's leader, as the led shards know it, and the sequence number of that map.
+    leaders: (u64, Arc<[HostId]>),
     clients: ClientRouter,
     peers: PeerRouter,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
@@ -74,6 +77,7 @@ impl Host {
             start_time: now,
             replicas: Replicas::new(config.incarnation),
             shards: LedShards::default(),
+            leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
             peers: PeerRouter::new(config.host),
             protocol_errors: Vec::new(),
@@ -124,10 +128,27 @@ impl Host {
         self.update_replicator(Replicator::handle_tick);
         self.replicas.start_due_work(|shard| self.shards.0.contains_key(&shard), &mut self.context);
         self.apply_effects();
+        self.update_leaders();
         let logs = &self.context.logs;
         for (&shard, led) in &mut self.shards.0 {
             led.update_progress(logs.get_durable_position(shard), logs.get_lease(shard));
         }
+    }
+
+    /// Tells the led shards of changed leaders, so that they spread witnesses and stripes over servers.
+    fn update_leaders(&mut self) {
+        let map = self.get_replicator().get_map();
+        if map.sequence != self.leaders.0 {
+            self.leaders = (map.sequence, map.groups.iter().map(|entry| entry.leader).collect());
+            for leadership in Vec::from_iter(self.iterate_leaderships()) {
+                self.send_leaders(leadership);
+            }
+        }
+    }
+
+    fn send_leaders(&mut self, leadership: Leadership) {
+        let leaders = self.leaders.1.clone();
+        self.call_server(leadership, Box::new(move |server| server.set_shard_hosts(&leaders)));
     }
 
     pub fn get_replicator(&self) -> &Replicator {
@@ -190,6 +211,7 @@ impl Host {
         let call =
             move |server: &mut Server| conditions.apply_changes(Conditions::default(), server);
         self.call_server(leadership, Box::new(call));
+        self.send_leaders(leadership);
     }
 
     fn stop_leading(&mut self, shard: ServerId) {

@@ -15,13 +15,11 @@ use varve_log::server_directory::{
 };
 use varve_log::{DirectoryStorage, LogHeader, LogStart, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{HostId, LogPosition, ServerId, ServerSet};
+use varve_proto::{DISK_VERSION, HostId, LogPosition, ServerId, ServerSet};
 
 use crate::store::Database;
 use crate::system::{generate_random_number, read_clocks};
 
-/// From version 2 on, the log is shared by several shards and has a start file.
-const DIRECTORY_VERSION: u32 = 2;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 pub(crate) const SEGMENT_BYTES: u32 = 8 << 20;
 const INITIAL_SEGMENT_COUNT: u32 = 2;
@@ -131,7 +129,7 @@ fn format_directories(
 
     // The identity file comes last, so an interrupted format never yields a usable server.
     let identity = Identity {
-        disk_version: DIRECTORY_VERSION,
+        disk_version: DISK_VERSION,
         cluster_id,
         server: server.0,
         initial_server_count,
@@ -165,8 +163,8 @@ fn read_identity(directory: &Path) -> Result<Identity> {
     let describe_damage = || format!("{path:?} is damaged");
     let VersionedIdentity { disk_version } = toml::from_str(&text).with_context(describe_damage)?;
     ensure!(
-        (1..=DIRECTORY_VERSION).contains(&disk_version),
-        "{directory:?} has disk version {disk_version}, but this program supports 1 to {DIRECTORY_VERSION}"
+        (1..=DISK_VERSION).contains(&disk_version),
+        "{directory:?} has disk version {disk_version}, but this program supports 1 to {DISK_VERSION}"
     );
     toml::from_str(&text).with_context(describe_damage)
 }
@@ -249,13 +247,13 @@ impl ServerDirectory {
     /// Converts a directory of disk version 1, whose log has no start file. Until the identity file
     /// is replaced, which is atomic, the directory remains a valid one of that version.
     pub(crate) fn migrate_format(&mut self, database: &Arc<Database>) -> Result<()> {
-        if self.identity.disk_version == DIRECTORY_VERSION {
+        if self.identity.disk_version == DISK_VERSION {
             return Ok(());
         }
         let store = StoreId { shard: ServerId(self.identity.server), generation: 0 };
         let position = ServerState::read_from_store(&database.get_store(store))?.position;
         LogStart::create_file(&DirectoryStorage::new(&self.log_directory), position)?;
-        self.identity.disk_version = DIRECTORY_VERSION;
+        self.identity.disk_version = DISK_VERSION;
         let contents = toml::to_string(&self.identity)?;
         Ok(replace_file(&self.directory, IDENTITY_FILE_NAME, contents.as_bytes())?)
     }

@@ -48,5 +48,5 @@ pub use xattr::*;
 /// Version of all messages. Both ends of a connection must have the same one.
 pub const WIRE_VERSION: u32 = 1;
 
-/// Version of log records and store contents.
-pub const DISK_VERSION: u32 = 1;
+/// Version of a metadata server's directory.
+pub const DISK_VERSION: u32 = 2;

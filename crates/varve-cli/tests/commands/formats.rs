@@ -212,11 +212,14 @@ fn an_image_of_this_version_opens() {
     }
 }
 
+const LAST_RELEASED_DISK_VERSION: u32 = 1;
+
 fn get_fixture_path(disk_version: u32) -> PathBuf {
     format!("{FIXTURE_DIRECTORY}/disk-version-{disk_version}.tar.gz").into()
 }
 
 #[test]
 fn the_image_of_every_released_version_opens() {
-    (1..=DISK_VERSION).for_each(|disk_version| check_image(&get_fixture_path(disk_version)));
+    (1..=LAST_RELEASED_DISK_VERSION)
+        .for_each(|disk_version| check_image(&get_fixture_path(disk_version)));
 }

@@ -3,7 +3,7 @@
 use std::fs;
 
 use varve_mds::{ServerHandle, ServerOptions, format_server, get_log_directory};
-use varve_proto::ServerId;
+use varve_proto::{DISK_VERSION, ServerId};
 
 use crate::harness::Cluster;
 
@@ -46,7 +46,7 @@ fn directory_of_another_server_cluster_or_version_is_refused() {
     assert_error(start_server(other_cluster.get_options(0)), &expected);
 
     let path = cluster.get_directory(0).join("identity.toml");
-    fs::write(&path, "disk_version = 3\nnew_field = 1\n").unwrap();
+    fs::write(&path, format!("disk_version = {}\nnew_field = 1\n", DISK_VERSION + 1)).unwrap();
     assert_error(start_server(cluster.get_options(0)), "has disk version");
     fs::write(&path, "").unwrap();
     assert_error(start_server(cluster.get_options(0)), "is damaged");
