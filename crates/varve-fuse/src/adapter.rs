@@ -7,24 +7,23 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 
 use fuser::{
-    AccessFlags, FileHandle as HandleNumber, FileType, Filesystem, INodeNo, InitFlags, IoctlFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
-    ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
-    WriteFlags, XattrFlags,
+    AccessFlags, FileAttr, FileHandle as HandleNumber, FileType, Filesystem, INodeNo, InitFlags,
+    IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner,
+    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
+use futures::TryFutureExt;
 use varve_client::engine::Clock;
-use varve_client::{BootClock, Client, SOCKET_XATTR_NAME};
+use varve_client::{BootClock, Client, Error, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, XattrChange};
 
 use crate::call_stack::StackClassifier;
 use crate::caller::Caller;
-use crate::convert::{convert_attributes, convert_changes, convert_name, convert_new_file};
+use crate::convert::{convert_changes, convert_name, convert_new_file};
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
@@ -42,10 +41,10 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
     .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
+    .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
+/// `FUSE_DIRECT_IO_ALLOW_MMAP` must stay off: direct I/O is the only way to refuse a shared mapping.
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
-    // Without it, a shared mapping of a file opened with `O_APPEND` or `O_DIRECT` gives `ENODEV`.
-    .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP)
     // Without it, `name_to_handle_at` returns handles that resolve only while the inode is cached.
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
 /// High enough that read-ahead for a dead server does not queue other files' requests behind it.
@@ -77,6 +76,15 @@ impl Adapter {
         let caller = Caller::from(request);
         self.file_system.namespace.end_lookups(caller, number);
         caller
+    }
+
+    /// Returns `operation`, followed by `PageCache::prepare_reply`.
+    fn prepare_reply<F: Future<Output = Result<FileAttr, Error>>>(
+        &self,
+        operation: F,
+    ) -> impl Future<Output = Result<FileAttr, Error>> + use<F> {
+        let page_cache = &self.file_system.files.page_cache;
+        operation.and_then(|attributes| page_cache.prepare_reply(attributes))
     }
 
     fn run_xattr_change(
@@ -142,11 +150,13 @@ impl Filesystem for Adapter {
             Err(errno) => return reply.send_errno(errno),
         };
         let operation = self.file_system.namespace.look_up_entry(request.into(), key);
+        let operation = self.prepare_reply(operation);
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
         self.file_system.namespace.forget_lookups(number, lookup_count);
+        self.file_system.files.page_cache.forget_file(number);
     }
 
     fn getattr(
@@ -155,12 +165,12 @@ impl Filesystem for Adapter {
         let FileSystem { namespace, files, .. } = self.file_system;
         // The kernel names a handle before a read, a write or a seek.
         if let Some(handle) = handle {
-            return self.dispatcher.run_operation(request, DataRead, reply, async move {
-                Ok(convert_attributes(&files.get_attributes(handle).await?))
-            });
+            let operation = files.get_attributes(handle);
+            return self.dispatcher.run_operation(request, DataRead, reply, operation);
         }
         self.classifier.observe_request(request.pid());
         let operation = namespace.get_attributes(request.into(), number);
+        let operation = self.prepare_reply(operation);
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
@@ -173,6 +183,7 @@ impl Filesystem for Adapter {
         // The kernel sends a size with no other change but the time, which truncation sets.
         let Some(size) = changes.size else {
             let operation = namespace.set_attributes(caller, number, convert_changes(&changes));
+            let operation = self.prepare_reply(operation);
             return self.dispatcher.run_operation(request, MetadataChange, reply, operation);
         };
         self.dispatcher.run_operation(request, DataChange, reply, async move {
@@ -183,7 +194,9 @@ impl Filesystem for Adapter {
                 let result = caller.create_client(client)?.truncate_file(file, size).await;
                 result.map_err(report_stale_inode)?;
             }
-            Ok(namespace.read_changed_attributes(caller, number).await?)
+            let attributes = namespace.read_changed_attributes(caller, number).await?;
+            files.page_cache.record_truncation(&attributes);
+            Ok(attributes)
         });
     }
 
@@ -241,6 +254,7 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let operation = async move { namespace.link_file(caller, number, key?).await };
+        let operation = self.prepare_reply(operation);
         self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
@@ -391,9 +405,9 @@ impl Filesystem for Adapter {
 
     fn read(
         &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, length: u32,
-        _: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
+        flags: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
     ) {
-        let operation = self.file_system.files.read_file(handle, offset, length);
+        let operation = self.file_system.files.read_file(handle, offset, length, flags);
         self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 
@@ -404,14 +418,13 @@ impl Filesystem for Adapter {
         let files = &self.file_system.files;
         let mode = WriteMode::new(flags, write_flags);
         // `data` is borrowed, and is copied only for a write that has to wait.
-        if mode.is_buffered()
-            && let Poll::Ready(result) =
-                self.dispatcher.poll_once(pin!(files.write_file(handle, offset, data, mode)))
-        {
-            return reply.send_result(DataChange, result);
+        let byte_count = data.len() as u32;
+        match files.try_write_file(handle, offset, data, mode) {
+            Ok(false) => {}
+            result => return reply.send_result(DataChange, result.map(|_| byte_count)),
         }
-        let data = data.to_vec();
-        let operation = async move { files.write_file(handle, offset, &data, mode).await };
+        let write = files.write_file(handle, offset, data.to_vec().into(), mode);
+        let operation = write.map_ok(move |()| byte_count);
         self.dispatcher.run_operation(request, DataChange, reply, operation);
     }
 

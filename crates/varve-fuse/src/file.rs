@@ -1,33 +1,35 @@
 //! Open files and their data.
 
-use std::collections::hash_map::Entry;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{
-    FileHandle as HandleNumber, FopenFlags, INodeNo, Notifier, OpenAccMode, OpenFlags, WriteFlags,
+    FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, Notifier, OpenAccMode, OpenFlags,
+    WriteFlags,
 };
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
-    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, LockClass, MonotonicTime,
-    Name, Node,
+    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, LockClass, MonotonicTime, Name, Node,
 };
 
 use crate::attributes::read_attributes;
-use crate::convert::convert_inode;
+use crate::convert::{convert_attributes, convert_inode};
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
+use crate::page_cache::{CachedHandle, PageCache};
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
 const OPEN_FOR_EXECUTION: i32 = 0x20;
+/// Changed ranges of one write-back that are written concurrently.
+const MAX_CONCURRENT_CHANGE_COUNT: usize = 64;
 
 pub(crate) struct OpenFile {
     pub(crate) file: File,
-    is_writable: bool,
-    uses_page_cache: bool,
+    number: INodeNo,
+    /// `None` if the handle bypasses the page cache.
+    cached_handle: Option<CachedHandle>,
 }
 
 /// How one write request is carried out.
@@ -43,13 +45,11 @@ impl WriteMode {
         // The kernel writes mapped pages back through any writable handle.
         let is_writeback = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
         let has_flag = |flag| !is_writeback && flags.0 & flag != 0;
-        let (is_append, is_synchronous) = (has_flag(libc::O_APPEND), has_flag(libc::O_DSYNC));
-        Self { is_append, is_synchronous, is_writeback }
-    }
-
-    /// Returns whether the write only fills a buffer, and may be repeated.
-    pub(crate) fn is_buffered(self) -> bool {
-        !self.is_append && !self.is_synchronous
+        Self {
+            is_append: has_flag(libc::O_APPEND),
+            is_synchronous: has_flag(libc::O_DSYNC),
+            is_writeback,
+        }
     }
 }
 
@@ -66,12 +66,9 @@ fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
 pub(crate) struct OpenFiles {
     client: Client,
     pub(crate) handles: HandleTable<OpenFile>,
-    /// For each file that has them, the count of handles that use the page cache.
-    cached_handle_counts: Mutex<FxHashMap<InodeId, usize>>,
+    pub(crate) page_cache: Arc<PageCache>,
     /// Each release holds this shared, so that the end of the mount can wait for all.
     running_releases: tokio::sync::RwLock<()>,
-    /// Set before the first request.
-    notifier: OnceLock<Notifier>,
 }
 
 impl OpenFiles {
@@ -79,57 +76,43 @@ impl OpenFiles {
         Self {
             client,
             handles: HandleTable::new(),
-            cached_handle_counts: Mutex::default(),
+            page_cache: Arc::new(PageCache::new()),
             running_releases: Default::default(),
-            notifier: OnceLock::new(),
         }
     }
 
     pub(crate) fn set_notifier(&self, notifier: Notifier) {
-        self.notifier.get_or_init(|| notifier);
+        self.page_cache.set_notifier(notifier);
     }
 
-    fn register_file(&self, file: File, flags: OpenFlags) -> Opened {
-        let is_writable = flags.acc_mode() != OpenAccMode::O_RDONLY;
-        // The page cache would put appended bytes at the kernel's idea of the end of the file, and
-        // would cost a handle that cannot read a third of its speed.
-        let uses_page_cache = flags.0 & (libc::O_APPEND | libc::O_DIRECT) == 0
-            && flags.acc_mode() != OpenAccMode::O_WRONLY;
+    async fn register_file(&self, file: File, flags: OpenFlags) -> Result<Opened, Error> {
+        let uses_page_cache = match flags.acc_mode() {
+            _ if flags.0 & libc::O_DIRECT != 0 => false,
+            OpenAccMode::O_RDONLY => true,
+            // The page cache would cost such a handle a third of its speed.
+            OpenAccMode::O_WRONLY => false,
+            // The page cache would put appended bytes at the kernel's idea of the end of the file.
+            // Without it, the kernel refuses shared mappings, which only one node may have.
+            OpenAccMode::O_RDWR => flags.0 & libc::O_APPEND == 0 && file.claim_mapping().await?,
+        };
+        let number = convert_inode(file.get_handle().inode);
+        if flags.0 & libc::O_TRUNC != 0 {
+            self.page_cache.record_end_of_file(number, 0);
+        }
+        let mut cached_handle = None;
         if uses_page_cache {
-            *self.cached_handle_counts.lock().entry(file.get_handle().inode).or_default() += 1;
+            let is_writable = flags.acc_mode() == OpenAccMode::O_RDWR;
+            cached_handle = Some(self.page_cache.open_handle(number, &file, is_writable).await?);
         }
-        Opened {
-            handle: self.handles.insert_handle(OpenFile { file, is_writable, uses_page_cache }),
-            flags: if uses_page_cache { FopenFlags::empty() } else { FopenFlags::FOPEN_DIRECT_IO },
-        }
-    }
-
-    fn unregister_file(&self, handle: HandleNumber) -> Option<Arc<OpenFile>> {
-        let open_file = self.handles.remove_handle(handle)?;
-        let inode = open_file.file.get_handle().inode;
-        if open_file.uses_page_cache
-            && let Entry::Occupied(mut count) = self.cached_handle_counts.lock().entry(inode)
-        {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
-        }
-        Some(open_file)
-    }
-
-    /// Drops the kernel's pages of `length` bytes at `offset`. A `length` of 0 means to the end.
-    pub(crate) async fn invalidate_pages(
-        &self,
-        number: INodeNo,
-        offset: u64,
-        length: usize,
-    ) -> Result<(), Error> {
-        let notifier = self.notifier.get().expect("it is set before the first request").clone();
-        // The kernel waits for reads in flight and writes dirty pages, which this process serves.
-        let invalidate = move || notifier.inval_inode(number, offset as i64, length as i64);
-        let result = tokio::task::spawn_blocking(invalidate).await;
-        result.ok().and_then(Result::ok).ok_or(Errno::EIO.into())
+        let flags = match &cached_handle {
+            None => FopenFlags::FOPEN_DIRECT_IO,
+            Some(handle) if handle.keeps_pages => FopenFlags::FOPEN_KEEP_CACHE,
+            Some(_) => FopenFlags::empty(),
+        };
+        Ok(Opened {
+            handle: self.handles.insert_handle(OpenFile { file, number, cached_handle }),
+            flags,
+        })
     }
 
     /// Opens `file` as `client`. `link_time` is the start of the caller's lookup of it.
@@ -141,7 +124,7 @@ impl OpenFiles {
         link_time: Option<MonotonicTime>,
     ) -> Result<Opened, Error> {
         let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
-        Ok(self.register_file(result.map_err(report_stale_inode)?, flags))
+        self.register_file(result.map_err(report_stale_inode)?, flags).await
     }
 
     /// Creates and opens a file that the kernel has just found absent.
@@ -186,25 +169,35 @@ impl OpenFiles {
                 Err(error) => return Err(error),
             }
         };
-        Ok((attributes, self.register_file(file, flags)))
+        // The file exists by now, so an error must not be `EAGAIN`.
+        let opened =
+            self.register_file(file, flags).await.map_err(|error| error.to_data_errno())?;
+        Ok((attributes, opened))
     }
 
     /// Serves the GETATTR that precedes a read, a write or a seek.
-    pub(crate) async fn get_attributes(&self, handle: HandleNumber) -> Result<Attributes, Error> {
-        let file = self.handles.get_handle(handle)?.file.get_handle();
-        read_attributes(&self.client, Node::File(file)).await.map_err(report_stale_inode)
+    pub(crate) async fn get_attributes(&self, handle: HandleNumber) -> Result<FileAttr, Error> {
+        let open_file = self.handles.get_handle(handle)?;
+        let node = Node::File(open_file.file.get_handle());
+        let attributes = read_attributes(&self.client, node).map_err(report_stale_inode);
+        if open_file.cached_handle.is_none() {
+            return self.page_cache.prepare_reply(convert_attributes(&attributes.await?)).await;
+        }
+        self.page_cache.validate_pages(open_file.number, &open_file.file, attributes).await
     }
 
     pub(crate) async fn truncate_file(&self, handle: HandleNumber, size: u64) -> Result<(), Error> {
         self.handles.get_handle(handle)?.file.truncate(size).await.map_err(report_stale_inode)
     }
 
-    /// Serves `syncfs` and `sync`.
+    /// Serves `syncfs` and `sync`. It reports discarded writes, and leaves them for `fsync` too.
     pub(crate) async fn sync_all_files(&self) -> Result<(), Error> {
         let handles = self.handles.list_numbers().into_iter();
         let files = handles.filter_map(|handle| self.handles.get_handle(handle).ok());
-        let syncs = files.map(|open_file| self.client.sync_file(open_file.file.get_handle().inode));
-        futures::future::join_all(syncs).await.into_iter().collect()
+        let flushes = files.map(|open_file| async move { open_file.file.flush().await });
+        let results = futures::future::join_all(flushes).await;
+        self.client.sync_all_files().await?;
+        results.into_iter().collect()
     }
 
     pub(crate) async fn read_file(
@@ -212,39 +205,107 @@ impl OpenFiles {
         handle: HandleNumber,
         offset: u64,
         length: u32,
+        flags: OpenFlags,
     ) -> Result<Bytes, Error> {
-        self.handles.get_handle(handle)?.file.read_at(offset, length as usize).await
+        let open_file = self.handles.get_handle(handle)?;
+        let OpenFile { file, number, cached_handle } = &*open_file;
+        if cached_handle.is_none() || flags.0 & libc::O_DIRECT != 0 {
+            return file.read_at(offset, length as usize).await;
+        }
+        self.page_cache.read_pages(*number, file, offset, length as usize).await
+    }
+
+    /// Like [`Self::write_file`], but returns false and changes nothing if that would have to wait.
+    pub(crate) fn try_write_file(
+        &self,
+        handle: HandleNumber,
+        offset: u64,
+        data: &[u8],
+        mode: WriteMode,
+    ) -> Result<bool, Error> {
+        let open_file = self.handles.get_handle(handle)?;
+        let OpenFile { file, number, cached_handle } = &*open_file;
+        let is_direct = cached_handle.is_none();
+        if mode.is_synchronous
+            || mode.is_writeback
+            || (is_direct && self.page_cache.has_handles(*number))
+        {
+            return Ok(false);
+        }
+        let actual_offset = match mode.is_append {
+            true => file.try_append(data)?,
+            false => file.try_write_at(offset, data)?.then_some(offset),
+        };
+        let Some(actual_offset) = actual_offset else { return Ok(false) };
+        if self.page_cache.record_write(*number, offset..offset + data.len() as u64, is_direct)
+            || actual_offset != offset
+        {
+            // A handle was opened during the write, or the kernel had another end of file.
+            self.page_cache.mark_stale(*number);
+        }
+        Ok(true)
     }
 
     pub(crate) async fn write_file(
         &self,
         handle: HandleNumber,
         offset: u64,
-        data: &[u8],
+        data: Bytes,
         mode: WriteMode,
-    ) -> Result<u32, Error> {
+    ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let (file, inode) = (&open_file.file, open_file.file.get_handle().inode);
-        let (start, length) = if mode.is_append {
+        let OpenFile { file, number, cached_handle } = &*open_file;
+        let (start, length) = if mode.is_writeback {
+            return self.write_back_pages(&open_file, offset, data).await;
+        } else if mode.is_append {
             // The kernel extends its size from `offset`, which ignores other nodes' appends.
-            (file.append(data).await?.min(offset), 0)
-        } else {
-            if !file.try_write_at(offset, data)? {
-                // The adapter drops this future after its first poll, so that poll sends nothing.
-                tokio::task::yield_now().await;
-                file.write_at(offset, data).await?;
+            let actual_offset = file.append(&data).await?;
+            if actual_offset != offset {
+                self.page_cache.mark_stale(*number);
             }
+            (actual_offset.min(offset), 0)
+        } else {
+            file.write_at(offset, &data).await?;
             (offset, data.len())
         };
+        let range = offset..offset + data.len() as u64;
         // Not every kernel drops the pages that other handles have of a direct write's range.
-        let is_direct = !open_file.uses_page_cache && !mode.is_writeback;
-        if is_direct && self.cached_handle_counts.lock().contains_key(&inode) {
-            self.invalidate_pages(convert_inode(inode), start, length).await?;
+        if self.page_cache.record_write(*number, range, cached_handle.is_none()) {
+            self.page_cache.invalidate_pages(*number, start, length).await?;
         }
         if mode.is_synchronous {
             file.sync().await?;
         }
-        Ok(data.len() as u32)
+        Ok(())
+    }
+
+    /// Writes the bytes of the mapped pages `data` that were stored to.
+    async fn write_back_pages(
+        &self,
+        open_file: &OpenFile,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<(), Error> {
+        let OpenFile { file, number, .. } = open_file;
+        // Whole pages are cheaper, and they are right unless another node has written.
+        let write_whole_pages =
+            || Ok::<_, Error>(!file.has_seen_other_writer() && file.try_write_at(offset, &data)?);
+        if !write_whole_pages()? {
+            let write_change = |range: std::ops::Range<usize>| {
+                file.write_at(offset + range.start as u64, &data[range])
+            };
+            let mut changes = self.page_cache.find_changes(*number, offset, &data);
+            // This write acquires the lease, and learns of other writers.
+            if let Some(range) = changes.pop() {
+                write_change(range).await?;
+            }
+            if !changes.is_empty() && !write_whole_pages()? {
+                let changes = futures::stream::iter(changes).map(Ok);
+                changes.try_for_each_concurrent(MAX_CONCURRENT_CHANGE_COUNT, write_change).await?;
+            }
+        }
+        self.page_cache.record_pages(*number, offset, &data);
+        Ok(())
     }
 
     pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {
@@ -254,7 +315,7 @@ impl OpenFiles {
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
     pub(crate) async fn flush_file(&self, handle: HandleNumber, owner: u64) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let sync_result = if open_file.is_writable { open_file.file.flush().await } else { Ok(()) };
+        let sync_result = open_file.file.flush().await;
         let unlock_result = open_file.file.release_locks(LockClass::Range, owner).await;
         sync_result.and(unlock_result)
     }
@@ -263,9 +324,9 @@ impl OpenFiles {
     /// and releases its `flock` and open file description locks. Nobody waits for the result.
     pub(crate) async fn release_file(&self, handle: HandleNumber) {
         let _running_release = self.running_releases.read().await;
-        let open_file = self.unregister_file(handle).and_then(Arc::into_inner);
+        let open_file = self.handles.remove_handle(handle).and_then(Arc::into_inner);
         // Otherwise a request still uses the file, whose drop does the same in the background.
-        let Some(OpenFile { file, .. }) = open_file else { return };
+        let Some(file) = open_file.map(|open_file| open_file.file) else { return };
         let inode = file.get_handle().inode.0;
         if let Err(error) = file.close().await {
             tracing::warn!(inode, %error, "cannot sync or unlock a closed file");

@@ -60,7 +60,10 @@ impl OpenFiles {
             (None, LockClass::Flock) => open_file.set_flock_without_waiting(request).await?,
             (None, LockClass::Range) => open_file.file.set_lock(request).await?,
         }
-        // The holder has to read what earlier holders wrote.
-        self.invalidate_pages(number, 0, 0).await
+        // Unlike reads, mappings would otherwise not show what earlier holders wrote.
+        if self.page_cache.has_handles(number) {
+            self.page_cache.invalidate_pages(number, 0, 0).await?;
+        }
+        Ok(())
     }
 }

@@ -1,8 +1,9 @@
 //! File contents through two mounts.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::mm::{MapFlags, ProtFlags};
@@ -170,4 +171,100 @@ fn a_cached_reader_sees_each_append_of_either_mount() {
         writer.write_all(b"own\n").unwrap();
         assert_eq!(std::io::read_to_string(&reader).unwrap(), format!("{other_line}own\n"));
     }
+}
+
+#[test]
+fn an_open_reader_sees_each_unsynced_write_and_truncation_of_another_mount() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("file");
+    let writer = File::create(&path).unwrap();
+    let mut reader = File::open(&other_path).unwrap();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut expected = Vec::new();
+    for step in 0..200 {
+        let offset = random.usize(..20_000);
+        if random.u8(..3) == 0 {
+            writer.set_len(offset as u64).unwrap();
+            expected.resize(offset, 0);
+        } else {
+            let data = generate_bytes(step, 100);
+            writer.write_all_at(&data, offset as u64).unwrap();
+            expected.resize(expected.len().max(offset + 100), 0);
+            expected[offset..][..100].copy_from_slice(&data);
+        }
+        match random.u8(..4) {
+            0 => assert_eq!(reader.seek(SeekFrom::End(0)).unwrap(), expected.len() as u64),
+            1 => assert_eq!(fs::metadata(&other_path).unwrap().len(), expected.len() as u64),
+            _ => {
+                let mut bytes = vec![0; 30_000];
+                let length = reader.read_at(&mut bytes, 0).unwrap();
+                assert!(bytes[..length] == expected, "step {step}: read {length} bytes");
+            }
+        }
+    }
+}
+
+#[test]
+fn local_writes_and_stats_cause_no_false_end_of_file() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("file");
+    let local_file = open_for_update(&path);
+    let remote_file = open_for_update(&other_path);
+    let is_done = AtomicBool::new(false);
+    let mut wrong_indexes = Vec::new();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                local_file.write_all_at(b"header", 0).unwrap();
+                fs::metadata(&path).unwrap();
+            }
+        });
+        for index in 1..300_u64 {
+            let mut bytes = [0; 8];
+            let write_result = remote_file.write_all_at(&index.to_le_bytes(), 8 * index);
+            let result =
+                write_result.and_then(|()| local_file.read_exact_at(&mut bytes, 8 * index));
+            if result.is_err() || bytes != index.to_le_bytes() {
+                wrong_indexes.push(index);
+            }
+        }
+        is_done.store(true, Relaxed);
+    });
+    assert_eq!(wrong_indexes, [0; 0]);
+}
+
+#[test]
+fn an_unchanged_file_is_read_from_the_page_cache_after_a_reopen() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let (path, other_path) = mounts.get_paths("file");
+    let expected = generate_bytes(1, 100_000);
+    fs::write(&path, &expected).unwrap();
+    // An open descriptor keeps the kernel's inode, and so its pages.
+    let _reader = File::open(&other_path).unwrap();
+    assert!(fs::read(&other_path).unwrap() == expected);
+    for index in 0..crate::fixture::DATA_SERVER_COUNT as u16 {
+        mounts.cluster.kill_server(varve_net::ServerAddress::from_data_index(index)).unwrap();
+    }
+    assert!(fs::read(&other_path).unwrap() == expected);
+}
+
+#[test]
+fn a_mapping_excludes_another_mounts_mapping_and_keeps_its_writes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let script = r#"python3 - <<'END'
+import errno, mmap, os
+open("file", "wb").write(b"." * 8)
+local, remote = (os.open(f"{os.environ[name]}/file", os.O_RDWR) for name in ("FIRST", "SECOND"))
+mapping = mmap.mmap(local, 0)
+try:
+    mmap.mmap(remote, 0)
+except OSError as error:
+    print(errno.errorcode[error.errno])
+for offset in (0, 4):
+    mapping[offset] = mapping[offset + 2] = ord("m")
+    os.pwrite(remote, b"w", offset + 1)
+    mapping.flush()
+print(os.pread(remote, 8, 0).decode())
+END"#;
+    assert_eq!(mounts.run_script(script), "ENODEV\nmwm.mwm.\n");
 }

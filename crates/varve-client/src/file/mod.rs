@@ -30,7 +30,7 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use varve_proto::{Errno, FileHandle, FileKind, MAX_FILE_BYTES};
+use varve_proto::{ContentState, Errno, FileHandle, FileKind, MAX_FILE_BYTES, Sharing};
 
 pub use self::open::{DataSpace, OpenOptions};
 use self::open_file::OpenFile;
@@ -106,6 +106,29 @@ impl File {
     /// Returns the size as last seen, with this client's uncommitted writes.
     pub fn get_size(&self) -> u64 {
         self.shared.state.lock().get_size()
+    }
+
+    /// Returns the state of the contents as last seen, which is no earlier than the open.
+    pub fn get_content_state(&self) -> ContentState {
+        let data = self.shared.get_data();
+        match data.sharing {
+            Sharing::Exclusive(holder) if holder != self.shared.service.holder => {
+                ContentState::Volatile
+            }
+            sharing if sharing.is_shared() => ContentState::Volatile,
+            _ => ContentState::Stable(data.generation),
+        }
+    }
+
+    /// Returns whether any client had a lease or shared access to write the file, as last seen.
+    pub fn has_writer(&self) -> bool {
+        self.shared.get_data().sharing != Sharing::None
+    }
+
+    /// Returns whether this client has learned that another may have written the file while it was
+    /// open here. Writes that precede this client's latest truncation may be missed.
+    pub fn has_seen_other_writer(&self) -> bool {
+        self.shared.state.lock().has_seen_other_writer
     }
 
     /// Reads `length` bytes, or fewer at the end of the file.

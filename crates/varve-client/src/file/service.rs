@@ -17,8 +17,8 @@ use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
 use super::recall::PendingCreates;
 use super::state::{QueryStart, State};
-use crate::Client;
 use crate::data_engine::DataEngine;
+use crate::{Client, Error};
 
 /// Stripe units that one client reads ahead, over all files.
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
@@ -38,6 +38,13 @@ pub(crate) struct DataService {
 }
 
 impl Client {
+    /// Commits this client's buffered writes to all files, also to those that are closed.
+    pub async fn sync_all_files(&self) -> Result<(), Error> {
+        let files = self.get_data_service()?.list_files();
+        let flushes: Vec<_> = files.iter().map(|file| file.wait_for_flush(self)).collect();
+        join_all(flushes).await.into_iter().collect()
+    }
+
     /// Enables the file calls of a client from [`Self::from_engine`].
     ///
     /// # Panics
@@ -104,6 +111,7 @@ impl DataService {
         }
         let mut state = State::default();
         state.merge_file_state(file_state, start);
+        state.has_seen_other_writer = false;
         state.open_lease_expiry = link_time + self.hold_term;
         state.verified_eviction_count = state.data.eviction_count;
         let file = Arc::new(OpenFile {

@@ -104,6 +104,8 @@ pub(super) struct State {
     read_report_time: MonotonicTime,
     write_report_time: MonotonicTime,
 
+    /// Since the first open, the file has had a generation that this client did not cause.
+    pub(super) has_seen_other_writer: bool,
     pub(super) lease: Option<ExclusiveLease>,
     pub(super) mapping: MappingClaim,
     /// The `File`s that are open for writing.
@@ -225,6 +227,8 @@ impl State {
             return;
         } else if data.generation > known.generation {
             self.read_ahead.clear();
+            self.has_seen_other_writer |=
+                self.lease.as_ref().is_none_or(|lease| lease.generation != data.generation);
         }
         if data.epoch == known.epoch {
             self.stored_size = self.stored_size.max(file_state.size);

@@ -247,6 +247,7 @@ impl FileUpdate<'_> {
         } else if self.data.sharing != Sharing::None || self.data.generation != generation {
             return Err(Errno::ESTALE);
         }
+        self.clear_privilege_bits();
         if !self.is_contended(holder) || self.data.layout.is_empty() {
             return Ok(self.grant_lease(holder));
         }

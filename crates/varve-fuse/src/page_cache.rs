@@ -1,0 +1,337 @@
+//! Keeps the kernel's cached pages and file sizes coherent with other nodes.
+//!
+//! The kernel sends a GETATTR before each cached read, and the mount drops stale pages before it
+//! replies. Two rules of the kernel shape this:
+//!
+//! - It discards an attribute reply if a write, another reply or a notification has concerned the
+//!   inode since the request. So a larger size is announced by a notification too.
+//! - It drops all pages if a reply changes the size or the modification time. The time in a reply
+//!   before a read reaches no program, so it is chosen to cause or avoid that.
+
+use std::collections::hash_map::Entry;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use fuser::{FileAttr, INodeNo, Notifier};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{RwLock, Semaphore};
+use varve_client::{Error, File};
+use varve_proto::{Attributes, ContentState, Errno};
+
+use crate::clean_pages::{CleanPages, PAGE_BYTES};
+use crate::convert::convert_attributes;
+
+/// Bound on the copies of pages, over all files.
+const MAX_CLEAN_PAGE_BYTES: usize = 256 << 20;
+/// Only a reply can lower the kernel's size. For this long after the file has shrunk, no
+/// notification is sent that would make the kernel discard such replies.
+const SHRINK_PERIOD: Duration = Duration::from_millis(50);
+/// Lets a reader copy its pages after the reply to its READ. The kernel does not report that.
+const READER_WAKEUP_DELAY: Duration = Duration::from_millis(1);
+
+/// What the kernel has of one file that was opened with the page cache.
+#[derive(Default)]
+struct CachedFile {
+    /// The pages are valid in this `ContentState::Stable`.
+    version: Option<u64>,
+    /// The open handles that use the page cache, and the writable ones among them.
+    handle_count: usize,
+    writable_count: usize,
+    /// As in the latest reply or write.
+    size: u64,
+    modify_time: Option<SystemTime>,
+    /// The kernel's size is at least this, whichever replies it has discarded.
+    confirmed_size: u64,
+    /// When another node's truncation was seen, and the size before it.
+    shrink: Option<(Instant, u64)>,
+    /// Each READ into the page cache holds this shared.
+    running_reads: Arc<RwLock<()>>,
+    /// Empty unless `writable_count` is above 0.
+    clean_pages: CleanPages,
+}
+
+impl CachedFile {
+    fn record_attributes(&mut self, attributes: &FileAttr) {
+        self.size = attributes.size;
+        self.confirmed_size = self.confirmed_size.min(attributes.size);
+        self.modify_time = Some(attributes.mtime);
+        self.clean_pages.limit_size(attributes.size);
+    }
+}
+
+fn get_version(contents: ContentState) -> Option<u64> {
+    match contents {
+        ContentState::Stable(version) => Some(version),
+        ContentState::Volatile | ContentState::Provisional => None,
+    }
+}
+
+pub(crate) struct PageCache {
+    files: Mutex<FxHashMap<INodeNo, CachedFile>>,
+    clean_page_permits: Arc<Semaphore>,
+    notifier: OnceLock<Notifier>,
+}
+
+/// Counts one handle that uses the page cache, until it is dropped.
+pub(crate) struct CachedHandle {
+    cache: Arc<PageCache>,
+    number: INodeNo,
+    is_writable: bool,
+    /// False if the kernel must drop the file's pages at this open.
+    pub(crate) keeps_pages: bool,
+}
+
+impl Drop for CachedHandle {
+    fn drop(&mut self) {
+        self.cache.update_file(self.number, |file| {
+            file.handle_count -= 1;
+            file.writable_count -= usize::from(self.is_writable);
+            if file.writable_count == 0 {
+                file.clean_pages = CleanPages::default();
+            }
+        });
+    }
+}
+
+impl PageCache {
+    pub(crate) fn new() -> Self {
+        Self {
+            files: Mutex::default(),
+            clean_page_permits: Arc::new(Semaphore::new(MAX_CLEAN_PAGE_BYTES / PAGE_BYTES)),
+            notifier: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn set_notifier(&self, notifier: Notifier) {
+        self.notifier.get_or_init(|| notifier);
+    }
+
+    fn update_file<T>(
+        &self,
+        number: INodeNo,
+        update: impl FnOnce(&mut CachedFile) -> T,
+    ) -> Option<T> {
+        self.files.lock().get_mut(&number).map(update)
+    }
+
+    /// Registers a new handle for `file`, which was just opened.
+    pub(crate) async fn open_handle(
+        self: &Arc<Self>,
+        number: INodeNo,
+        file: &File,
+        is_writable: bool,
+    ) -> Result<CachedHandle, Errno> {
+        let version = get_version(file.get_content_state());
+        let has_writer = file.has_writer();
+        let size = file.get_size();
+        let (handle, is_current) = {
+            let mut files = self.files.lock();
+            let keeps_pages = files.contains_key(&number);
+            let file = files.entry(number).or_insert(CachedFile { version, ..Default::default() });
+            file.handle_count += 1;
+            file.writable_count += usize::from(is_writable);
+            file.size = file.size.max(size);
+            // With no write or notification to overtake it, the open's lookup has set the size.
+            let is_size_set = !has_writer && file.handle_count == 1;
+            file.confirmed_size = if is_size_set { size } else { file.confirmed_size.min(size) };
+            let handle = CachedHandle { cache: self.clone(), number, is_writable, keeps_pages };
+            (handle, version.is_some() && file.version == version)
+        };
+        if handle.keeps_pages && !is_current {
+            self.invalidate_pages(number, 0, 0).await?;
+            self.update_file(number, |file| file.version = version);
+        }
+        Ok(handle)
+    }
+
+    /// Answers the GETATTR before a read of `file`. Its pages and size are then no older than the
+    /// result of `read_attributes`.
+    pub(crate) async fn validate_pages(
+        &self,
+        number: INodeNo,
+        file: &File,
+        read_attributes: impl Future<Output = Result<Attributes, Error>>,
+    ) -> Result<FileAttr, Error> {
+        let old_size = self.update_file(number, |file| file.size).unwrap_or(0);
+        let attributes = read_attributes.await?;
+        let size = attributes.size;
+        let version = get_version(attributes.contents);
+        let mut reply = convert_attributes(&attributes);
+        let plan_notifications = |file: &mut CachedFile| {
+            if size < old_size {
+                file.shrink = Some((Instant::now(), old_size));
+            }
+            file.shrink
+                .take_if(|(time, old_size)| time.elapsed() > SHRINK_PERIOD || size >= *old_size);
+            let is_stale = version.is_none() || file.version != version;
+            reply.mtime = file.modify_time.unwrap_or(reply.mtime);
+            if is_stale {
+                file.version = None;
+                reply.mtime += Duration::from_nanos(file.shrink.is_some().into());
+            }
+            file.record_attributes(&reply);
+            file.shrink.is_none().then_some((is_stale, size > file.confirmed_size))
+        };
+        let (is_stale, has_grown) =
+            self.update_file(number, plan_notifications).flatten().unwrap_or_default();
+        if is_stale {
+            self.invalidate_pages(number, 0, 0).await?;
+            self.update_file(number, |file| file.version = version);
+        }
+        if has_grown {
+            self.raise_size(number, file, size).await?;
+        }
+        Ok(reply)
+    }
+
+    /// Raises the kernel's size to at least `size`, by storing the last byte in its page.
+    async fn raise_size(&self, number: INodeNo, file: &File, size: u64) -> Result<(), Error> {
+        let offset = size - 1;
+        // A mapping may have changed that byte.
+        self.invalidate_pages(number, offset, 1).await?;
+        let last_byte = file.read_at(offset, 1).await?;
+        if last_byte.is_empty() {
+            return Ok(());
+        }
+        let store_byte = move |notifier: Notifier| {
+            notifier.store(number, offset, &last_byte)?;
+            notifier.inval_inode(number, offset as i64, 1)
+        };
+        self.send_notifications(store_byte).await?;
+        self.update_file(number, |file| file.confirmed_size = size.min(file.size));
+        Ok(())
+    }
+
+    /// Drops the kernel's pages of `length` bytes at `offset`. A `length` of 0 means to the end.
+    pub(crate) async fn invalidate_pages(
+        &self,
+        number: INodeNo,
+        offset: u64,
+        length: usize,
+    ) -> Result<(), Errno> {
+        self.send_notifications(move |notifier| {
+            notifier.inval_inode(number, offset as i64, length as i64)
+        })
+        .await
+    }
+
+    async fn send_notifications(
+        &self,
+        send: impl FnOnce(Notifier) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<(), Errno> {
+        let notifier = self.notifier.get().expect("it is set before the first request").clone();
+        // The kernel waits for reads in flight and writes dirty pages, which this process serves.
+        let result = tokio::task::spawn_blocking(move || send(notifier)).await;
+        result.ok().and_then(Result::ok).ok_or(Errno::EIO)
+    }
+
+    /// Precedes each reply with `attributes`, other than that of [`Self::validate_pages`].
+    pub(crate) async fn prepare_reply(&self, attributes: FileAttr) -> Result<FileAttr, Error> {
+        let find_growth = |file: &mut CachedFile| {
+            let has_grown = attributes.size > file.size;
+            file.record_attributes(&attributes);
+            has_grown.then(|| file.running_reads.clone())
+        };
+        if attributes.kind == fuser::FileType::RegularFile
+            && let Some(Some(running_reads)) = self.update_file(attributes.ino, find_growth)
+            && running_reads.try_write().is_err()
+        {
+            // The larger size would show these readers the zeros that pad a short read.
+            drop(running_reads.write().await);
+            tokio::time::sleep(READER_WAKEUP_DELAY).await;
+        }
+        Ok(attributes)
+    }
+
+    /// Makes the next open or read drop the pages.
+    pub(crate) fn mark_stale(&self, number: INodeNo) {
+        self.update_file(number, |file| file.version = None);
+    }
+
+    pub(crate) fn has_handles(&self, number: INodeNo) -> bool {
+        self.update_file(number, |file| file.handle_count > 0) == Some(true)
+    }
+
+    /// Serves a READ of `file` into the page cache.
+    pub(crate) async fn read_pages(
+        &self,
+        number: INodeNo,
+        file: &File,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes, Error> {
+        let running_reads =
+            self.update_file(number, |file| file.running_reads.clone()).unwrap_or_default();
+        let _running_read = running_reads.read().await;
+        let data = file.read_at(offset, length).await?;
+        self.record_pages(number, offset, &data);
+        if data.len() < length {
+            self.record_end_of_file(number, offset + data.len() as u64);
+        }
+        Ok(data)
+    }
+
+    /// Notes a short read or a truncating open, which lowers the kernel's size to `size`.
+    pub(crate) fn record_end_of_file(&self, number: INodeNo, size: u64) {
+        self.update_file(number, |file| {
+            file.confirmed_size = file.confirmed_size.min(size);
+            file.clean_pages.limit_size(size);
+        });
+    }
+
+    /// Notes that the kernel has the clean pages `data` at `offset`.
+    pub(crate) fn record_pages(&self, number: INodeNo, offset: u64, data: &Bytes) {
+        self.update_file(number, |file| {
+            if file.writable_count > 0 && offset.is_multiple_of(PAGE_BYTES as u64) {
+                file.clean_pages.insert_pages(offset, data, &self.clean_page_permits);
+            }
+        });
+    }
+
+    /// Notes a write of `range` that is not from a mapping. Returns whether the caller must
+    /// invalidate that range, because the write has bypassed pages that are in use.
+    pub(crate) fn record_write(&self, number: INodeNo, range: Range<u64>, is_direct: bool) -> bool {
+        let update = |file: &mut CachedFile| {
+            file.size = file.size.max(range.end);
+            file.confirmed_size = file.confirmed_size.max(range.end);
+            file.clean_pages.remove_pages(range);
+            if is_direct && file.handle_count == 0 {
+                file.version = None;
+            }
+            is_direct && file.handle_count > 0
+        };
+        self.update_file(number, update) == Some(true)
+    }
+
+    /// Notes the reply to this mount's truncation, which the kernel always applies.
+    pub(crate) fn record_truncation(&self, attributes: &FileAttr) {
+        self.update_file(attributes.ino, |file| {
+            file.record_attributes(attributes);
+            file.confirmed_size = attributes.size;
+            file.clean_pages = CleanPages::default();
+        });
+    }
+
+    /// Returns the ranges of the written-back `data` that a mapping may have changed.
+    pub(crate) fn find_changes(
+        &self,
+        number: INodeNo,
+        offset: u64,
+        data: &[u8],
+    ) -> Vec<Range<usize>> {
+        let changes = self.update_file(number, |file| file.clean_pages.find_changes(offset, data));
+        changes.unwrap_or_else(|| CleanPages::default().find_changes(offset, data))
+    }
+
+    /// Handles a FORGET, with which the kernel usually drops the inode and its pages.
+    pub(crate) fn forget_file(&self, number: INodeNo) {
+        if let Entry::Occupied(file) = self.files.lock().entry(number)
+            && file.get().handle_count == 0
+        {
+            file.remove();
+        }
+    }
+}
