@@ -9,8 +9,9 @@ use varve_namespace::{
     ValidationContext, plan_change,
 };
 use varve_proto::{
-    ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseUpdate, MonotonicTime,
-    Refusal, RequestId, ServerId, ServerMessage, ServerSet, Timestamp, TransactionId,
+    ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseScope, LeaseUpdate,
+    MonotonicTime, Refusal, RequestId, ServerId, ServerMessage, ServerSet, Timestamp,
+    TransactionId,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Decision, Header, LockSet, Outcome, SendPolicy};
@@ -390,6 +391,15 @@ impl Coordinator {
             let peer_grants = released_grants.iter().filter(|grant| grant.shard == peer);
             let request =
                 LeaseRequest { scope: *scope, released_grants: peer_grants.copied().collect() };
+            let sets_entry = || {
+                record.iterate_updates(peer).any(|action| matches!(action, Action::SetEntry { .. }))
+            };
+            if *scope == LeaseScope::Directories
+                && request.released_grants.is_empty()
+                && !sets_entry()
+            {
+                return None;
+            }
             let sequence = record.header.id.sequence;
             Some((
                 peer,

@@ -42,7 +42,6 @@ struct Lease {
     /// A request has released the grant. `value` is kept only as the base of that request's grant.
     is_suspended: bool,
     is_for_path_walks: bool,
-    has_hits: bool,
     /// The lease was granted or used since the CLOCK hand last passed it.
     is_referenced: bool,
 }
@@ -60,12 +59,29 @@ pub(crate) struct Cache {
     listener: Option<EntryRevocationListener>,
 }
 
+#[inline]
+fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHandle, &Name)> {
+    let entries = match change {
+        Change::Create { parent, name, .. }
+        | Change::Mkdir { parent, name, .. }
+        | Change::Link { parent, name, .. }
+        | Change::LinkEntry { target_parent: parent, target_name: name, .. }
+        | Change::Unlink { parent, name }
+        | Change::Rmdir { parent, name } => [Some((parent, name)), None],
+        Change::Rename { source_parent, source_name, target_parent, target_name, .. } => {
+            [Some((source_parent, source_name)), Some((target_parent, target_name))]
+        }
+        _ => [None, None],
+    };
+    entries.into_iter().flatten()
+}
+
 impl Cache {
     pub(crate) fn new(capacity: usize) -> Self {
         Self {
             leases: IndexMap::default(),
             shards: Vec::new(),
-            policy: RequestPolicy::new(),
+            policy: RequestPolicy::new(capacity),
             capacity,
             total_weight: 0,
             clock_hand: 0,
@@ -168,7 +184,6 @@ impl Cache {
                 origin,
                 is_suspended: false,
                 is_for_path_walks,
-                has_hits: false,
                 is_referenced: false,
             }),
         };
@@ -207,8 +222,6 @@ impl Cache {
             }
             if revocation.needs_confirmation && !lease.is_for_path_walks {
                 self.policy.record_revocation(lease.origin);
-            } else if !lease.has_hits {
-                self.policy.record_unused_eviction(lease.origin);
             }
         }
     }
@@ -235,9 +248,6 @@ impl Cache {
             if std::mem::take(&mut lease.is_referenced) {
                 continue;
             }
-            if !lease.has_hits {
-                self.policy.record_unused_eviction(lease.origin);
-            }
             let sequence = lease.sequence;
             self.end_grants(shard, key, sequence);
             let lease = self.find_shard(shard).expect("the shard of a lease is attached");
@@ -251,36 +261,37 @@ impl Cache {
         &mut self,
         shard: ServerId,
         query: &Query,
+        now: MonotonicTime,
     ) -> Option<LeaseRequest> {
+        if !self.is_enabled() {
+            return None;
+        }
+        let mut choose_scope = |key| self.policy.choose_query_scope(key, now);
         let scope = match query {
-            _ if !self.is_enabled() => return None,
             Query::Lookup { requests_lease: false, .. } => return None,
             // The lease also saves reads of the file's contents, which the policy does not see.
             Query::GetFileState { .. } => LeaseScope::All,
             Query::Lookup { parent, name, .. } | Query::Stat { parent, name } => {
-                self.policy.choose_query_scope(LeaseKey::from_entry(parent.inode, name))
+                choose_scope(LeaseKey::from_entry(parent.inode, name))
             }
             Query::GetAttributes { node }
             | Query::GetPermissions { node }
             | Query::GetXattr { node, .. }
-            | Query::ListXattrs { node } => {
-                self.policy.choose_query_scope(LeaseKey::Inode(node.get_inode()))
-            }
-            Query::ReadLink { file } => self.policy.choose_query_scope(LeaseKey::Inode(file.inode)),
-            Query::OpenListing { directory } => {
-                self.policy.choose_query_scope(LeaseKey::Stripe(directory.inode))
-            }
+            | Query::ListXattrs { node } => choose_scope(LeaseKey::Inode(node.get_inode())),
+            Query::ReadLink { file } => choose_scope(LeaseKey::Inode(file.inode)),
+            Query::OpenListing { directory } => choose_scope(LeaseKey::Stripe(directory.inode)),
             // Nothing is granted, but the reply renews the timer.
             _ => LeaseScope::Directories,
         };
         Some(LeaseRequest { scope, released_grants: self.take_releases(shard) })
     }
 
-    /// Returns the lease request for a change that is sent to `shard`, and releases `own_grants`.
+    /// Returns the lease request for `change`, which is sent to `shard`, and releases `own_grants`.
     #[inline]
     pub(crate) fn create_change_request(
         &mut self,
         shard: ServerId,
+        change: &Change,
         own_grants: &[GrantId],
     ) -> Option<LeaseRequest> {
         if !self.is_enabled() {
@@ -288,7 +299,9 @@ impl Cache {
         }
         let mut released_grants = self.take_releases(shard);
         released_grants.extend_from_slice(own_grants);
-        Some(LeaseRequest { scope: self.policy.choose_change_scope(), released_grants })
+        let keys = list_written_entries(change)
+            .map(|(parent, name)| LeaseKey::from_entry(parent.inode, name));
+        Some(LeaseRequest { scope: self.policy.choose_change_scope(keys), released_grants })
     }
 
     #[inline]
@@ -299,28 +312,18 @@ impl Cache {
     /// Suspends the leases that `change` is expected to affect, and adds them to `grants`. A wrong
     /// expectation costs only time, because shards revoke what a request does not release.
     pub(crate) fn suspend_affected_leases(&mut self, change: &Change, grants: &mut Vec<GrantId>) {
+        for (parent, name) in list_written_entries(change) {
+            let shards = parent.get_entry_servers(name);
+            self.suspend_key(shards, LeaseKey::from_entry(parent.inode, name), grants);
+            self.suspend_key(shards, LeaseKey::Stripe(parent.inode), grants);
+        }
         let changed_node = match change {
-            Change::Create { parent, name, .. } | Change::Mkdir { parent, name, .. } => {
-                self.suspend_entry(parent, name, grants);
-                None
-            }
-            Change::Link { file, parent, name } => {
-                self.suspend_entry(parent, name, grants);
-                Some(Node::File(*file))
-            }
-            Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
-                self.suspend_entry(target_parent, target_name, grants);
-                self.guess_node(source_parent, source_name)
-            }
-            Change::Unlink { parent, name } | Change::Rmdir { parent, name } => {
-                self.suspend_entry(parent, name, grants);
-                self.guess_node(parent, name)
-            }
-            Change::Rename { source_parent, source_name, target_parent, target_name, .. } => {
-                self.suspend_entry(source_parent, source_name, grants);
-                self.suspend_entry(target_parent, target_name, grants);
-                self.guess_node(target_parent, target_name)
-            }
+            Change::Create { .. } | Change::Mkdir { .. } => None,
+            Change::Link { file, .. } => Some(Node::File(*file)),
+            Change::LinkEntry { source_parent: parent, source_name: name, .. }
+            | Change::Rename { target_parent: parent, target_name: name, .. }
+            | Change::Unlink { parent, name }
+            | Change::Rmdir { parent, name } => self.guess_node(parent, name),
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => Some(*node),
             Change::Data { inode, .. } => {
                 self.suspend_key(inode.get_home().into(), LeaseKey::Inode(*inode), grants);
@@ -360,12 +363,6 @@ impl Cache {
                 _ => None,
             })
         })
-    }
-
-    fn suspend_entry(&mut self, parent: &DirectoryHandle, name: &Name, grants: &mut Vec<GrantId>) {
-        let shards = parent.get_entry_servers(name);
-        self.suspend_key(shards, LeaseKey::from_entry(parent.inode, name), grants);
-        self.suspend_key(shards, LeaseKey::Stripe(parent.inode), grants);
     }
 
     #[inline]

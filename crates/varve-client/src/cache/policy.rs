@@ -1,25 +1,29 @@
 //! Whether leases on files are worth requesting. Those that path walks need always are.
 //!
-//! Hits raise the balance of an account, and wasted grants lower it. While a balance is
-//! negative, only a sample of the requests asks, so that a new workload is noticed.
+//! Costs and gains are in units of the CPU time that the grants of one change take.
+//! `journal/client-caching.md` has the measurements.
 
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use varve_proto::{LeaseKey, LeaseScope};
+use varve_proto::{LeaseKey, LeaseScope, MonotonicTime};
 
-/// A hit saves a request. Each change that asks for grants costs 1.
-const HIT_GAIN: i32 = 8;
-/// The first pass over a tree has no hits, so a query's grant costs 1 only if it is evicted unused.
-/// Only its first hit counts against that, because it displaces a lease that would have hits too.
-const FIRST_HIT_GAIN: i32 = 2;
-/// A revocation takes two messages and delays another client's change.
-const REVOCATION_COST: i32 = 32;
+/// A query that the cache answers saves a request.
+const HIT_GAIN: i32 = 3;
+/// A revocation takes two messages and makes another client's change start again.
+const REVOCATION_COST: i32 = 10;
 const INITIAL_BALANCE: i32 = 1024;
-const MAX_BALANCE: i32 = 4096;
+const MAX_BALANCE: i32 = 2048;
 const MIN_BALANCE: i32 = -128;
+/// While revocations outweigh hits, one of this many queries still asks.
 const SAMPLING_INTERVAL: u32 = 32;
-const RECENT_MISS_COUNT: usize = 8192;
+const UNGRANTED_KEY_COUNT: usize = 4096;
+
+/// Queries may replace the whole cache at once, because the first pass over a tree has no hits.
+/// They may do so only once per this time, so that a scan beyond the capacity pays for few grants.
+const TURNOVER_TIME: Duration = Duration::from_secs(120);
+const MIN_TURNOVER_QUERY_COUNT: usize = 1024;
 
 /// The kind of request that a grant came with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,90 +32,89 @@ pub(crate) enum GrantOrigin {
     Change,
 }
 
-struct Account {
-    balance: i32,
-    skipped_count: u32,
-}
-
-impl Account {
-    #[inline]
-    fn admit_request(&mut self) -> bool {
-        self.skipped_count = (self.skipped_count + 1) % SAMPLING_INTERVAL;
-        self.balance >= 0 || self.skipped_count == 0
-    }
-
-    #[inline]
-    fn add_amount(&mut self, amount: i32) {
-        self.balance = (self.balance + amount).clamp(MIN_BALANCE, MAX_BALANCE);
-    }
-}
-
 pub(super) struct RequestPolicy {
-    /// Grants with changes, against their cost and their revocations.
-    changes: Account,
-    /// Grants with queries, against their revocations.
-    queries: Account,
-    /// Grants with queries, against the evictions that they cause.
-    evictions: Account,
-    /// Hashes of the keys that missed while `evictions` was negative. A second miss asks.
-    recent_misses: Vec<u32>,
+    /// Gains minus costs, indexed by `GrantOrigin`.
+    balances: [i32; 2],
+    query_count: u32,
+    /// Hashes of recently changed keys whose grant was not requested. A query for one would have hit.
+    ungranted_keys: Vec<u32>,
+    /// A token bucket for queries: when it is full again, and the time that one token takes.
+    bucket_full_time: MonotonicTime,
+    token_interval: Duration,
+}
+
+/// Returns the index in `RequestPolicy::ungranted_keys` and the hash to store there.
+fn hash_key(key: LeaseKey) -> (usize, u32) {
+    let hash = FxBuildHasher.hash_one(key) as u32;
+    (hash as usize % UNGRANTED_KEY_COUNT, hash)
 }
 
 impl RequestPolicy {
-    pub(super) fn new() -> Self {
-        const ACCOUNT: Account = Account { balance: INITIAL_BALANCE, skipped_count: 0 };
-        Self { changes: ACCOUNT, queries: ACCOUNT, evictions: ACCOUNT, recent_misses: Vec::new() }
+    pub(super) fn new(cache_capacity: usize) -> Self {
+        // A stat adds an entry and an inode.
+        let token_count = (cache_capacity / 2).clamp(MIN_TURNOVER_QUERY_COUNT, u32::MAX as usize);
+        Self {
+            balances: [INITIAL_BALANCE; 2],
+            query_count: 0,
+            ungranted_keys: Vec::new(),
+            bucket_full_time: MonotonicTime::default(),
+            token_interval: TURNOVER_TIME / token_count as u32,
+        }
+    }
+
+    /// `keys` are those that the change writes.
+    #[inline]
+    pub(super) fn choose_change_scope(
+        &mut self,
+        keys: impl Iterator<Item = LeaseKey>,
+    ) -> LeaseScope {
+        self.add_to_balance(GrantOrigin::Change, -1);
+        if self.balances[GrantOrigin::Change as usize] >= 0 {
+            return LeaseScope::All;
+        }
+        self.ungranted_keys.resize(UNGRANTED_KEY_COUNT, 0);
+        for (index, hash) in keys.map(hash_key) {
+            self.ungranted_keys[index] = hash;
+        }
+        LeaseScope::Directories
     }
 
     #[inline]
-    pub(super) fn choose_change_scope(&mut self) -> LeaseScope {
-        if !self.changes.admit_request() {
+    pub(super) fn choose_query_scope(&mut self, key: LeaseKey, now: MonotonicTime) -> LeaseScope {
+        let (index, hash) = hash_key(key);
+        if self.balances[GrantOrigin::Change as usize] < 0
+            && self.ungranted_keys.get(index) == Some(&hash)
+        {
+            self.add_to_balance(GrantOrigin::Change, HIT_GAIN);
+        }
+        self.query_count = self.query_count.wrapping_add(1);
+        let is_useful = self.balances[GrantOrigin::Query as usize] >= 0
+            || self.query_count.is_multiple_of(SAMPLING_INTERVAL);
+        if !is_useful || self.bucket_full_time >= now + TURNOVER_TIME {
             return LeaseScope::Directories;
         }
-        self.changes.add_amount(-1);
+        self.bucket_full_time = self.bucket_full_time.max(now) + self.token_interval;
         LeaseScope::All
     }
 
     #[inline]
-    pub(super) fn choose_query_scope(&mut self, key: LeaseKey) -> LeaseScope {
-        if self.queries.admit_request() && (self.evictions.admit_request() || self.record_miss(key))
-        {
-            LeaseScope::All
-        } else {
-            LeaseScope::Directories
-        }
-    }
-
-    /// Returns whether `key` has missed recently.
-    fn record_miss(&mut self, key: LeaseKey) -> bool {
-        self.recent_misses.resize(RECENT_MISS_COUNT, 0);
-        let hash = FxBuildHasher.hash_one(key) as u32;
-        std::mem::replace(&mut self.recent_misses[hash as usize % RECENT_MISS_COUNT], hash) == hash
-    }
-
-    #[inline]
-    fn get_account(&mut self, origin: GrantOrigin) -> &mut Account {
-        match origin {
-            GrantOrigin::Query => &mut self.queries,
-            GrantOrigin::Change => &mut self.changes,
-        }
-    }
-
-    #[inline]
-    pub(super) fn record_hit(&mut self, origin: GrantOrigin, is_first: bool) {
-        self.get_account(origin).add_amount(HIT_GAIN);
-        if is_first && origin == GrantOrigin::Query {
-            self.evictions.add_amount(FIRST_HIT_GAIN);
-        }
+    pub(super) fn record_hit(&mut self, origin: GrantOrigin) {
+        self.add_to_balance(origin, HIT_GAIN);
     }
 
     pub(super) fn record_revocation(&mut self, origin: GrantOrigin) {
-        self.get_account(origin).add_amount(-REVOCATION_COST);
+        self.add_to_balance(origin, -REVOCATION_COST);
     }
 
-    pub(super) fn record_unused_eviction(&mut self, origin: GrantOrigin) {
-        if origin == GrantOrigin::Query {
-            self.evictions.add_amount(-1);
-        }
+    #[inline]
+    fn add_to_balance(&mut self, origin: GrantOrigin, amount: i32) {
+        let balance = &mut self.balances[origin as usize];
+        let sum = *balance + amount;
+        // Hysteresis: new grants need time to have hits.
+        *balance = match (*balance >= 0, sum >= 0) {
+            (false, true) => -MIN_BALANCE,
+            (true, false) => MIN_BALANCE,
+            _ => sum.clamp(MIN_BALANCE, MAX_BALANCE),
+        };
     }
 }

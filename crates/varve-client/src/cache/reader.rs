@@ -9,8 +9,8 @@ use varve_proto::{
     Query, QueryOutput, ServerId, ServerSet, StripeHeader, Xattrs, hash_name, merge_stripes,
 };
 
-use super::Cache;
 use super::value::{CachedStripe, Value};
+use super::{Cache, GrantOrigin};
 
 /// A hit requests a renewal if less than this is left of the timer. It is short, because most
 /// timers are renewed in time by the reply to some other request.
@@ -44,6 +44,8 @@ pub(crate) struct CacheReader<'a> {
     pub(crate) renewal_shards: ServerSet,
     /// Shards with a lease that was needed, but whose timer has run out.
     lapsed_shards: ServerSet,
+    /// Of the last lease that was used and that path walks do not need.
+    origin: Option<GrantOrigin>,
     pub(crate) hit_count: u64,
 }
 
@@ -55,6 +57,7 @@ impl<'a> CacheReader<'a> {
             now,
             renewal_shards: ServerSet::EMPTY,
             lapsed_shards: ServerSet::EMPTY,
+            origin: None,
             hit_count: 0,
         }
     }
@@ -75,10 +78,9 @@ impl<'a> CacheReader<'a> {
         if self.now + RENEWAL_MARGIN > expiry {
             self.renewal_shards.insert(shard);
         }
-        let is_first = !std::mem::replace(&mut lease.has_hits, true);
         lease.is_referenced = true;
         if !lease.is_for_path_walks {
-            self.cache.policy.record_hit(lease.origin, is_first);
+            self.origin = Some(lease.origin);
         }
         self.hit_count += 1;
         Some(&lease.value)
@@ -236,16 +238,20 @@ impl<'a> CacheReader<'a> {
         caller: &Credentials,
         query: &Query,
     ) -> Option<Result<QueryOutput, Errno>> {
-        match self.evaluate_query(caller, query) {
-            Ok(output) => Some(Ok(output)),
-            Err(ReadError::Errno(errno)) => Some(Err(errno)),
+        let result = match self.evaluate_query(caller, query) {
+            Ok(output) => Ok(output),
+            Err(ReadError::Errno(errno)) => Err(errno),
             Err(ReadError::Miss) => {
                 // The reply to `query` renews the timer of the shard that answers it.
                 let other_shards = self.lapsed_shards - query.get_servers();
                 self.renewal_shards = self.renewal_shards | other_shards;
-                None
+                return None;
             }
+        };
+        if let Some(origin) = self.origin {
+            self.cache.policy.record_hit(origin);
         }
+        Some(result)
     }
 
     fn evaluate_query(

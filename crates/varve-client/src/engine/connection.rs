@@ -189,11 +189,11 @@ impl Connection {
                 body_buffer.clear();
                 // The encoding of `ChangeBody`.
                 append_encoded(&(credentials, change), body_buffer);
-                let lease = cache.create_change_request(*server, &call.suspended_grants);
+                let lease = cache.create_change_request(*server, change, &call.suspended_grants);
                 ClientMessage::Change { tag, id: *id, body: body_buffer, lease }
             }
             CallRequest::Query(query) => {
-                let lease = cache.create_query_request(*server, query);
+                let lease = cache.create_query_request(*server, query, *now);
                 ClientMessage::Query { tag, credentials, query: Cow::Borrowed(query), lease }
             }
             &CallRequest::Probe(server) => {

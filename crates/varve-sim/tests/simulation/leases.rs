@@ -3,8 +3,8 @@
 use varve_client::{Client, ClientOptions, Error};
 use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
-    AttributeChanges, DirectoryHandle, Errno, LayoutRequest, MonotonicTime, Node, ServerCounters,
-    ServerId, TimeChange, Timestamp, XattrChange,
+    AttributeChanges, DirectoryHandle, Errno, LayoutRequest, MonotonicTime, Node, Query,
+    ServerCounters, ServerId, TimeChange, Timestamp, XattrChange,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault, Machine};
 
@@ -205,6 +205,27 @@ fn changes_request_no_file_leases_while_those_stay_unused() {
     assert!((2000..2300).contains(&status.leased_key_count), "{}", status.leased_key_count);
     let status = create_files(&mut cluster, "read", 1);
     assert!(status.counters.query_count < 300, "{}", status.counters.query_count);
+}
+
+#[test]
+fn scan_beyond_the_cache_capacity_stops_asking_for_leases_for_a_while() {
+    let mut config = ClusterConfig::new(3, 1);
+    config.client_options[HOLDER].cache_capacity = 2048;
+    let mut cluster = Cluster::start_cluster(config);
+    let parent = cluster.create_directory("/parent", &[2]);
+    for round in 0..2 {
+        let granted_count = cluster.run_task(HOLDER, async move |client| {
+            let mut granted_count = 0;
+            for index in 0..4000 {
+                let name = create_name(&format!("{round}-{index}"));
+                client.lookup_at(parent, name.clone()).await.unwrap_err();
+                granted_count += u32::from(client.find_cached_entry(parent, &name).is_some());
+            }
+            granted_count
+        });
+        assert!((1000..1100).contains(&granted_count), "round {round}: {granted_count}");
+        cluster.run_for(SECOND * 120);
+    }
 }
 
 fn sum_counters(cluster: &Cluster, get_count: fn(&ServerCounters) -> u64) -> u64 {
@@ -447,4 +468,58 @@ fn cached_attributes_equal_the_servers_after_every_change() {
     assert!(success_count > 250, "{success_count}");
     let hit_count = cluster.run_task(0, async |client| client.get_counters().cache_hit_count);
     assert!(hit_count > 10_000, "{hit_count}");
+}
+
+#[test]
+fn renewal_that_a_coordinator_relays_does_not_overtake_a_revocation() {
+    let (mut cluster, parent) = start_with_lease(1);
+    let other = cluster.create_directory("/other", &[1]);
+    cluster.set_blocked(get_machine(2), Machine::Client(HOLDER), true);
+    cluster.run_change(build_rename((parent, "old"), (parent, "new"))).unwrap();
+    let mkdir = build_mkdir(other, "new", &[2]);
+    cluster.run_task(HOLDER, async move |client| client.change(mkdir).await).unwrap();
+    assert!(!is_cached(&mut cluster, parent));
+}
+
+#[test]
+fn relayed_grant_from_before_a_reconnection_is_void() {
+    let (mut cluster, _) = start_with_lease(1);
+    let other = cluster.create_directory("/other", &[1]);
+    // Opens the session on server 1.
+    let create = build_create(other, create_name("file"));
+    cluster.run_task(HOLDER, async move |client| client.change(create).await).unwrap();
+    cluster.set_blocked(get_machine(1), Machine::Client(HOLDER), true);
+    let mkdir = build_mkdir(other, "new", &[2]);
+    let mkdir = cluster.spawn_task(HOLDER, async move |client| client.change(mkdir).await);
+    cluster.run_for(MILLISECOND * 10);
+
+    cluster.apply_fault(Fault::BreakConnections(get_machine(2), Machine::Client(HOLDER)));
+    cluster.run_task(HOLDER, async |client| client.get_server_status(ServerId(2)).await).unwrap();
+    let created = cluster.run_task(0, async |client| client.resolve_directory("/other/new").await);
+    cluster.create_file("/other/new/old");
+    cluster.set_blocked(get_machine(1), Machine::Client(HOLDER), false);
+    cluster.finish_task(&mkdir).unwrap();
+    assert!(!is_absence_cached(&mut cluster, created.unwrap()));
+}
+
+#[test]
+fn page_of_an_earlier_snapshot_does_not_enter_the_cached_stripe() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[2]);
+    for index in 0..40 {
+        cluster.create_file(&format!("/parent/{index}"));
+    }
+    cluster.create_file("/parent/old");
+    let reader =
+        cluster.run_task(HOLDER, async move |client| client.read_directory_of(parent).await);
+    cluster.run_change(build_rename((parent, "old"), (parent, "new"))).unwrap();
+    cluster.run_for(SECOND);
+    cluster.run_task(HOLDER, async move |client| {
+        let query = Query::GetAttributes { node: Node::Directory(parent) };
+        client.query(query.clone()).await.unwrap();
+        assert!(client.query_cache(&query).is_some());
+        let entries = reader.unwrap().collect_entries().await.unwrap();
+        assert!(entries.iter().any(|entry| entry.name == create_name("old")));
+    });
+    assert_eq!(look_up(&mut cluster, parent), Err(Errno::ENOENT.into()));
 }
