@@ -12,15 +12,31 @@ use crate::led_shards::LedShards;
 use crate::shard::{ChannelId, ClientEvent, Input};
 use crate::{Endpoint, SocketId};
 
+/// Replies about the cluster map that may wait for one socket. No shard's window covers them.
+const MAX_MAP_REPLY_COUNT: usize = 256;
+
 struct ClientSocket {
     is_administrator: bool,
     /// The shard and the number of each open channel.
     channels: SmallVec<[(ServerId, u32); 4]>,
     /// The shards that wait for the socket to take their frames.
     blocked_shards: ServerSet,
+    map_reply_count: usize,
 }
 
 impl ClientSocket {
+    fn count_map_reply(&mut self) -> Result<(), ProtocolError> {
+        self.map_reply_count += 1;
+        if self.map_reply_count > MAX_MAP_REPLY_COUNT {
+            return Err(ProtocolError::LimitExceeded {
+                name: "the count of unread replies about the cluster map",
+                value: self.map_reply_count,
+                limit: MAX_MAP_REPLY_COUNT,
+            });
+        }
+        Ok(())
+    }
+
     fn remove_channel(&mut self, shard: ServerId) -> Option<u32> {
         self.blocked_shards.remove(shard);
         let index = self.channels.iter().position(|&(open, _)| open == shard)?;
@@ -46,6 +62,7 @@ impl ClientRouter {
             is_administrator,
             channels: SmallVec::new(),
             blocked_shards: ServerSet::EMPTY,
+            map_reply_count: 0,
         };
         self.sockets.insert(SocketId(self.last_socket), socket);
         SocketId(self.last_socket)
@@ -83,10 +100,12 @@ impl ClientRouter {
                 return Err(ProtocolError::Invalid("a client sent a section of kind Opened"));
             }
             (SectionKind::Leaders, _) => {
+                client.count_map_reply()?;
                 let hints = context.logs.replicator.get_map().list_leader_hints();
                 send_section(kind, shard, channel, &encode_value(&hints), &mut context.queues);
             }
             (SectionKind::ReplicationStatus, _) => {
+                client.count_map_reply()?;
                 let status = context.logs.replicator.get_status();
                 send_section(kind, shard, channel, &encode_value(&status), &mut context.queues);
             }
@@ -148,6 +167,7 @@ impl ClientRouter {
     #[inline]
     pub(crate) fn resume_channels(&mut self, socket: SocketId, shards: &mut LedShards) {
         let Some(client) = self.sockets.get_mut(&socket) else { return };
+        client.map_reply_count = 0;
         let blocked_shards = std::mem::take(&mut client.blocked_shards);
         for &(shard, number) in &client.channels {
             if blocked_shards.contains(shard) {

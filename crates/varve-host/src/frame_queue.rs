@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use varve_proto::HostId;
 
-/// An empty queue keeps at most this much memory.
-const MAX_RETAINED_BYTES: usize = 1 << 20;
+/// An empty queue keeps at most this much memory. A server has thousands of clients.
+const PEER_RETAINED_BYTES: usize = 1 << 20;
+const CLIENT_RETAINED_BYTES: usize = 16 << 10;
 
 /// A client's connection to this server. The number is not reused while the server runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,8 +73,11 @@ impl FrameQueues {
         if queue.lengths.is_empty() {
             queue.start = 0;
             queue.bytes.clear();
-            queue.bytes.shrink_to(MAX_RETAINED_BYTES);
-        } else if queue.start > MAX_RETAINED_BYTES.max(queue.bytes.len() / 2) {
+            queue.bytes.shrink_to(match endpoint {
+                Endpoint::Peer(_) => PEER_RETAINED_BYTES,
+                Endpoint::Client(_) => CLIENT_RETAINED_BYTES,
+            });
+        } else if queue.start > PEER_RETAINED_BYTES.max(queue.bytes.len() / 2) {
             queue.bytes.drain(..std::mem::take(&mut queue.start));
         }
         true

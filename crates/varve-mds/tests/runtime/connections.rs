@@ -81,6 +81,35 @@ async fn client_that_stops_reading_is_throttled_and_loses_no_reply() {
     }
 }
 
+#[tokio::test]
+async fn one_frame_of_large_queries_causes_bounded_output() {
+    const QUERY_COUNT: usize = 100_000;
+    let cluster = Cluster::start(1).await;
+    let mut client = cluster.connect_client(0).await;
+    let node =
+        Node::Directory(client.make_directory(cluster.create_mkdir("directory", &[0])).await);
+    let name = b"user.value".to_vec();
+    let change = XattrChange::Set(vec![7; 64 << 10]);
+    client.run_change(Change::ChangeXattr { node, name: name.clone(), change }).await.unwrap();
+
+    // The values would take 6 GiB.
+    let frame = encode_query(Query::GetXattr { node, name }).repeat(QUERY_COUNT);
+    client.connection.write_frame(&frame).await.unwrap();
+    let mut reply_count = 0;
+    let mut byte_count = 0;
+    while reply_count < QUERY_COUNT {
+        let mut frame =
+            timeout(TIMEOUT, client.connection.read_required_frame()).await.unwrap().unwrap();
+        byte_count += frame.len();
+        assert!(byte_count < 32 << 20, "the server has queued {byte_count} bytes");
+        while !frame.is_empty() {
+            decode_next::<ServerMessage>(&mut frame).unwrap();
+            reply_count += 1;
+        }
+    }
+    assert_eq!(client.look_up(cluster.config.get_root(), "directory").await, Ok(node));
+}
+
 /// Many clients have replies at once, so writer threads send them. The replies exceed the sockets'
 /// buffers, and every fourth client disconnects without reading.
 #[tokio::test]
