@@ -41,6 +41,7 @@ impl Context {
     pub(crate) fn set_time(&mut self, now: Now) {
         self.now = now;
         self.database.set_time(now.monotonic);
+        self.database.namespace.holds.set_time(now.monotonic, self.leases.get_leader_lease_end());
         self.outbox.set_time(now.monotonic);
     }
 

@@ -63,7 +63,6 @@ impl Database {
     pub(crate) fn set_time(&mut self, now: MonotonicTime) {
         self.now = now;
         self.engine.set_time(now);
-        self.namespace.holds.set_time(now);
     }
 
     pub(crate) fn get_median_lock_time(&self) -> Duration {

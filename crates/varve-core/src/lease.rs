@@ -115,6 +115,10 @@ impl Leases {
         self.leader_lease_end = deadline;
     }
 
+    pub(crate) fn get_leader_lease_end(&self) -> MonotonicTime {
+        self.leader_lease_end
+    }
+
     pub(crate) fn get_revocation_count(&self) -> u64 {
         self.revocation_count
     }

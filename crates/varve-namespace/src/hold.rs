@@ -7,10 +7,15 @@ use rustc_hash::FxHashMap;
 use varve_proto::limits::add_drift_margin;
 use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
 
+/// A running server reads its clock more often than this.
+const MAX_TIME_STEP: Duration = Duration::from_millis(500);
+
 #[derive(Debug, Default)]
 pub struct OpenFileLeases {
     /// Longer than the clients' term, for clocks whose rates differ.
     term: Duration,
+    last_clock_reading: MonotonicTime,
+    /// Advances only while clients can renew, so that the server's own outage evicts none of them.
     now: MonotonicTime,
     grace_end: MonotonicTime,
     next_purge: MonotonicTime,
@@ -23,12 +28,14 @@ impl OpenFileLeases {
     /// Returns the table of a server that starts at `now`.
     pub fn new(client_term: Duration, now: MonotonicTime) -> Self {
         let term = add_drift_margin(client_term);
-        Self { term, now, grace_end: now + term, ..Self::default() }
+        Self { term, last_clock_reading: now, now, grace_end: now + term, ..Self::default() }
     }
 
     #[inline]
-    pub fn set_time(&mut self, now: MonotonicTime) {
-        self.now = now;
+    pub fn set_time(&mut self, now: MonotonicTime, leader_lease_end: MonotonicTime) {
+        let serving_time = now.min(leader_lease_end) - self.last_clock_reading;
+        self.now = self.now + serving_time.min(MAX_TIME_STEP);
+        self.last_clock_reading = now;
     }
 
     pub(crate) fn get_time(&self) -> MonotonicTime {

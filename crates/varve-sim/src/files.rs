@@ -266,10 +266,6 @@ impl FileRun {
                 }
             }
         });
-        self.cluster.wait_until_settled();
-        for id in self.cluster.get_all_servers().iter() {
-            self.cluster.apply_fault(Fault::RequestCheckpoint(id));
-        }
         self.run_for(HOLD_TERM);
         self.wait_until("all files were reclaimed", |run| run.reclaim_queue.borrow().is_empty());
         for server in &self.cluster.data_servers {

@@ -1,10 +1,13 @@
 //! File contents: the quick seeded set, and a scenario for each bug that the seeds have found.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{File, OpenOptions};
 use varve_proto::{Errno, STRIPE_UNIT_BYTES};
-use varve_sim::{Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, run_campaign};
+use varve_sim::{
+    Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, Task, run_campaign,
+};
 
 use crate::support::{MILLISECOND, SECOND};
 
@@ -30,7 +33,7 @@ fn quick_file_seeds_pass() {
 }
 
 /// Returns a cluster with one data server, and a file of five bytes that both clients have open.
-fn open_shared_file() -> (Cluster, [File; 2]) {
+fn open_shared_file() -> (Cluster, [Rc<File>; 2]) {
     let mut config = ClusterConfig { data_server_count: 1, ..ClusterConfig::new(2, 1) };
     config.settings.hold_term = HOLD_TERM;
     config.is_tracing = std::env::var_os("VARVE_TRACE").is_some();
@@ -42,7 +45,7 @@ fn open_shared_file() -> (Cluster, [File; 2]) {
     });
     let files = [0, 1].map(|index| {
         cluster.run_task(index, async |client| {
-            client.open("/file", OpenOptions::READ_WRITE).await.unwrap()
+            Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
         })
     });
     (cluster, files)
@@ -59,15 +62,10 @@ fn block_data_link(cluster: &mut Cluster, client: usize, is_blocked: bool) {
 
 #[test]
 fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
-    let (mut cluster, mut files) = open_shared_file();
-    for _ in 0..2 {
-        let mut clients = 0..;
-        files = files.map(|file| {
-            cluster.run_task(clients.next().unwrap(), async |_| {
-                file.append(b"line").await.unwrap();
-                file
-            })
-        });
+    let (mut cluster, files) = open_shared_file();
+    for client in [0, 1, 0, 1] {
+        let file = files[client].clone();
+        cluster.run_task(client, async move |_| file.append(b"line").await.unwrap());
     }
     let [slow_file, other_file] = files;
     block_data_link(&mut cluster, 0, true);
@@ -76,11 +74,99 @@ fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     cluster.apply_fault(Fault::DataServer(0, DataFault::SetFull(true)));
     cluster.run_task(1, async move |_| {
         other_file.write_at(STRIPE_UNIT_BYTES, b"discarded").await.unwrap();
-        assert_eq!(other_file.close().await.unwrap_err(), Errno::ENOSPC);
+        assert_eq!(other_file.sync().await.unwrap_err(), Errno::ENOSPC);
     });
     cluster.apply_fault(Fault::DataServer(0, DataFault::SetFull(false)));
     cluster.run_for(100 * MILLISECOND);
     block_data_link(&mut cluster, 0, false);
     let error = cluster.finish_task(&append).unwrap_err();
     assert!(error.is_retryable(), "{error}");
+}
+
+/// Starts to overwrite and sync the five bytes.
+fn start_write(
+    cluster: &mut Cluster,
+    files: &[Rc<File>],
+    client: usize,
+    data: [u8; 5],
+) -> Task<()> {
+    let file = files[client].clone();
+    cluster.spawn_task(client, async move |_| {
+        file.write_at(0, &data).await.unwrap();
+        file.sync().await.unwrap();
+    })
+}
+
+fn write_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize, data: [u8; 5]) {
+    let task = start_write(cluster, files, client, data);
+    cluster.finish_task(&task);
+}
+
+fn read_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize) -> Vec<u8> {
+    let file = files[client].clone();
+    cluster.run_task(client, async move |_| file.read_at(0, 10).await.unwrap().into())
+}
+
+#[test]
+fn shared_write_that_is_resent_after_a_restart_is_applied_once() {
+    let (mut cluster, files) = open_shared_file();
+    for client in [0, 1, 0, 1] {
+        write_bytes(&mut cluster, &files, client, *b"share");
+    }
+    let block_replies = |is_blocked| Fault::SetLinkBlocked {
+        source: Machine::DataServer(0),
+        destination: Machine::Client(0),
+        is_blocked,
+    };
+    cluster.apply_fault(block_replies(true));
+    let older_write = start_write(&mut cluster, &files, 0, *b"older");
+    cluster.run_for(20 * MILLISECOND);
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"older");
+    write_bytes(&mut cluster, &files, 1, *b"newer");
+    assert!(!older_write.is_finished());
+    let crash = DataFault::Crash { loses_power: true, downtime: Duration::ZERO };
+    cluster.apply_fault(Fault::DataServer(0, crash));
+    // The client gives up its connection, and with it the reply.
+    cluster.run_for(10 * SECOND);
+    cluster.apply_fault(block_replies(false));
+    cluster.finish_task(&older_write);
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"newer");
+}
+
+#[test]
+fn slow_write_from_a_broken_connection_does_not_replace_a_later_one() {
+    let (mut cluster, files) = open_shared_file();
+    write_bytes(&mut cluster, &files, 0, *b"lease");
+    cluster.apply_fault(Fault::DataServer(0, DataFault::SetDiskLatency(2 * SECOND)));
+    let older_write = start_write(&mut cluster, &files, 0, *b"older");
+    cluster.run_for(20 * MILLISECOND);
+    cluster.apply_fault(Fault::DataServer(0, DataFault::SetDiskLatency(MILLISECOND)));
+    cluster.apply_fault(Fault::BreakConnections(Machine::Client(0), Machine::DataServer(0)));
+    cluster.finish_task(&older_write);
+    write_bytes(&mut cluster, &files, 0, *b"newer");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"newer");
+}
+
+#[test]
+fn pause_of_the_home_does_not_evict_a_writer() {
+    let (mut cluster, files) = open_shared_file();
+    let file = files[0].clone();
+    let home = file.get_handle().inode.get_home();
+    cluster.run_task(0, async move |_| file.write_at(0, b"dirty").await.unwrap());
+    let block_writer = |is_blocked| Fault::SetLinkBlocked {
+        source: Machine::Client(0),
+        destination: Machine::Server(home),
+        is_blocked,
+    };
+    cluster.apply_fault(Fault::PauseServer(home));
+    cluster.run_for(2 * HOLD_TERM);
+    // The reader reaches the home before the writer's renewal does.
+    cluster.apply_fault(block_writer(true));
+    cluster.apply_fault(Fault::ResumeServer(home));
+    let file = files[1].clone();
+    let read = cluster.spawn_task(1, async move |_| file.read_at(0, 10).await.unwrap());
+    cluster.run_for(SECOND);
+    cluster.apply_fault(block_writer(false));
+    assert_eq!(cluster.finish_task(&read), b"dirty"[..]);
 }
