@@ -42,6 +42,8 @@ pub(crate) struct Health {
     /// When this server was last paused or without a quorum. Earlier silence proves nothing.
     observation_start: MonotonicTime,
     slow_deadline: MonotonicTime,
+    /// One recent write was slow.
+    is_disk_suspect: bool,
     is_disk_hung: bool,
 }
 
@@ -52,6 +54,7 @@ impl Health {
             hosts: [(host, HostHealth { is_reachable: true, ..HostHealth::default() })].into(),
             observation_start: now,
             slow_deadline: now,
+            is_disk_suspect: false,
             is_disk_hung: false,
         }
     }
@@ -97,11 +100,11 @@ impl Health {
             self.restart_observation(now);
         }
         let outlier_latency = self.get_median_peer_latency().saturating_mul(OUTLIER_FACTOR);
+        let slow_latency = settings.slow_disk_latency.max(outlier_latency);
+        self.is_disk_suspect = disk.get_peak_latency(now) >= slow_latency;
         self.is_disk_hung =
             disk.get_stall_time(now) >= settings.hung_disk_latency.max(outlier_latency);
-        if self.is_disk_hung
-            || disk.get_sustained_latency() >= settings.slow_disk_latency.max(outlier_latency)
-        {
+        if self.is_disk_hung || disk.get_sustained_latency() >= slow_latency {
             self.slow_deadline = now + settings.stabilization_delay;
         }
         let report = HealthReport {
@@ -174,6 +177,10 @@ impl Health {
 
     pub(crate) fn get_healthy_time(&self, host: HostId) -> MonotonicTime {
         self.hosts.get(&host).map(|health| health.healthy_time).unwrap_or_default()
+    }
+
+    pub(crate) fn is_disk_suspect(&self) -> bool {
+        self.is_disk_suspect
     }
 
     pub(crate) fn is_disk_hung(&self) -> bool {

@@ -4,6 +4,7 @@ mod in_sync_set;
 mod stream;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use varve_proto::{HostId, LogPosition, MonotonicTime};
 
@@ -13,6 +14,11 @@ use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
 use crate::{Effect, Epoch, GroupEntry, GroupId, LEADER_LEASE_TERM, LEASE_MARGIN, Member};
+
+/// A suspect disk alone never shortens clients' leases below this.
+const MIN_GRANT_TERM: Duration = Duration::from_millis(400);
+/// A leader with a hung disk stops this long before its leases end, while its successor replays.
+const TAKEOVER_TIME: Duration = Duration::from_millis(400);
 
 pub(crate) struct Leader {
     group: GroupId,
@@ -29,8 +35,9 @@ pub(crate) struct Leader {
     /// A follower that has reached this position, the log's end at the previous tick, may join.
     join_position: LogPosition,
     tick_end_position: LogPosition,
-    /// During a planned handover, the latest end of any lease that clients were granted.
+    /// Before a handover, the latest end of any lease that clients were granted.
     grant_limit: Option<MonotonicTime>,
+    is_handing_over: bool,
 }
 
 impl Leader {
@@ -51,6 +58,7 @@ impl Leader {
             join_position: log.get_end().position,
             tick_end_position: log.get_end().position,
             grant_limit: None,
+            is_handing_over: false,
         }
     }
 
@@ -236,16 +244,18 @@ impl Leader {
                 || (entry.targets.contains(&successor)
                     && !entry.targets.contains(&environment.host))
         });
-        if successor.is_none() {
-            self.grant_limit = None;
-            return None;
-        }
-        if self.grant_limit.is_none() {
-            self.grant_limit = Some(environment.now + LEADER_LEASE_TERM);
+        let now = environment.now;
+        // Leases start to run out while it is still open whether the disk recovers.
+        self.grant_limit = (successor.is_some() || environment.health.is_disk_suspect())
+            .then(|| self.grant_limit.unwrap_or(now + LEADER_LEASE_TERM))
+            .filter(|limit| successor.is_some() || *limit - now > MIN_GRANT_TERM);
+        if successor.is_some() && !self.is_handing_over {
             environment.effects.push_back(Effect::PrepareHandover { group: self.group });
         }
-        let is_due = environment.now >= self.get_successor_serve_time(environment.now);
-        successor.filter(|_| is_due || environment.health.is_disk_hung())
+        self.is_handing_over = successor.is_some();
+        let lead_time =
+            if environment.health.is_disk_hung() { TAKEOVER_TIME } else { Duration::ZERO };
+        successor.filter(|_| now + lead_time >= self.get_successor_serve_time(now))
     }
 
     /// Tells `successor` to take over. The caller must discard this leader.

@@ -250,3 +250,77 @@ fn sole_member_on_an_old_disk_neither_serves_nor_overwrites_former_members() {
     cluster.start_server(leader);
     cluster.run_until("the current disk serves", is_served);
 }
+
+#[test]
+fn old_and_empty_disks_wait_for_the_third_member() {
+    let mut cluster = start_cluster(8);
+    let [first, second, third] = get_targets(&cluster);
+    let old_disk = cluster.get_server(first).disk.clone();
+    cluster.run_for(SECOND);
+    [first, second, third].into_iter().for_each(|host| cluster.crash_server(host));
+    cluster.get_server(first).disk = old_disk;
+    cluster.get_server(second).disk = Cluster::format_disk(second);
+    [first, second].into_iter().for_each(|host| cluster.start_server(host));
+    cluster.run_for(10 * SECOND);
+    assert!(!is_served(&cluster));
+    cluster.start_server(third);
+    cluster.run_until("all have rejoined", Cluster::is_balanced);
+}
+
+#[test]
+fn longer_log_of_an_earlier_epoch_loses_the_comparison() {
+    let mut cluster = start_cluster(8);
+    let [first, second, third] = get_targets(&cluster);
+    cluster.isolate_server(first);
+    cluster.run_for(SECOND / 2);
+    cluster.world.append_probability = 0.0;
+    cluster.run_for(2 * SECOND);
+    let old_disk = cluster.get_server(first).disk.clone();
+    cluster.world.network.unblock_all();
+    cluster.run_until("the server has rejoined", Cluster::is_balanced);
+    let current_end = cluster.get_server(second).disk.stores[&GROUP].get_end();
+    assert!(old_disk.stores[&GROUP].get_end().position > current_end.position);
+
+    [first, second, third].into_iter().for_each(|host| cluster.crash_server(host));
+    cluster.get_server(first).disk = old_disk;
+    [first, second].into_iter().for_each(|host| cluster.start_server(host));
+    cluster.run_until("the group is served", is_served);
+    assert_eq!(cluster.get_map().groups[0].leader, second);
+}
+
+#[test]
+fn old_disk_does_not_compare_with_a_member_that_can_still_acknowledge() {
+    let mut cluster = start_cluster(8);
+    let [leader, restarted, lagging] = get_targets(&cluster);
+    let unblock_leader = |cluster: &mut Cluster, follower| {
+        cluster.world.network.set_blocked(leader, follower, false);
+        cluster.world.network.set_blocked(follower, leader, false);
+    };
+    cluster.isolate_server(leader);
+    unblock_leader(&mut cluster, restarted);
+    cluster.run_for(Duration::from_millis(20));
+    let old_disk = cluster.get_server(restarted).disk.clone();
+    cluster.run_for(Duration::from_millis(30));
+    cluster.isolate_server(leader);
+    cluster.crash_server(restarted);
+    cluster.get_server(restarted).disk = old_disk;
+    cluster.start_server(restarted);
+    // Any proposal succeeds only after the leader has counted the lost acknowledgements.
+    cluster.servers[3..].iter_mut().for_each(|server| server.is_disk_hung = true);
+    cluster.run_for(Duration::from_millis(640));
+    unblock_leader(&mut cluster, lagging);
+    cluster.run_for(Duration::from_millis(50));
+    cluster.servers[3..].iter_mut().for_each(|server| server.is_disk_hung = false);
+    cluster.run_for(SECOND);
+    cluster.world.network.unblock_all();
+    cluster.run_until("all have rejoined", Cluster::is_balanced);
+}
+
+#[test]
+fn joint_configuration_needs_both_majorities() {
+    let mut map = varve_replica::ClusterMap::clone(&start_cluster(4).get_map());
+    map.next_voters = Some([2, 3, 4, 5].map(HostId).into());
+    for (hosts, expected) in [(0..4, false), (2..6, false), (1..5, true)] {
+        assert_eq!(map.has_quorum(|host| hosts.contains(&host.0)), expected, "{hosts:?}");
+    }
+}

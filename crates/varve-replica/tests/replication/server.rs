@@ -1,6 +1,7 @@
 //! A replicator's driver, with a simulated disk, clock and state machines.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use varve_proto::{HostId, MonotonicTime};
@@ -15,6 +16,8 @@ struct StateMachine {
     start_time: Option<Duration>,
     /// The durable state, then the state after each later record.
     states: VecDeque<State>,
+    /// The positions that become durable only together with the start record.
+    inherited_positions: RangeInclusive<u64>,
 }
 
 pub(crate) struct Copy {
@@ -142,7 +145,10 @@ impl Server {
                 Effect::StartLeading { group, epoch } => {
                     let state = self.disk.stores[&group].checkpoint.state;
                     let batches = process.replicator.get_batches(group, state.position);
+                    let durable_position = process.replicator.get_durable_position(group);
+                    let end = process.replicator.get_log_end(group).expect("a leader has a log");
                     let machine = StateMachine {
+                        inherited_positions: durable_position.0 + 1..=end.position.0,
                         epoch,
                         start_time: Some(world.now + 4 * world.draw_delay()),
                         states: state.replay_batches(&batches).into(),
@@ -212,6 +218,10 @@ impl Server {
         let replicator = &mut process.replicator;
         for (&group, machine) in &mut process.machines {
             let durable_position = replicator.get_durable_position(group);
+            assert!(
+                !machine.inherited_positions.contains(&durable_position.0),
+                "group {group}: an inherited record is durable before the start record"
+            );
             let has_commit = machine.states[0].position < durable_position;
             while machine.states[0].position < durable_position {
                 machine.states.pop_front();
