@@ -147,3 +147,27 @@ async fn wrong_cluster_file_is_rejected_with_the_cause() {
     assert!(error.to_string().contains("belongs to metadata server 1"), "{error}");
     assert!(!error.is_retryable());
 }
+
+#[tokio::test]
+async fn file_with_a_writer_is_leased_only_to_that_writer() -> Result<(), Error> {
+    let cluster = TestCluster::start(VARVE, 1, 1);
+    let [writer, reader] = [(); 2].map(|()| create_client(&cluster));
+    let file = writer.create_and_open("/file", 0o644).await?;
+    for size in [3, 5] {
+        file.write_at(0, &b"12345"[..size]).await?;
+        assert_eq!(reader.stat("/file").await?.size, size as u64);
+        assert_eq!(writer.stat("/file").await?.size, size as u64);
+    }
+    file.sync().await?;
+    let inode = reader.stat("/file").await?.node.get_inode();
+    assert_eq!(reader.find_inode_lease(inode), None);
+    let wait_for_lease = async {
+        while writer.find_inode_lease(inode).is_none() {
+            assert_eq!(writer.stat("/file").await.unwrap().size, 5);
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_lease).await.unwrap();
+    reader.chmod("/file", 0o600).await?;
+    assert_eq!(writer.stat("/file").await?.permissions.mode, 0o600);
+    file.close().await
+}

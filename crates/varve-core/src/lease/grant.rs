@@ -9,7 +9,7 @@ use varve_namespace::{Action, Inode, Stripe, get_entry_lock, get_inode_lock};
 use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
     ClientId, Credentials, DirectoryHandle, FileHandle, FileKind, Grant, GrantId, InodeId,
-    LeaseKey, LeaseScope, LeaseUpdate, Name, Node, Query, ServerMessage,
+    LeaseKey, LeaseScope, LeaseUpdate, LeasedFile, Name, Node, Query, ServerMessage, Sharing,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockKey, LockMode, LockSet, SendPolicy};
@@ -23,10 +23,27 @@ pub(crate) struct GrantBuilder<'a> {
     context: &'a mut Context,
     connection: ConnectionId,
     holder: HolderIndex,
+    client: ClientId,
     scope: LeaseScope,
     grants: Vec<Grant>,
     /// The keys whose state `grants` show.
     read_locks: LockSet,
+}
+
+/// A file with a writer is granted only to the holder of its exclusive lease, which adds its own
+/// writes to the attributes. That client keeps the data state itself.
+fn create_file_grant(id: InodeId, inode: &Inode, client: ClientId) -> Option<Grant> {
+    if inode.is_leasable() {
+        return Some(inode.create_grant(id));
+    }
+    if inode.link_count == 0 || inode.get_data()?.sharing != Sharing::Exclusive(client) {
+        return None;
+    }
+    let mut grant = inode.create_grant(id);
+    if let Grant::File(LeasedFile { extension: Some(extension), .. }) = &mut grant {
+        extension.state = None;
+    }
+    Some(grant)
 }
 
 impl<'a> GrantBuilder<'a> {
@@ -38,8 +55,9 @@ impl<'a> GrantBuilder<'a> {
         scope: LeaseScope,
     ) -> Option<Self> {
         let holder = context.leases.find_holder(connection)?;
+        let client = context.leases.holders.get_holder(holder)?.client;
         let read_locks = LockSet::default();
-        Some(Self { context, connection, holder, scope, grants: Vec::new(), read_locks })
+        Some(Self { context, connection, holder, client, scope, grants: Vec::new(), read_locks })
     }
 
     /// Like `new`, for a request that another shard has received.
@@ -60,10 +78,15 @@ impl<'a> GrantBuilder<'a> {
                 self.add_current_entry(parent, name);
             }
             Query::Lookup { parent, name, .. } | Query::Stat { parent, name } => {
-                if let Some(Node::File(file)) = self.add_current_entry(parent, name)
-                    && file.inode.get_home() == self.context.id
-                {
-                    self.add_current_file(file);
+                match self.add_current_entry(parent, name) {
+                    Some(Node::File(file)) if file.inode.get_home() == self.context.id => {
+                        self.add_current_file(file)
+                    }
+                    // A mount asks for the permissions next.
+                    Some(Node::Directory(child)) if child.servers.contains(self.context.id) => {
+                        self.add_directory(&child)
+                    }
+                    _ => {}
                 }
             }
             Query::GetPermissions { node }
@@ -259,15 +282,14 @@ impl<'a> GrantBuilder<'a> {
     fn add_current_file(&mut self, file: FileHandle) {
         if self.admit_file(file.inode)
             && let Ok(inode) = self.context.database.namespace.get_inode(file)
-            && inode.is_leasable()
         {
-            self.grants.push(inode.create_grant(file.inode));
+            self.grants.extend(create_file_grant(file.inode, inode, self.client));
         }
     }
 
     fn add_file(&mut self, id: InodeId, inode: &Inode) {
-        if inode.is_leasable() && self.admit_file(id) {
-            self.grants.push(inode.create_grant(id));
+        if self.admit_file(id) {
+            self.grants.extend(create_file_grant(id, inode, self.client));
         }
     }
 
