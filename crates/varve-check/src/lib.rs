@@ -5,10 +5,8 @@
 //! - [`linearizability`]: checks a history against the model.
 //! - [`coherence`]: checks one file's reads, writes and locks against a byte-level model.
 //! - [`workload`]: random contended operations that record a history.
-//! - [`fsck`]: checks and repairs the stored namespace.
 
 pub mod coherence;
-pub mod fsck;
 pub mod history;
 pub mod linearizability;
 pub mod model;

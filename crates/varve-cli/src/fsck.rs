@@ -9,10 +9,10 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
-use varve_check::fsck::{
-    Cluster, Consequences, Finding, FsckReport, Progress, repair_cluster, retire_disk,
-};
 use varve_client::Client;
+use varve_fsck::{
+    Cluster, Finding, FsckReport, Progress, RepairSummary, repair_cluster, retire_disk,
+};
 use varve_net::ClusterConfig;
 use varve_proto::{ServerId, ServerSet};
 
@@ -136,7 +136,7 @@ fn encode_finding(Finding { fault, path }: &Finding) -> Value {
     json!({"kind": fault.get_kind(), "path": path.as_deref().map(escape_bytes), "message": fault.to_string()})
 }
 
-fn format_consequences(consequences: &Consequences) -> String {
+fn format_consequences(consequences: &RepairSummary) -> String {
     let mut text = String::new();
     for (label, paths) in [
         ("lost name", &consequences.lost_names),
@@ -152,8 +152,8 @@ fn format_consequences(consequences: &Consequences) -> String {
     text
 }
 
-fn encode_consequences(consequences: &Consequences, repair_count: u64, is_dry_run: bool) -> Value {
-    let Consequences { lost_names, incomplete_directories, recovered } = consequences;
+fn encode_consequences(consequences: &RepairSummary, repair_count: u64, is_dry_run: bool) -> Value {
+    let RepairSummary { lost_names, incomplete_directories, recovered } = consequences;
     let [lost_names, incomplete_directories] = [lost_names, incomplete_directories]
         .map(|paths| Vec::from_iter(paths.iter().map(|path| escape_bytes(path))));
     let recovered = Vec::from_iter(recovered.iter().map(|(path, parent)| {
@@ -224,9 +224,9 @@ async fn check_and_repair(
         Cluster::connect_servers(config, ServerSet::EMPTY, args.client.timeout).await?;
     let show_progress = &mut |progress| output.show_progress(progress);
     let mut report = cluster.check_namespace(max_fault_count, show_progress).await?;
-    let (mut consequences, mut repair_count) = (Consequences::default(), 0);
+    let (mut consequences, mut repair_count) = (RepairSummary::default(), 0);
     let print_plan = &mut |findings: &[Finding]| {
-        let mut added = Consequences::default();
+        let mut added = RepairSummary::default();
         added.add_findings(findings, config.get_root());
         consequences.add_findings(findings, config.get_root());
         output.print_text(|| format_findings(findings) + &format_consequences(&added))

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::oneshot;
-use varve_check::fsck::audit_data_servers;
 use varve_client::{ClientOptions, Connector};
 use varve_core::{StoreReader, scan_queue};
+use varve_fsck::audit_data_servers;
 use varve_host::HostError;
 use varve_mds::MdsArgs;
 use varve_net::{ClusterConfig, Role};

@@ -101,11 +101,7 @@ impl Placement for Placer<'_> {
         self.membership.get_all_servers().iter().filter(is_closed).collect()
     }
 
-    fn choose_servers(
-        &mut self,
-        stripe_count: i16,
-        _parent: &varve_proto::DirectoryHandle,
-    ) -> Result<ServerSet, PlanError> {
+    fn choose_servers(&mut self, stripe_count: i16) -> Result<ServerSet, PlanError> {
         let open_servers = self.membership.get_all_servers() - self.get_closed_servers();
         let reachable = self.membership.get_reachable() & open_servers;
         let mut candidates: ServerSet =

@@ -23,11 +23,7 @@ pub trait Placement {
     fn get_closed_servers(&self) -> ServerSet;
 
     /// `stripe_count` is -1, or from 1 to the count of all servers.
-    fn choose_servers(
-        &mut self,
-        stripe_count: i16,
-        parent: &DirectoryHandle,
-    ) -> Result<ServerSet, PlanError>;
+    fn choose_servers(&mut self, stripe_count: i16) -> Result<ServerSet, PlanError>;
 }
 
 pub struct PlanContext<'a> {

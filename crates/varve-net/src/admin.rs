@@ -60,7 +60,7 @@ pub enum AdminRequest {
     WriteCheckpoint,
     /// Durably closes the server to new directories, or opens it.
     SetClosed(bool),
-    /// An encoded `varve_check::fsck::MaintenanceRequest`. Answered by `Maintenance`.
+    /// An encoded `varve_scan::MaintenanceRequest`. Answered by `Maintenance`.
     Maintenance(ByteBuf),
     /// Directs the connection's `Maintenance` requests to a shard that this server leads.
     SelectShard(ServerId),

@@ -1,7 +1,7 @@
 //! fsck of a consistent cut, taken while the workload and the faults go on.
 
-use varve_check::fsck::check_stores;
 use varve_core::{ClusterSnapshotState, StoreReader};
+use varve_fsck::check_stores;
 use varve_proto::{DirectoryHandle, ServerId};
 use varve_txn::coverage::record_mark;
 

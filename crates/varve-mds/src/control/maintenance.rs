@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use varve_check::fsck::{MaintenanceRequest, MaintenanceResponse, Scanner};
 use varve_core::{ClusterSnapshotState, RepairStatus, Server};
 use varve_namespace::Action;
+use varve_scan::{MaintenanceRequest, MaintenanceResponse, Scanner};
 
 use super::shard::{POLL_INTERVAL, ShardHandle};
 use crate::store::Snapshot;

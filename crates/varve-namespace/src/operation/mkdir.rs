@@ -70,6 +70,6 @@ impl Planner<'_> {
         if stripe_count != -1 && !(1..=all_servers.len() as i16).contains(&stripe_count) {
             return Err(Errno::EINVAL.into());
         }
-        self.context.placement.choose_servers(stripe_count, parent)
+        self.context.placement.choose_servers(stripe_count)
     }
 }

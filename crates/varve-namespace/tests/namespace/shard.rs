@@ -58,7 +58,7 @@ impl Placement for LocalPlacement {
         ServerSet::EMPTY
     }
 
-    fn choose_servers(&mut self, _: i16, _: &DirectoryHandle) -> Result<ServerSet, PlanError> {
+    fn choose_servers(&mut self, _: i16) -> Result<ServerSet, PlanError> {
         Ok(SERVER.into())
     }
 }

@@ -3,11 +3,11 @@
 use std::rc::Rc;
 
 use fastrand::Rng;
-use varve_check::fsck::{Fault as Damage, check_stores};
 use varve_check::history::Recorder;
 use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
 use varve_client::Client;
 use varve_core::{Replacement, StoreReader, create_replacement_writes};
+use varve_fsck::{Fault as Damage, check_stores};
 use varve_proto::{DirectoryHandle, Node, ServerId, ServerSet};
 use varve_sim::{Cluster, ClusterConfig, Disk, Fault, MemoryStore, PROGRESS_TIMEOUT, Task};
 

@@ -3,16 +3,16 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use varve_core::CheckpointSummary;
+use varve_core::{CheckpointSummary, RootCopy};
 use varve_namespace::{StoreKey, StoreReader};
 use varve_proto::codec::decode_value;
 use varve_proto::{InodeId, Name, Node, ServerId};
 
-use super::data::{PAGE_INODE_COUNT, read_written_objects};
-use super::fact::StoredEntry;
-use super::overlay::{Overlay, Writes};
-use super::pass::{Pass, read_stripe, summarize_stripe};
-use super::protocol::{ScanRequest, ScanResponse};
+use crate::fact::StoredEntry;
+use crate::objects::{PAGE_INODE_COUNT, read_written_objects};
+use crate::overlay::{Overlay, Writes};
+use crate::pass::{Pass, read_stripe, summarize_stripe};
+use crate::protocol::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse};
 
 /// The state of one check on one server.
 pub struct Scanner {
@@ -65,9 +65,7 @@ impl Scanner {
             ScanRequest::ReadWrittenObjects(start) => {
                 ScanResponse::WrittenObjects(read_written_objects(store, start, PAGE_INODE_COUNT)?)
             }
-            ScanRequest::ReadRoot { after } => {
-                ScanResponse::Root(super::replacement::read_root_page(store, after)?)
-            }
+            ScanRequest::ReadRoot { after } => ScanResponse::Root(read_root_page(store, after)?),
             ScanRequest::ReadStripes(directories) => {
                 let mut stripes = Vec::new();
                 for directory in directories {
@@ -119,4 +117,27 @@ impl Scanner {
             ControlFlow::Continue(())
         })
     }
+}
+
+/// The namespace check reports keys and values that cannot be decoded.
+fn read_root_page(store: &dyn StoreReader, after: Option<Name>) -> io::Result<Option<RootCopy>> {
+    let Some(stripe) = read_stripe(store, InodeId::ROOT)? else { return Ok(None) };
+    let (first_key, end) = StoreKey::get_entry_range(InodeId::ROOT);
+    let start =
+        after.clone().map_or(first_key, |name| StoreKey::Entry(InodeId::ROOT, name).encode());
+    let mut entries = Vec::new();
+    store.scan_range(&start, &end, &mut |key, value| {
+        if let (Some(StoreKey::Entry(_, name)), Ok(node)) =
+            (StoreKey::decode(key), decode_value(value))
+            && after.as_ref() != Some(&name)
+        {
+            entries.push((name, node));
+        }
+        if entries.len() < MAX_BATCH_LENGTH {
+            ControlFlow::Continue(())
+        } else {
+            ControlFlow::Break(())
+        }
+    })?;
+    Ok(Some(RootCopy { stripe, entries }))
 }

@@ -6,18 +6,14 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use varve_namespace::ParentLink;
 use varve_proto::{DirectoryHandle, InodeId, ServerId};
-
-use super::fact::{StoredEntry, StoredStripe};
-use super::protocol::{
-    MAX_BATCH_LENGTH, ScanConnection, ScanRequest, ScanResponse, create_response_error,
-};
+use varve_scan::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse, StoredEntry, StoredStripe};
 
 /// The connections, by server index.
-pub(super) struct Servers<'a, C>(pub(super) &'a mut [C]);
+pub(crate) struct Servers<'a, C>(pub(crate) &'a mut [C]);
 
 impl<C: ScanConnection> Servers<'_, C> {
     /// Sends each server its requests in order, and returns all responses in the order of servers.
-    pub(super) async fn send_requests<R: IntoIterator<Item = ScanRequest>>(
+    pub(crate) async fn send_requests<R: IntoIterator<Item = ScanRequest>>(
         &mut self,
         create_requests: impl Fn(ServerId) -> R,
     ) -> Result<Vec<(ServerId, ScanResponse)>> {
@@ -32,7 +28,7 @@ impl<C: ScanConnection> Servers<'_, C> {
         Ok(try_join_all(calls).await?.into_iter().flatten().collect())
     }
 
-    pub(super) async fn read_stripes(
+    pub(crate) async fn read_stripes(
         &mut self,
         list_directories: impl Fn(ServerId) -> Vec<InodeId>,
     ) -> Result<Vec<StoredStripe>> {
@@ -52,7 +48,7 @@ impl<C: ScanConnection> Servers<'_, C> {
     }
 
     /// Leaves out the directories whose position is lost.
-    pub(super) async fn read_positions(
+    pub(crate) async fn read_positions(
         &mut self,
         directories: &[InodeId],
     ) -> Result<BTreeMap<InodeId, (DirectoryHandle, ParentLink)>> {
@@ -64,7 +60,7 @@ impl<C: ScanConnection> Servers<'_, C> {
     }
 
     /// `pairs` are sorted (parent, child) pairs.
-    pub(super) async fn find_entries(
+    pub(crate) async fn find_entries(
         &mut self,
         pairs: &[(InodeId, InodeId)],
     ) -> Result<Vec<StoredEntry>> {
@@ -79,4 +75,13 @@ impl<C: ScanConnection> Servers<'_, C> {
         }
         Ok(all_entries)
     }
+}
+
+/// A way to reach one server's scanner.
+pub(crate) trait ScanConnection {
+    async fn send_request(&mut self, request: ScanRequest) -> anyhow::Result<ScanResponse>;
+}
+
+pub(crate) fn create_response_error() -> anyhow::Error {
+    anyhow::anyhow!("a server's response to fsck does not match the request")
 }

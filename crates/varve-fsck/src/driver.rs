@@ -5,16 +5,13 @@ use std::io;
 
 use anyhow::Result;
 use varve_proto::{DirectoryHandle, InodeId, ServerSet};
+use varve_scan::{Fault, PassStep, RankBound, ScanCounts, ScanRequest, ScanResponse};
 
-use super::analysis::{analyze_inode, analyze_root};
-use super::ancestry::Ancestry;
-use super::fault::Fault;
-use super::protocol::{
-    PassStep, RankBound, ScanConnection, ScanCounts, ScanRequest, ScanResponse,
-    create_response_error,
-};
-use super::servers::Servers;
-use super::spool::Spool;
+use crate::analysis::{analyze_inode, analyze_root};
+use crate::ancestry::Ancestry;
+use crate::servers::Servers;
+use crate::servers::{ScanConnection, create_response_error};
+use crate::spool::Spool;
 
 const INODES_PER_BUCKET: u64 = 64;
 /// A server's digests then take 8 MiB.
@@ -59,7 +56,7 @@ struct Driver<'a, C> {
 
 /// Checks the snapshots behind `connections`, which must form a consistent cut and are in the
 /// order of servers. Lists about `max_fault_count` faults at most, and counts the others.
-pub(super) async fn check_namespace(
+pub(crate) async fn check_namespace(
     connections: &mut [impl ScanConnection],
     root: DirectoryHandle,
     max_fault_count: usize,

@@ -4,8 +4,7 @@ use std::io::{self, BufWriter, Read, Seek, Write};
 
 use tempfile::SpooledTempFile;
 use varve_proto::codec::{append_encoded, decode_next};
-
-use super::fact::Fact;
+use varve_scan::Fact;
 
 /// Facts that are sorted in memory together. One takes about 150 bytes.
 const PARTITION_FACT_COUNT: u64 = 2_000_000;
@@ -14,20 +13,20 @@ const MAX_PARTITION_COUNT: u64 = 512;
 /// Encoded bytes of all partitions that stay in memory.
 const MEMORY_BYTES: usize = 64 << 20;
 
-pub(super) struct Spool {
+pub(crate) struct Spool {
     partitions: Vec<BufWriter<SpooledTempFile>>,
     buffer: Vec<u8>,
 }
 
 impl Spool {
-    pub(super) fn new(expected_fact_count: u64) -> Self {
+    pub(crate) fn new(expected_fact_count: u64) -> Self {
         let count = expected_fact_count.div_ceil(PARTITION_FACT_COUNT).clamp(1, MAX_PARTITION_COUNT)
             as usize;
         let create_partition = |_| BufWriter::new(SpooledTempFile::new(MEMORY_BYTES / count));
         Self { partitions: (0..count).map(create_partition).collect(), buffer: Vec::new() }
     }
 
-    pub(super) fn add_fact(&mut self, fact: &Fact) -> io::Result<()> {
+    pub(crate) fn add_fact(&mut self, fact: &Fact) -> io::Result<()> {
         self.buffer.clear();
         append_encoded(fact, &mut self.buffer);
         let index = fact.get_bucket(self.partitions.len());
@@ -35,7 +34,7 @@ impl Spool {
     }
 
     /// Calls `visit` with all the facts about each inode.
-    pub(super) fn visit_inodes(self, mut visit: impl FnMut(&[Fact])) -> io::Result<()> {
+    pub(crate) fn visit_inodes(self, mut visit: impl FnMut(&[Fact])) -> io::Result<()> {
         for partition in self.partitions {
             let (mut file, mut bytes) =
                 (partition.into_inner().map_err(|it| it.into_error())?, Vec::new());

@@ -5,14 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use varve_namespace::ParentLink;
 use varve_proto::{DirectoryHandle, InodeId, Name};
+use varve_scan::{Fault, RankBound, StoredEntry};
 
-use super::fact::StoredEntry;
-use super::fault::Fault;
-use super::protocol::{RankBound, ScanConnection};
-use super::servers::Servers;
+use crate::servers::ScanConnection;
+use crate::servers::Servers;
 
 #[derive(Default)]
-pub(super) struct Ancestry {
+pub(crate) struct Ancestry {
     /// From positions, and from entries where the position is lost.
     parents: BTreeMap<InodeId, InodeId>,
     positions: BTreeMap<InodeId, (DirectoryHandle, ParentLink)>,
@@ -22,7 +21,7 @@ pub(super) struct Ancestry {
 
 impl Ancestry {
     /// Reads the ancestors of the locations of `faults` and of the children in `violations`.
-    pub(super) async fn read_ancestors(
+    pub(crate) async fn read_ancestors(
         servers: &mut Servers<'_, impl ScanConnection>,
         faults: &[Fault],
         violations: &[RankBound],
@@ -79,7 +78,7 @@ impl Ancestry {
     ///
     /// Ranks cannot increase all the way round a cycle, so one of its directories has an invalid
     /// rank or is the parent in one of the `violations`.
-    pub(super) fn explain_violations(
+    pub(crate) fn explain_violations(
         &self,
         faults: &[Fault],
         violations: &[RankBound],
@@ -121,7 +120,7 @@ impl Ancestry {
 
     /// Returns the path of `inode`, or of `name` in it. A part that no entry names is `#INODE`, and
     /// the path is relative if it does not reach the root.
-    pub(super) fn build_path(&self, inode: InodeId, name: Option<&Name>) -> Vec<u8> {
+    pub(crate) fn build_path(&self, inode: InodeId, name: Option<&Name>) -> Vec<u8> {
         let (chain, _) = self.list_chain(inode);
         let top = chain.last().filter(|top| self.parents.get(top) != Some(&InodeId::ROOT));
         let mut parts: Vec<Vec<u8>> = if top.is_none() { vec![Vec::new()] } else { Vec::new() };

@@ -5,51 +5,24 @@
 //! inode before it deletes objects, and removes it afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::ops::ControlFlow;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use varve_client::Client;
-use varve_namespace::{Inode, StoreKey, StoreReader};
-use varve_proto::codec::decode_value;
 use varve_proto::{
     DataState, DataStripe, DiskVersion, Errno, InodeId, OBJECT_SHARD_COUNT, ObjectSummary,
 };
+use varve_scan::{Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, get_bucket};
 
-use super::ancestry::Ancestry;
-use super::cluster::{Cluster, ServerConnection};
-use super::driver::{Finding, FsckReport};
-use super::fact::{Fact, get_bucket};
-use super::fault::Fault;
-use super::protocol::{
-    MAX_BATCH_LENGTH, ScanConnection, ScanRequest, ScanResponse, create_response_error,
-};
-use super::servers::Servers;
+use crate::ancestry::Ancestry;
+use crate::cluster::{Cluster, ServerConnection};
+use crate::driver::{Finding, FsckReport};
+use crate::servers::Servers;
+use crate::servers::{ScanConnection, create_response_error};
 
-/// Inodes that one request reads from a snapshot.
-pub(super) const PAGE_INODE_COUNT: usize = 1 << 16;
 /// Queries in flight for one data server.
 const QUERY_COUNT: usize = 1024;
 const LOCATION_BUCKET_COUNT: u32 = 1 << 24;
-
-/// The objects that committed writes have created for a range of linked inodes.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WrittenObjects {
-    objects: Vec<(DataStripe, InodeId, DiskVersion)>,
-    pub(super) next_inode: Option<InodeId>,
-}
-
-impl WrittenObjects {
-    pub(super) fn group_by_server(&self) -> BTreeMap<u16, Vec<(InodeId, Option<DiskVersion>)>> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for &(stripe, inode, version) in &self.objects {
-            groups.entry(stripe.server).or_default().push((inode, Some(version)));
-        }
-        groups
-    }
-}
 
 async fn read_data_state(client: &Client, inode: InodeId) -> Result<Option<DataState>> {
     match client.get_file_state(inode, 0).await {
@@ -59,7 +32,7 @@ async fn read_data_state(client: &Client, inode: InodeId) -> Result<Option<DataS
 }
 
 /// Returns those of the written `objects` of which data server `server` has lost bytes.
-pub(super) async fn find_damaged_objects(
+pub(crate) async fn find_damaged_objects(
     client: &Client,
     server: u16,
     objects: &[(InodeId, Option<DiskVersion>)],
@@ -92,36 +65,6 @@ pub(super) async fn find_damaged_objects(
             .extend(try_join_all(suspects.map(&confirm_damage)).await?.into_iter().flatten());
     }
     Ok(damaged_objects)
-}
-
-/// Runs on a metadata server. The namespace check reports values that cannot be decoded.
-pub(super) fn read_written_objects(
-    store: &dyn StoreReader,
-    start: InodeId,
-    max_inode_count: usize,
-) -> io::Result<WrittenObjects> {
-    let (mut page, mut inode_count) = (WrittenObjects::default(), 0);
-    let [start, end] = [start, InodeId(u64::MAX)].map(|inode| StoreKey::Inode(inode).encode());
-    store.scan_range(&start, &end, &mut |key, value| {
-        let Some(StoreKey::Inode(id)) = StoreKey::decode(key) else {
-            return ControlFlow::Continue(());
-        };
-        inode_count += 1;
-        if inode_count > max_inode_count {
-            page.next_inode = Some(id);
-            return ControlFlow::Break(());
-        }
-        if let Ok(inode @ Inode { link_count: 1.., .. }) = decode_value(value)
-            && let Some(data) = inode.get_data()
-        {
-            let stripes = data.layout.stripes.iter().enumerate();
-            page.objects.extend(stripes.filter_map(|(index, stripe)| {
-                Some((*stripe, id, data.written_stripes.get_version(index)?))
-            }));
-        }
-        ControlFlow::Continue(())
-    })?;
-    Ok(page)
 }
 
 /// Counts of [`Cluster::check_data`].

@@ -5,62 +5,19 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use varve_client::{Cause, Error};
-use varve_core::{LostPeerStatus, Replacement};
-use varve_namespace::Action;
 use varve_net::{AdminConnection, AdminRequest, AdminResponse, ClusterConfig, ClusterId, Role};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{DirectoryHandle, ServerId, ServerSet};
+use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
-use super::driver::{FsckReport, Progress, check_namespace};
-use super::protocol::{ScanConnection, ScanRequest, ScanResponse, create_response_error};
+use crate::driver::{FsckReport, Progress, check_namespace};
+use crate::servers::{ScanConnection, create_response_error};
 
 const SNAPSHOT_ATTEMPT_COUNT: usize = 20;
 
-/// The contents of `AdminRequest::Maintenance`. Unless stated, the response is `Done`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MaintenanceRequest {
-    /// Answered once the server is ready for the cut `id`, or by `SnapshotAbandoned`.
-    BeginSnapshot {
-        id: u64,
-    },
-    /// Answered once this connection has a snapshot of the cut, or by `SnapshotAbandoned`.
-    TakeSnapshot,
-    CancelSnapshot,
-    /// Answered by `Scan`.
-    Scan(ScanRequest),
-    /// Answered by `Repaired`, once the repairs are durable.
-    Repair(Vec<Action>),
-    /// Answered by `LostPeer`.
-    GetLostPeerStatus {
-        peer: ServerId,
-    },
-    FencePeer {
-        peer: ServerId,
-        replacement: Replacement,
-    },
-    SettleWithoutPeer {
-        peer: ServerId,
-    },
-    ForgetPeerTransactions {
-        peer: ServerId,
-        replacement: Replacement,
-    },
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MaintenanceResponse {
-    Done,
-    SnapshotAbandoned,
-    Scan(ScanResponse),
-    /// For each action, whether it was applied.
-    Repaired(Vec<bool>),
-    LostPeer(LostPeerStatus),
-}
-
-pub(super) struct ServerConnection {
-    pub(super) server: ServerId,
+pub(crate) struct ServerConnection {
+    pub(crate) server: ServerId,
     connection: AdminConnection,
     timeout: Duration,
 }
@@ -89,7 +46,7 @@ impl ServerConnection {
         })
     }
 
-    pub(super) async fn send_maintenance(
+    pub(crate) async fn send_maintenance(
         &mut self,
         request: &MaintenanceRequest,
     ) -> Result<MaintenanceResponse> {
@@ -115,8 +72,8 @@ impl ScanConnection for ServerConnection {
 
 /// Connections to metadata servers. They need a server's credentials and a tokio runtime.
 pub struct Cluster {
-    pub(super) connections: Vec<ServerConnection>,
-    pub(super) root: DirectoryHandle,
+    pub(crate) connections: Vec<ServerConnection>,
+    pub(crate) root: DirectoryHandle,
 }
 
 impl Cluster {
@@ -159,7 +116,7 @@ impl Cluster {
         Ok(Self { connections, root: config.get_root() })
     }
 
-    pub(super) async fn broadcast_request(
+    pub(crate) async fn broadcast_request(
         &mut self,
         request: MaintenanceRequest,
     ) -> Result<Vec<MaintenanceResponse>> {
@@ -167,7 +124,7 @@ impl Cluster {
     }
 
     /// Gives each connection a snapshot, so that together they form a consistent cut.
-    pub(super) async fn take_snapshots(&mut self) -> Result<()> {
+    pub(crate) async fn take_snapshots(&mut self) -> Result<()> {
         for attempt_index in 0..SNAPSHOT_ATTEMPT_COUNT {
             let id = ClusterId::generate_random().0;
             let is_complete =

@@ -7,9 +7,9 @@ use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, StripeCounts};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, ServerId};
 
-use super::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
-use super::fault::Fault;
-use super::protocol::{MAX_BATCH_LENGTH, PassStep, RankBound};
+use crate::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
+use crate::fault::Fault;
+use crate::protocol::{MAX_BATCH_LENGTH, PassStep, RankBound};
 
 /// Keys in one step, which then takes about a tenth of a second.
 const MAX_STEP_KEY_COUNT: usize = 1 << 18;
@@ -28,7 +28,7 @@ struct EntryRange {
     counts: StripeCounts,
 }
 
-pub(super) struct Pass {
+pub(crate) struct Pass {
     server: ServerId,
     output: Output,
     /// The remaining ranges of keys, last first. Other keys are not part of the namespace.
@@ -39,7 +39,7 @@ pub(super) struct Pass {
 }
 
 /// Returns `None` also for a value that cannot be decoded; the pass reports that by itself.
-pub(super) fn read_stripe(
+pub(crate) fn read_stripe(
     store: &dyn StoreReader,
     directory: InodeId,
 ) -> io::Result<Option<Stripe>> {
@@ -48,7 +48,7 @@ pub(super) fn read_stripe(
     Ok(stripe.filter(|stripe| stripe.handle.inode == directory))
 }
 
-pub(super) fn summarize_stripe(server: ServerId, stripe: Stripe) -> StoredStripe {
+pub fn summarize_stripe(server: ServerId, stripe: Stripe) -> StoredStripe {
     let Stripe { handle, permissions, default_stripe_count, position, xattrs, .. } = stripe;
     let xattrs = (handle.inode == InodeId::ROOT).then_some(xattrs);
     let attributes = SharedAttributes { handle, permissions, default_stripe_count, xattrs };
@@ -56,7 +56,7 @@ pub(super) fn summarize_stripe(server: ServerId, stripe: Stripe) -> StoredStripe
 }
 
 impl Pass {
-    pub(super) fn new(
+    pub(crate) fn new(
         server: ServerId,
         bucket_count: u32,
         selected_buckets: Option<&[u32]>,
@@ -79,7 +79,7 @@ impl Pass {
         }
     }
 
-    pub(super) fn run_step(&mut self, store: &dyn StoreReader) -> io::Result<PassStep> {
+    pub(crate) fn run_step(&mut self, store: &dyn StoreReader) -> io::Result<PassStep> {
         let mut key_count = 0;
         while let Some((start, end)) = self.ranges.pop() {
             let (mut next_start, mut result) = (None, Ok(()));

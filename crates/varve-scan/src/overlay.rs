@@ -7,11 +7,11 @@ use std::ops::ControlFlow;
 use varve_namespace::{ScanVisitor, StoreReader};
 
 /// Values by key; `None` hides the key.
-pub(super) type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+pub(crate) type Writes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
-pub(super) struct Overlay<'a> {
-    pub(super) base: &'a dyn StoreReader,
-    pub(super) writes: &'a Writes,
+pub(crate) struct Overlay<'a> {
+    pub(crate) base: &'a dyn StoreReader,
+    pub(crate) writes: &'a Writes,
 }
 
 impl StoreReader for Overlay<'_> {

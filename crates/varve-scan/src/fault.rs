@@ -8,7 +8,7 @@ use varve_proto::{
     DataStripe, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ServerId,
 };
 
-use super::fact::{SharedAttributes, StoredEntry};
+use crate::fact::{SharedAttributes, StoredEntry};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
@@ -137,7 +137,7 @@ impl Fault {
     }
 
     /// Returns the inode that the fault is at, or a directory and the name in it.
-    pub(super) fn get_location(&self) -> Option<(InodeId, Option<&Name>)> {
+    pub fn get_location(&self) -> Option<(InodeId, Option<&Name>)> {
         Some(match self {
             Self::InvalidKey { .. }
             | Self::WrongQueueEntry { .. }

@@ -10,8 +10,9 @@ use tokio::time::Instant;
 use varve_client::Client;
 use varve_namespace::StoreReader;
 use varve_proto::InodeId;
+use varve_scan::read_written_objects;
 
-use super::data::{find_damaged_objects, read_written_objects};
+use crate::data::find_damaged_objects;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between audits doubles up to this. The early ones find the files that no checkpoint

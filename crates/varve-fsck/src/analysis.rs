@@ -2,13 +2,10 @@
 
 use varve_namespace::Stripe;
 use varve_proto::{DirectoryHandle, FileHandle, InodeId, Node, ServerSet, Timestamp};
-
-use super::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
-use super::fault::Fault;
-use super::pass::summarize_stripe;
+use varve_scan::{Fact, Fault, SharedAttributes, StoredEntry, StoredStripe, summarize_stripe};
 
 /// `facts` are all the facts about one inode.
-pub(super) fn analyze_inode(facts: &[Fact], faults: &mut Vec<Fault>) {
+pub(crate) fn analyze_inode(facts: &[Fact], faults: &mut Vec<Fault>) {
     let (mut entries, mut file, mut stripes) = (Vec::new(), None, Vec::new());
     for fact in facts {
         match fact {
@@ -51,7 +48,7 @@ pub(super) fn analyze_inode(facts: &[Fact], faults: &mut Vec<Fault>) {
 }
 
 /// Compares the replicas of the root. If both are lost, their attributes are those of a new root.
-pub(super) fn analyze_root(
+pub(crate) fn analyze_root(
     root: DirectoryHandle,
     replicas: &[StoredStripe],
     faults: &mut Vec<Fault>,

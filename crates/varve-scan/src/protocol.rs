@@ -1,15 +1,16 @@
 //! Messages between the driver of a check and the scanner on each server.
 
 use serde::{Deserialize, Serialize};
-use varve_core::RootCopy;
-use varve_proto::{InodeId, Name, TransactionId};
+use varve_core::{LostPeerStatus, Replacement, RootCopy};
+use varve_namespace::Action;
+use varve_proto::{InodeId, Name, ServerId, TransactionId};
 
-use super::data::WrittenObjects;
-use super::fact::{Fact, StoredEntry, StoredStripe};
-use super::fault::Fault;
+use crate::fact::{Fact, StoredEntry, StoredStripe};
+use crate::fault::Fault;
+use crate::objects::WrittenObjects;
 
 /// Items in one request, and facts or faults in one response. It keeps messages within a frame.
-pub(super) const MAX_BATCH_LENGTH: usize = 16_384;
+pub const MAX_BATCH_LENGTH: usize = 16_384;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScanRequest {
@@ -71,11 +72,43 @@ pub struct PassStep {
     pub digests: Option<Vec<u64>>,
 }
 
-/// A way to reach one server's scanner.
-pub(super) trait ScanConnection {
-    async fn send_request(&mut self, request: ScanRequest) -> anyhow::Result<ScanResponse>;
+/// The contents of `AdminRequest::Maintenance`. Unless stated, the response is `Done`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MaintenanceRequest {
+    /// Answered once the server is ready for the cut `id`, or by `SnapshotAbandoned`.
+    BeginSnapshot {
+        id: u64,
+    },
+    /// Answered once this connection has a snapshot of the cut, or by `SnapshotAbandoned`.
+    TakeSnapshot,
+    CancelSnapshot,
+    /// Answered by `Scan`.
+    Scan(ScanRequest),
+    /// Answered by `Repaired`, once the repairs are durable.
+    Repair(Vec<Action>),
+    /// Answered by `LostPeer`.
+    GetLostPeerStatus {
+        peer: ServerId,
+    },
+    FencePeer {
+        peer: ServerId,
+        replacement: Replacement,
+    },
+    SettleWithoutPeer {
+        peer: ServerId,
+    },
+    ForgetPeerTransactions {
+        peer: ServerId,
+        replacement: Replacement,
+    },
 }
 
-pub(super) fn create_response_error() -> anyhow::Error {
-    anyhow::anyhow!("a server's response to fsck does not match the request")
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MaintenanceResponse {
+    Done,
+    SnapshotAbandoned,
+    Scan(ScanResponse),
+    /// For each action, whether it was applied.
+    Repaired(Vec<bool>),
+    LostPeer(LostPeerStatus),
 }

@@ -9,32 +9,24 @@ mod cluster;
 mod data;
 mod data_audit;
 mod driver;
-mod fact;
-mod fault;
-mod overlay;
-mod pass;
-mod protocol;
 mod repair;
 mod replacement;
-mod scanner;
 mod servers;
 mod spool;
 
 use anyhow::Result;
 use varve_namespace::StoreReader;
 use varve_proto::{DirectoryHandle, ServerId};
+use varve_scan::{ScanRequest, ScanResponse, Scanner};
 
-pub use cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
+pub use cluster::Cluster;
 pub use data::DataCounts;
 pub use data_audit::audit_data_servers;
 pub use driver::{Finding, FsckReport, Progress};
-pub use fact::{SharedAttributes, StoredEntry};
-pub use fault::Fault;
-pub use protocol::ScanCounts;
-use protocol::{ScanConnection, ScanRequest, ScanResponse};
-pub use repair::{Consequences, RepairReport, repair_cluster};
+pub use repair::{RepairReport, RepairSummary, repair_cluster};
 pub use replacement::retire_disk;
-pub use scanner::Scanner;
+use servers::ScanConnection;
+pub use varve_scan::{Fault, ScanCounts, SharedAttributes, StoredEntry};
 
 struct LocalScanner<'a>(Scanner, &'a dyn StoreReader);
 

@@ -14,11 +14,10 @@ use varve_proto::{
     Credentials, DirectoryHandle, Errno, InodeId, LayoutRequest, Name, Node, Permissions, ServerId,
     ServerSet, Timestamp,
 };
+use varve_scan::{Fault, MaintenanceRequest, MaintenanceResponse, SharedAttributes, StoredEntry};
 
-use super::cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
-use super::driver::{Finding, FsckReport, Progress};
-use super::fact::{SharedAttributes, StoredEntry};
-use super::fault::Fault;
+use crate::cluster::Cluster;
+use crate::driver::{Finding, FsckReport, Progress};
 
 const LOST_AND_FOUND: &str = "lost+found";
 const LOST_AND_FOUND_PERMISSIONS: Permissions = Permissions { mode: 0o700, uid: 0, gid: 0 };
@@ -29,7 +28,7 @@ const BATCH_LENGTH: usize = 8192;
 
 /// What repairs mean for users. All paths are sorted.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Consequences {
+pub struct RepairSummary {
     /// Entries that are removed.
     pub lost_names: BTreeSet<Vec<u8>>,
     /// Directories that lost entries whose names no server holds.
@@ -38,7 +37,7 @@ pub struct Consequences {
     pub recovered: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
-impl Consequences {
+impl RepairSummary {
     /// Adds the consequences of repairing `findings`.
     pub fn add_findings(&mut self, findings: &[Finding], root: DirectoryHandle) {
         let mut lost_root_copies = ServerSet::EMPTY;

@@ -44,7 +44,7 @@ pub enum Fact {
 }
 
 impl Fact {
-    pub(super) fn get_inode(&self) -> InodeId {
+    pub fn get_inode(&self) -> InodeId {
         match self {
             Self::Entry(entry) => entry.node.get_inode(),
             Self::File { file, .. } => file.inode,
@@ -52,12 +52,12 @@ impl Fact {
         }
     }
 
-    pub(super) fn get_bucket(&self, bucket_count: usize) -> usize {
+    pub fn get_bucket(&self, bucket_count: usize) -> usize {
         get_bucket(self.get_inode(), bucket_count)
     }
 
     /// `buffer` is scratch space.
-    pub(super) fn compute_digest(&self, buffer: &mut Vec<u8>) -> u64 {
+    pub fn compute_digest(&self, buffer: &mut Vec<u8>) -> u64 {
         match self {
             Self::Entry(StoredEntry { server, directory, name, node }) => {
                 let reference = hash_reference(*node, directory.inode, buffer);
@@ -86,7 +86,7 @@ impl Fact {
     }
 }
 
-pub(super) fn get_bucket(inode: InodeId, bucket_count: usize) -> usize {
+pub fn get_bucket(inode: InodeId, bucket_count: usize) -> usize {
     ((u128::from(xxh3_64(&inode.0.to_le_bytes())) * bucket_count as u128) >> 64) as usize
 }
 

@@ -3,22 +3,16 @@
 //! An empty disk must never answer for a transaction of the lost one: it would report "never
 //! prepared" and abort what may have committed. The survivors therefore decide all of those first.
 
-use std::io;
-use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use varve_core::{LostPeerStatus, Replacement, RootCopy};
-use varve_namespace::{StoreKey, StoreReader};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::codec::decode_value;
-use varve_proto::{InodeId, Name, ServerId, ServerSet};
+use varve_proto::{Name, ServerId, ServerSet};
+use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
-use super::cluster::{Cluster, MaintenanceRequest, MaintenanceResponse};
-use super::pass::read_stripe;
-use super::protocol::{
-    MAX_BATCH_LENGTH, ScanConnection, ScanRequest, ScanResponse, create_response_error,
-};
+use crate::cluster::Cluster;
+use crate::servers::{ScanConnection, create_response_error};
 
 /// Survivors have no record of one-server transactions. This many take a year at 125,000 per second.
 const SEQUENCE_GAP: u64 = 1 << 42;
@@ -62,32 +56,6 @@ impl Cluster {
             }
         }
     }
-}
-
-/// Runs on a metadata server. The namespace check reports keys and values that cannot be decoded.
-pub(super) fn read_root_page(
-    store: &dyn StoreReader,
-    after: Option<Name>,
-) -> io::Result<Option<RootCopy>> {
-    let Some(stripe) = read_stripe(store, InodeId::ROOT)? else { return Ok(None) };
-    let (first_key, end) = StoreKey::get_entry_range(InodeId::ROOT);
-    let start =
-        after.clone().map_or(first_key, |name| StoreKey::Entry(InodeId::ROOT, name).encode());
-    let mut entries = Vec::new();
-    store.scan_range(&start, &end, &mut |key, value| {
-        if let (Some(StoreKey::Entry(_, name)), Ok(node)) =
-            (StoreKey::decode(key), decode_value(value))
-            && after.as_ref() != Some(&name)
-        {
-            entries.push((name, node));
-        }
-        if entries.len() < MAX_BATCH_LENGTH {
-            ControlFlow::Continue(())
-        } else {
-            ControlFlow::Break(())
-        }
-    })?;
-    Ok(Some(RootCopy { stripe, entries }))
 }
 
 /// Declares the disk of `server` lost, and returns the identity to format its replacement with,

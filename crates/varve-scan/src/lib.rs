@@ -1,0 +1,16 @@
+//! The part of fsck that runs on a metadata server: scans of its store, and their messages.
+
+mod fact;
+mod fault;
+mod objects;
+mod overlay;
+mod pass;
+mod protocol;
+mod scanner;
+
+pub use fact::*;
+pub use fault::Fault;
+pub use objects::{WrittenObjects, read_written_objects};
+pub use pass::summarize_stripe;
+pub use protocol::*;
+pub use scanner::Scanner;
