@@ -14,3 +14,5 @@ the revocation was sent, and renews freely. A new connection starts with an empt
 
 **The sender's own lease.** Each job renames and removes a directory that its own client has cached. The request itself
 gives that lease up, which saves a round trip per job.
+
+Leases now have epochs and sequence numbers, because grants also travel through other servers: see [client caching](client-caching.md).
