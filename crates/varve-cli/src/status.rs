@@ -181,6 +181,10 @@ fn list_conditions(status: &ServerStatus, is_up: &[bool]) -> Vec<(&'static str, 
         let free_space = BinaryBytes(status.free_bytes);
         conditions.push(("full", format!("it refuses new files, with {free_space} free")));
     }
+    if status.counters.damaged_read_count > 0 {
+        let count = HumanCount(status.counters.damaged_read_count);
+        conditions.push(("damaged", format!("{count} reads of its store failed since its start")));
+    }
     if status.in_doubt_count > 0 {
         let (count, peers) = (status.in_doubt_count, join_servers(&status.awaited_peers));
         conditions.push(("in doubt", format!("{count} transactions wait for servers {peers}")));

@@ -122,12 +122,15 @@ impl PrepareTask {
             Err(PrepareError::Revocation(wait)) => {
                 context.wait_for_revocation(Task::Prepare(Box::new(self)), &wait)
             }
-            Err(PrepareError::Abort(cause)) => {
-                context.database.engine.log_refusal(id, &mut context.outbox);
-                let vote = PeerMessage::Refusal { sequence: id.sequence, cause };
-                context.outbox.send_to_peers(id.coordinator, &vote, SendPolicy::AfterSync);
-            }
+            Err(PrepareError::Abort(cause)) => self.refuse_record(context, cause),
         }
+    }
+
+    pub(crate) fn refuse_record(&self, context: &mut Context, cause: AbortReason) {
+        let id = self.record.header.id;
+        context.database.engine.log_refusal(id, &mut context.outbox);
+        let vote = PeerMessage::Refusal { sequence: id.sequence, cause };
+        context.outbox.send_to_peers(id.coordinator, &vote, SendPolicy::AfterSync);
     }
 
     /// Call it after the record is appended and before it is locked, so that the vote follows.

@@ -5,9 +5,9 @@ mod administration;
 use std::time::Duration;
 
 use varve_namespace::OpenFileLeases;
-use varve_proto::codec::{decode_next, decode_value};
+use varve_proto::codec::{decode_next, decode_value, encode_value};
 use varve_proto::{
-    ChangeBody, ClientMessage, Credentials, HostId, LeaseRequest, LeaseScope, LogPosition,
+    ChangeBody, ClientMessage, Credentials, Errno, HostId, LeaseRequest, LeaseScope, LogPosition,
     MAX_RENEWAL_INODE_COUNT, MonotonicTime, Query, QueryOutput, RequestId, ServerId, ServerMessage,
     ServerSet, TransactionId,
 };
@@ -21,12 +21,14 @@ use crate::context::Context;
 use crate::coordinator::{ChangeRequest, Coordinator, handle_lease_update, handle_refusal};
 use crate::latency::RequestTimer;
 use crate::listing::PAGE_RESERVATION_BYTES;
+use crate::message::{AbortReason, ReadFailure};
 use crate::participant::{ForwardedLeaseRequests, PrepareTask};
 use crate::query::{Origin, Reads};
 use crate::rank_update::RankCall;
 use crate::session::check_request_id;
 use crate::store::Completion;
 use crate::stripe_read::grant_stripe;
+use crate::stripe_read::{StripeResponse, send_stripe_response};
 use crate::task::Task;
 use crate::{
     ConnectionId, Destination, FatalError, Now, PeerMessage, ProtocolError, RequestRecord,
@@ -522,6 +524,27 @@ impl Server {
         }
     }
 
+    /// Ends a task that needs a key which the store cannot read.
+    #[cold]
+    fn fail_task(&mut self, waiter: WaiterId) {
+        let Self { context, coordinator, .. } = self;
+        match context.tasks.remove_task(waiter, &mut context.database.locks) {
+            Some(Task::Change(task)) => coordinator.fail_change(context, &task, Errno::EIO),
+            Some(Task::Prepare(task)) => {
+                task.refuse_record(context, AbortReason::Busy { server: context.id });
+            }
+            Some(Task::Query(task)) => {
+                let failure = ReadFailure::Errno(Errno::EIO);
+                task.origin.send_response(context, Err(failure), SendPolicy::Immediate);
+            }
+            Some(Task::Stripe(task)) => {
+                send_stripe_response(context, &task, StripeResponse::Failed(Errno::EIO));
+            }
+            // The caller of a rank request times out. No other task reads the store.
+            _ => {}
+        }
+    }
+
     /// Sends heartbeats when they are due, and detects unresponsive peers.
     fn check_peers(&mut self) {
         self.start_serving_when_ready();
@@ -585,6 +608,18 @@ impl Server {
                     PAGE_RESERVATION_BYTES,
                     &message,
                 );
+            }
+            Completion::DamagedKey(key) => {
+                context.counters.damaged_read_count += 1;
+                for waiter in context.tasks.cancel_load(&key) {
+                    self.fail_task(waiter);
+                }
+                self.run_ready_work();
+            }
+            Completion::DamagedPage { connection, tag } => {
+                context.counters.damaged_read_count += 1;
+                let reply = encode_value(&ServerMessage::Answered { tag, result: Err(Errno::EIO) });
+                context.outbox.send_reserved_to_client(connection, PAGE_RESERVATION_BYTES, &reply);
             }
             Completion::Checkpoint => {
                 self.checkpointer.finish_checkpoint(context);

@@ -33,6 +33,8 @@ pub(crate) enum Completion {
     Read { key: StoreKey, generation_number: u64, value: LoadedValue },
     Page { connection: ConnectionId, timer: RequestTimer, message: Vec<u8> },
     Checkpoint,
+    DamagedKey(StoreKey),
+    DamagedPage { connection: ConnectionId, tag: u64 },
 }
 
 /// A read of one key from the store's current state.
@@ -49,6 +51,11 @@ impl KeyRead {
 
     pub fn get_key(&self) -> &[u8] {
         &self.encoded_key
+    }
+
+    /// Returns the result that fails the requests which need the key.
+    pub fn create_failure(&self) -> StoreResult {
+        StoreResult(Completion::DamagedKey(self.key.clone()))
     }
 
     /// Fails if `value` is damaged.
@@ -76,6 +83,11 @@ pub struct PageRead {
 impl PageRead {
     pub fn get_snapshot(&self) -> SnapshotId {
         self.snapshot
+    }
+
+    /// Returns the result that fails the listing.
+    pub fn create_failure(&self) -> StoreResult {
+        StoreResult(Completion::DamagedPage { connection: self.connection, tag: self.tag })
     }
 
     pub fn execute(self, snapshot: &dyn StoreReader) -> io::Result<StoreResult> {

@@ -201,7 +201,11 @@ fn find_stripe_blocker(context: &mut Context, directory: InodeId) -> ServerId {
     holder.and_then(|holder| context.find_unreachable_participant(holder.id)).unwrap_or(context.id)
 }
 
-fn send_stripe_response(context: &mut Context, task: &StripeTask, response: StripeResponse) {
+pub(crate) fn send_stripe_response(
+    context: &mut Context,
+    task: &StripeTask,
+    response: StripeResponse,
+) {
     let policy = match response {
         // The reader only compares versions, and a version that a crash undoes never recurs.
         StripeResponse::Version { .. } | StripeResponse::Busy { .. } => SendPolicy::Immediate,

@@ -151,6 +151,11 @@ impl Tasks {
         self.loads.len() > load_count
     }
 
+    /// Returns the waiters of the failed read of `key`.
+    pub(crate) fn cancel_load(&mut self, key: &StoreKey) -> SmallVec<[WaiterId; 2]> {
+        self.loads.remove(key).unwrap_or_default()
+    }
+
     pub(crate) fn finish_load(&mut self, key: &StoreKey) {
         self.woken.extend(self.loads.remove(key).into_iter().flatten());
     }

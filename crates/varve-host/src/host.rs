@@ -546,6 +546,18 @@ impl Host {
                     store.postpone_checkpoint(self.context.now);
                 }
             }
+            JobResult::DamageFound { store, cause, .. }
+                if self.context.has_other_member(store.shard) =>
+            {
+                self.handle_failure(store, true, cause);
+            }
+            JobResult::DamageFound { store, cause, failed_read } => {
+                self.context.jobs.push_back(Job::StopCompaction(store));
+                self.context.notices.push_back(Notice::Error(cause));
+                if let Some((leadership, result)) = failed_read {
+                    self.deliver_result(leadership, result);
+                }
+            }
             JobResult::Failed { store, is_damage, cause } => {
                 self.handle_failure(store, is_damage, cause)
             }

@@ -43,6 +43,8 @@ pub enum Job {
     WriteCopy { store: StoreId, writes: CopyWrites },
     /// Stop all background work on a damaged store, also after a restart.
     QuarantineStore(StoreId),
+    /// Never compact a damaged store again. Unlike a quarantined one, it stays in use.
+    StopCompaction(StoreId),
     /// Delete the store, if it exists. Jobs that still use it may fail.
     DeleteStore(StoreId),
 }
@@ -76,6 +78,12 @@ pub enum JobResult {
     CopyWritten(StoreId),
     /// A write changed nothing, because the disk is full. A leader's checkpoint waits instead.
     DiskFull(StoreId),
+    /// A read or a compaction met damage. `failed_read` ends that read if the store stays in use.
+    DamageFound {
+        store: StoreId,
+        cause: String,
+        failed_read: Option<(Leadership, StoreResult)>,
+    },
     /// A job on `store` failed. If the cause `is_damage` of that store, a replica can repair it.
     Failed {
         store: StoreId,

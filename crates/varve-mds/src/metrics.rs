@@ -181,6 +181,11 @@ fn register_counters(registry: &mut Registry, counters: &ServerCounters) {
         ("aborts", "Aborted transactions", counters.abort_count),
         ("lock_waits", "Waits for a locked key", counters.lock_wait_count),
         ("store_reads", "Cache misses", counters.store_read_count),
+        (
+            "damaged_reads",
+            "Reads that failed in the only copy of a store",
+            counters.damaged_read_count,
+        ),
         ("revocations", "Lease revocations", counters.revocation_count),
         (
             "update_requests",

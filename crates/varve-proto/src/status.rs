@@ -19,6 +19,8 @@ pub struct ServerCounters {
     pub abort_count: u64,
     pub lock_wait_count: u64,
     pub store_read_count: u64,
+    /// Store reads that met damage which no other replica could repair.
+    pub damaged_read_count: u64,
     pub checkpoint_count: u64,
     pub revocation_count: u64,
     /// Frames that carried at least one prepare to a peer, and the prepares in them.
@@ -102,6 +104,7 @@ impl ServerCounters {
             abort_count: self.abort_count + other.abort_count,
             lock_wait_count: self.lock_wait_count + other.lock_wait_count,
             store_read_count: self.store_read_count + other.store_read_count,
+            damaged_read_count: self.damaged_read_count + other.damaged_read_count,
             checkpoint_count: self.checkpoint_count + other.checkpoint_count,
             revocation_count: self.revocation_count + other.revocation_count,
             update_request_count: self.update_request_count + other.update_request_count,

@@ -12,6 +12,7 @@ use crate::support::*;
 
 /// It holds a copy of the root, and coordinates changes of the map.
 const VICTIM: HostId = HostId(0);
+const FILE_COUNT: usize = 10_000;
 
 /// Checks that all jobs continue while `VICTIM` is faulty, and that it rejoins once repaired.
 fn check_failover(
@@ -135,18 +136,16 @@ fn power_loss_with_an_old_disk_and_a_lost_server_loses_nothing() {
     load.verify_jobs(&cluster);
 }
 
-#[test]
-fn damaged_table_file_is_replaced_from_another_replica() {
-    const FILE_COUNT: usize = 10_000;
-    let cluster = start_cluster(4);
+/// Fills `/damaged`, kills `VICTIM`, and overwrites some of the directory's entries on its disk.
+fn damage_directory(cluster: &TestCluster) {
     cluster.run_successfully(["mkdir", "--servers", "0", "/damaged"]);
     let trace: String =
         (0..FILE_COUNT).map(|it| format!("{}\tok\tcreate\t/damaged/{it}\n", it % 200)).collect();
     let trace_path = cluster.get_scratch_path("trace");
     std::fs::write(&trace_path, trace).unwrap();
     cluster.run_successfully(["replay".as_ref(), trace_path.as_os_str()]);
-    send_admin_request(&cluster, VICTIM, AdminRequest::WriteCheckpoint);
-    kill_victim(&cluster);
+    send_admin_request(cluster, VICTIM, AdminRequest::WriteCheckpoint);
+    kill_victim(cluster);
 
     let entries = cluster.get_server_directory(VICTIM).join("store").read_dir().unwrap();
     let paths = entries.map(|entry| entry.unwrap().path());
@@ -154,7 +153,40 @@ fn damaged_table_file_is_replaced_from_another_replica() {
     let path = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     let table = std::fs::File::options().write(true).open(path).unwrap();
     table.write_all_at(b"damage", table.metadata().unwrap().len() / 10).unwrap();
+}
 
+#[test]
+fn damage_in_the_only_copy_fails_only_the_calls_that_read_it() {
+    let cluster = TestCluster::start(PROGRAM, 2, 0);
+    damage_directory(&cluster);
+    for _ in 0..2 {
+        cluster.start_all().unwrap();
+        let pid = cluster.get_pid(VICTIM);
+        cluster.run_command(["ls", "/damaged"]).expect_failure(1, &["Input/output error"]);
+        let paths = (0..FILE_COUNT).map(|index| format!("/damaged/{index}"));
+        let output = cluster.run_command(["stat".into()].into_iter().chain(paths));
+        let error_count = output.stderr.matches("Input/output error").count();
+        assert!((1..FILE_COUNT / 10).contains(&error_count), "{}", output.stderr);
+        let damaged_path = output.stderr.split('\'').nth(1).unwrap();
+        cluster.run_command(["mkdir", damaged_path]).expect_failure(1, &["Input/output error"]);
+        assert_eq!(
+            read_status(&cluster)["servers"][0]["conditions"].as_array().unwrap().last().unwrap(),
+            "damaged"
+        );
+        // This many table files would start a compaction.
+        for _ in 0..30 {
+            cluster.run_successfully(["touch", "/intact"]);
+            send_admin_request(&cluster, VICTIM, AdminRequest::WriteCheckpoint);
+        }
+        assert_eq!(cluster.get_pid(VICTIM), pid);
+        kill_victim(&cluster);
+    }
+}
+
+#[test]
+fn damaged_table_file_is_replaced_from_another_replica() {
+    let cluster = start_cluster(4);
+    damage_directory(&cluster);
     start_victim(&cluster);
     let pid = cluster.get_pid(VICTIM);
     for _ in 0..2 {

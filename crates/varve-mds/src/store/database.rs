@@ -26,6 +26,8 @@ const DELETED_DEFAULT_FILE_NAME: &str = "default.deleted";
 /// Ends the name of an empty file that marks a damaged column family. It is not compacted, because
 /// a compaction that meets damage stops the writes of the whole database.
 const QUARANTINE_EXTENSION: &str = "damaged";
+/// The same for a damaged column family that stays in use, because it is the only copy.
+const UNCOMPACTED_EXTENSION: &str = "uncompacted";
 /// Holds the space that RocksDB needs to open, so that a server can restart on a full disk.
 const RESERVE_FILE_NAME: &str = "reserved-space";
 const RESERVE_STEP_BYTES: u64 = 256 << 10;
@@ -76,7 +78,7 @@ impl Database {
             let mut options = options.clone();
             options.set_disable_auto_compactions(
                 is_default_deleted && name == DEFAULT_COLUMN_FAMILY_NAME
-                    || get_quarantine_path(directory, name).exists(),
+                    || has_damage_marker(directory, name),
             );
             (name, options)
         });
@@ -131,7 +133,9 @@ impl Database {
             self.rocksdb.drop_cf(&store.family_name).map_err(convert_error)?;
         }
         remove_file_if_present(&store.get_staging_path())?;
-        remove_file_if_present(&get_quarantine_path(self.rocksdb.path(), &store.family_name))
+        let marker_path = get_quarantine_path(self.rocksdb.path(), &store.family_name);
+        remove_file_if_present(&marker_path.with_extension(UNCOMPACTED_EXTENSION))?;
+        remove_file_if_present(&marker_path)
     }
 
     pub(super) fn quarantine_store(&self, store: &Store) -> io::Result<()> {
@@ -140,6 +144,15 @@ impl Database {
 
     pub(crate) fn is_quarantined(&self, store: &Store) -> bool {
         get_quarantine_path(self.rocksdb.path(), &store.family_name).exists()
+    }
+
+    pub(super) fn keep_damaged_store(&self, store: &Store) -> io::Result<()> {
+        let marker_path = get_quarantine_path(self.rocksdb.path(), &store.family_name);
+        self.stop_compaction(store, &marker_path.with_extension(UNCOMPACTED_EXTENSION))
+    }
+
+    pub(super) fn has_known_damage(&self, store: &Store) -> bool {
+        has_damage_marker(self.rocksdb.path(), &store.family_name)
     }
 
     /// Creates the file `marker_path`, which has the same effect at later starts.
@@ -151,10 +164,10 @@ impl Database {
         self.rocksdb.set_options_cf(&family, &options).map_err(convert_error)
     }
 
-    /// Reads all stores, and returns the first that is damaged and not yet quarantined.
+    /// Reads all stores, and returns the first with damage that was not known.
     pub(super) fn find_damage(self: &Arc<Self>) -> Option<(StoreId, io::Error)> {
         let stores = self.list_stores().into_iter().map(|id| Arc::new(self.get_store(id)));
-        stores.filter(|store| !self.is_quarantined(store)).find_map(|store| {
+        stores.filter(|store| !self.has_known_damage(store)).find_map(|store| {
             let snapshot = Snapshot::new(store.clone()).without_caching();
             let result =
                 snapshot.scan_range(&[], &[u8::MAX], &mut |_, _| ControlFlow::Continue(()));
@@ -173,6 +186,11 @@ impl Database {
             if family_name == DEFAULT_COLUMN_FAMILY_NAME { "checkpoint" } else { family_name };
         self.rocksdb.path().join(stem).with_extension(STAGING_EXTENSION)
     }
+}
+
+fn has_damage_marker(directory: &Path, family_name: &str) -> bool {
+    let path = get_quarantine_path(directory, family_name);
+    path.exists() || path.with_extension(UNCOMPACTED_EXTENSION).exists()
 }
 
 fn get_quarantine_path(directory: &Path, family_name: &str) -> PathBuf {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use varve_core::{KeyRead, PageRead, StartError};
+use varve_core::{KeyRead, PageRead, StartError, StoreResult};
 use varve_host::{
     CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay, Shard,
     StoreId,
@@ -90,18 +90,51 @@ impl Worker {
     }
 
     pub(super) fn read_keys(&self, leadership: Leadership, store: &Store, reads: Vec<KeyRead>) {
-        self.report_job("read", store.id, || {
-            let values = store.get_values(reads.iter().map(KeyRead::get_key))?;
-            let results = reads.into_iter().zip(values).map(|(read, value)| {
-                Ok(JobResult::Read(leadership, read.complete(value.as_deref())?))
-            });
-            results.collect::<Result<_>>().map(Event::JobResults)
-        });
+        match store.get_values(reads.iter().map(KeyRead::get_key)) {
+            Ok(values) => self.report_job("read", store.id, || {
+                let results = reads.into_iter().zip(values).map(|(read, value)| {
+                    Ok(JobResult::Read(leadership, read.complete(value.as_deref())?))
+                });
+                results.collect::<Result<_>>().map(Event::JobResults)
+            }),
+            Err(error) if let [read] = &reads[..] => {
+                self.report_read_error(
+                    "read",
+                    store.id,
+                    error,
+                    Some((leadership, read.create_failure())),
+                );
+            }
+            // Only the reads of damaged keys may fail.
+            Err(_) => {
+                reads.into_iter().for_each(|read| self.read_keys(leadership, store, vec![read]))
+            }
+        }
     }
 
     pub(super) fn read_page(&self, leadership: Leadership, page: PageRead, snapshot: &Snapshot) {
-        self.report_job("scan", snapshot.get_store().id, || {
-            Ok(JobResult::Read(leadership, page.execute(snapshot)?).into())
+        let failed_read = Some((leadership, page.create_failure()));
+        match page.execute(snapshot) {
+            Ok(result) => self.inbox.push_event(JobResult::Read(leadership, result).into()),
+            Err(error) => {
+                self.report_read_error("scan", snapshot.get_store().id, error, failed_read)
+            }
+        }
+    }
+
+    fn report_read_error(
+        &self,
+        action: &str,
+        store: StoreId,
+        error: io::Error,
+        failed_read: Option<(Leadership, StoreResult)>,
+    ) {
+        self.report_job(action, store, || {
+            if error.kind() != InvalidData {
+                return Err(error.into());
+            }
+            let cause = format!("cannot {action} {store}: {error}");
+            Ok(JobResult::DamageFound { store, cause, failed_read }.into())
         });
     }
 
@@ -110,6 +143,7 @@ impl Worker {
             let start_time = Instant::now();
             while store.get_unmerged_file_count() > MAX_UNMERGED_FILE_COUNT
                 && start_time.elapsed() < COMPACTION_TIMEOUT
+                && !self.database.has_known_damage(store)
                 && self.wait_unless_stopping()
             {}
             let mut result = None;
@@ -177,12 +211,12 @@ impl Worker {
         let _guard = self.damage_search.lock();
         let damage = (!self.is_stopping.load(Relaxed)).then(|| self.database.find_damage());
         let Some((store, error)) = damage.flatten() else { return };
-        // The host quarantines the store or, without another replica, stops the server itself.
-        self.inbox.push_event(describe_failure("compact", store, error.into()));
+        // The host quarantines the store or, without another replica, stops its compaction.
+        self.report_read_error("compact", store, error, None);
         let store = self.database.get_store(store);
         let deadline = Instant::now() + QUARANTINE_TIMEOUT;
         while Instant::now() < deadline && self.wait_unless_stopping() {
-            if self.database.is_quarantined(&store) {
+            if self.database.has_known_damage(&store) {
                 self.inbox.push_event(Event::Failed(ReopenRequired.into()));
             }
         }
@@ -190,6 +224,14 @@ impl Worker {
 
     pub(super) fn quarantine_store(&self, store: &Store) {
         if let Err(error) = self.database.quarantine_store(store) {
+            tracing::error!(%error, "cannot stop the compaction of {}", store.id);
+        }
+    }
+
+    pub(super) fn stop_compaction(&self, store: &Store) {
+        if !self.database.has_known_damage(store)
+            && let Err(error) = self.database.keep_damaged_store(store)
+        {
             tracing::error!(%error, "cannot stop the compaction of {}", store.id);
         }
     }

@@ -141,6 +141,10 @@ impl StoreWorkers {
             Job::WriteCopy { store, writes } => {
                 self.copy_writes.submit_task(move |worker| worker.write_copy(store, &writes));
             }
+            Job::StopCompaction(store) => {
+                let store = self.open_store(store);
+                self.deletions.submit_task(move |worker| worker.stop_compaction(&store));
+            }
             Job::QuarantineStore(store) => {
                 let store = self.open_store(store);
                 self.deletions.submit_task(move |worker| worker.quarantine_store(&store));

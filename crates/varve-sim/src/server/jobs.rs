@@ -64,7 +64,7 @@ impl JobRunner {
                 host.disk.delete_store(store);
                 return None;
             }
-            Job::QuarantineStore(_) => return None,
+            Job::QuarantineStore(_) | Job::StopCompaction(_) => return None,
             _ => {}
         }
         Some(PendingJob { job, snapshot })
