@@ -10,13 +10,15 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{CheckpointSummary, ServerState, StartError};
 
-/// Hashes the namespace, the inode counts, the sessions and the prepared transactions in `store`.
+/// Hashes the namespace, file locks, inode counts, sessions and prepared transactions in `store`.
 ///
 /// The result depends only on the log up to the checkpoint's position: not on earlier checkpoints'
 /// positions, on hash table order, or on the disk format in which a value was last written.
 pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> {
     let mut hasher = Xxh3::new();
-    for (start, end) in StoreKey::list_namespace_ranges() {
+    for (start, end) in
+        StoreKey::list_namespace_ranges().into_iter().chain([StoreKey::get_file_lock_range()])
+    {
         let mut result: io::Result<()> = Ok(());
         store.scan_range(&start, &end, &mut |key, value| {
             result =

@@ -340,6 +340,10 @@ impl Reads {
                 let file_use = context.database.namespace.use_file(*inode, *holder, *intent)?;
                 QueryOutput::FileUse(file_use.into())
             }
+            Query::FileLocks { inode, query } => {
+                add_read(*inode);
+                context.database.namespace.query_file_locks(*inode, query)?
+            }
             Query::ReportWrites { holder, tag, report, .. } => {
                 self.recalls.handle_report(context, *holder, WaiterId(*tag), *report);
                 QueryOutput::Done

@@ -22,8 +22,8 @@ use crate::{
 
 /// A server that is being restored.
 pub struct Replay {
-    context: Box<Context>,
-    sessions: Sessions,
+    pub(crate) context: Box<Context>,
+    pub(crate) sessions: Sessions,
     checkpoint_position: LogPosition,
 }
 
@@ -46,6 +46,7 @@ impl Replay {
             settings: config.settings,
         });
         let mut replay = Self { context, sessions, checkpoint_position: position };
+        replay.context.database.namespace.load_file_locks(store)?;
         let mut records = records.as_slice();
         while !records.is_empty() {
             replay.apply_record(decode_next(&mut records)?, store)?;
@@ -129,7 +130,7 @@ impl Replay {
         Ok(())
     }
 
-    fn apply_record(
+    pub(crate) fn apply_record(
         &mut self,
         record: LogRecord,
         store: &dyn StoreReader,

@@ -10,7 +10,7 @@ use fuser::{
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
-    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, LockClass, MonotonicTime, Name, Node,
+    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, MonotonicTime, Name, Node,
 };
 
 use crate::attributes::read_attributes;
@@ -315,9 +315,9 @@ impl OpenFiles {
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
     pub(crate) async fn flush_file(&self, handle: HandleNumber, owner: u64) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
+        let unlock = open_file.file.release_descriptor_locks(owner);
         let sync_result = open_file.file.flush().await;
-        let unlock_result = open_file.file.release_locks(LockClass::Range, owner).await;
-        sync_result.and(unlock_result)
+        sync_result.and(unlock.await)
     }
 
     /// Ends a handle after its last `close` and `munmap`: syncs the pages that were written since,

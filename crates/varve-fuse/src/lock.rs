@@ -1,34 +1,17 @@
 //! `flock` and `fcntl` locks, which hold across nodes.
 
-use std::time::Duration;
-
 use fuser::{FileHandle as HandleNumber, INodeNo, LockType};
 use varve_client::Error;
-use varve_proto::{Errno, FileLock, LockClass, LockMode, LockRequest};
+use varve_proto::{FileLock, LockMode, LockRequest};
 
 use crate::dispatch::Interrupt;
-use crate::file::{OpenFile, OpenFiles};
-
-/// The kernel reports the end of an `flock` lock only after `close` has returned. So a
-/// non-blocking request waits this long, or HDF5 would fail to open a file that was just closed.
-const FLOCK_RELEASE_TIMEOUT: Duration = Duration::from_millis(250);
+use crate::file::OpenFiles;
 
 pub(crate) fn convert_lock_type(lock_type: LockType) -> Option<LockMode> {
     match lock_type {
         LockType::Read => Some(LockMode::Shared),
         LockType::Write => Some(LockMode::Exclusive),
         LockType::Unlock => None,
-    }
-}
-
-impl OpenFile {
-    async fn set_flock_without_waiting(&self, request: LockRequest) -> Result<(), Error> {
-        let timeout = tokio::time::sleep(FLOCK_RELEASE_TIMEOUT);
-        match self.file.wait_for_lock(request, timeout).await {
-            // A slow server can use up the timeout too, so one attempt decides.
-            Err(error) if error == Errno::EINTR => self.file.set_lock(request).await,
-            result => result,
-        }
     }
 }
 
@@ -53,12 +36,11 @@ impl OpenFiles {
         if request.mode.is_none() {
             return open_file.file.set_lock(request).await;
         }
-        match (interrupt, request.class) {
-            (Some(interrupt), _) => {
-                open_file.file.wait_for_lock(request, interrupt.wait_for_signal()).await?;
+        match interrupt {
+            Some(interrupt) => {
+                open_file.file.wait_for_lock(request, interrupt.wait_for_signal()).await?
             }
-            (None, LockClass::Flock) => open_file.set_flock_without_waiting(request).await?,
-            (None, LockClass::Range) => open_file.file.set_lock(request).await?,
+            None => open_file.file.set_lock(request).await?,
         }
         // Unlike reads, mappings would otherwise not show what earlier holders wrote.
         if self.page_cache.has_handles(number) {

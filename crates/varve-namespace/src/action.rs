@@ -7,7 +7,7 @@ use varve_proto::{
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
-use crate::{Inode, Repair, StoreKey, Xattrs};
+use crate::{FileLockChange, Inode, Repair, StoreKey, Xattrs};
 
 /// The template of every stripe of a new directory.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +94,10 @@ pub enum Action {
         id: InodeId,
     },
     Repair(Box<Repair>),
+    ChangeFileLocks {
+        id: InodeId,
+        change: Box<FileLockChange>,
+    },
 }
 
 /// An action, and the servers that each perform it on their own state.
@@ -165,6 +169,7 @@ impl Action {
             Self::Repair(repair) => locks.insert(get_inode_lock(repair.get_inode()), Exclusive),
             Self::RequireOwner { node } => locks.insert(get_inode_lock(node.get_inode()), Commute),
             Self::PutInode { id: inode, .. }
+            | Self::ChangeFileLocks { id: inode, .. }
             | Self::SetQueueEntry { id: inode, .. }
             | Self::RemoveInode { id: inode }
             | Self::CreateDirectory(NewDirectory {
@@ -185,6 +190,7 @@ impl Action {
             self,
             Self::PutInode { .. }
                 | Self::LowerRank { .. }
+                | Self::ChangeFileLocks { .. }
                 | Self::SetQueueEntry { .. }
                 | Self::RemoveInode { .. }
                 | Self::Repair(_)
@@ -220,6 +226,7 @@ impl Action {
             | Self::SetDirectoryXattrs { directory, .. } => Some(StoreKey::Stripe(*directory)),
             Self::Repair(repair) => Some(repair.get_modified_key()),
             Self::PutInode { .. }
+            | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. }
             | Self::RemoveInode { .. }
             | Self::CreateDirectory(_)

@@ -106,7 +106,9 @@ impl Namespace {
             Action::SetQueueEntry { id, reason } => {
                 self.cache.put_value(QueueKey(*id), *reason, true)
             }
+            Action::ChangeFileLocks { id, change } => self.apply_lock_change(*id, change),
             Action::RemoveInode { id } => {
+                self.remove_file_locks(*id, |_| true);
                 self.cache.put_value(InodeKey(*id), None, true);
                 self.cache.put_value(QueueKey(*id), None, true);
             }

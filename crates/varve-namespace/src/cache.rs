@@ -12,7 +12,7 @@ use std::sync::Arc;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::Serialize;
 use varve_proto::codec::decode_value;
-use varve_proto::{FileLock, InodeId, Name, Node, QueueReason};
+use varve_proto::{FileLock, InodeId, LockOwner, Name, Node, QueueReason};
 
 use crate::{Inode, StoreKey, Stripe, WriteBatch, create_decode_error};
 
@@ -48,6 +48,8 @@ impl<V> Slot<V> {
 pub struct Generation {
     entries: FxHashMap<InodeId, FxHashMap<Name, Slot<Node>>>,
     inodes: FxHashMap<InodeId, Slot<Inode>>,
+    /// Written only: `FileLockTable` has all locks.
+    file_locks: FxHashMap<(InodeId, LockOwner), Slot<Vec<FileLock>>>,
     /// Written only: the reclaim worker reads the store.
     queue: FxHashMap<InodeId, Slot<QueueReason>>,
     stripes: FxHashMap<InodeId, Slot<Arc<Stripe>>>,
@@ -74,6 +76,7 @@ impl Generation {
             encode_table(entries, |name| StoreKey::Entry(directory, name.clone()), batch);
         }
         encode_table(&self.inodes, |&inode| StoreKey::Inode(inode), batch);
+        encode_table(&self.file_locks, |&key| StoreKey::FileLocks(key), batch);
         encode_table(&self.queue, |&inode| StoreKey::Queue(inode), batch);
         encode_table(&self.stripes, |&inode| StoreKey::Stripe(inode), batch);
     }
@@ -117,6 +120,8 @@ pub(crate) trait CacheKey: Copy {
 #[derive(Clone, Copy)]
 pub(crate) struct InodeKey(pub(crate) InodeId);
 #[derive(Clone, Copy)]
+pub(crate) struct FileLocksKey(pub(crate) (InodeId, LockOwner));
+#[derive(Clone, Copy)]
 pub(crate) struct QueueKey(pub(crate) InodeId);
 #[derive(Clone, Copy)]
 pub(crate) struct StripeKey(pub(crate) InodeId);
@@ -158,14 +163,13 @@ macro_rules! implement_inode_key {
 implement_inode_key!(InodeKey, Inode, inodes, Inode, |inode: &Inode| {
     let extension = inode.extension.as_ref();
     extension.map_or(0, |extension| {
-        let lock_count = extension.data.as_ref().map_or(0, |data| data.locks.len());
         size_of_val(&**extension)
             + SLOT_BYTES
-            + lock_count * size_of::<FileLock>()
             + extension.symlink_target.len()
             + extension.xattrs.get_byte_count()
     })
 });
+implement_inode_key!(FileLocksKey, FileLocks, file_locks, Vec<FileLock>, size_of_val::<[FileLock]>);
 implement_inode_key!(QueueKey, Queue, queue, QueueReason, |_| 0);
 implement_inode_key!(StripeKey, Stripe, stripes, Arc<Stripe>, |stripe: &Stripe| {
     let entry_count = stripe.inline_entries.as_ref().map_or(0, Vec::len);
@@ -226,7 +230,10 @@ impl LoadedValue {
             StoreKey::Stripe(id) => {
                 value.map(decode_value).transpose().map(|stripe| Self::Stripe(*id, stripe))
             }
-            StoreKey::Queue(_) | StoreKey::Session(_) | StoreKey::ServerState => {
+            StoreKey::FileLocks(_)
+            | StoreKey::Queue(_)
+            | StoreKey::Session(_)
+            | StoreKey::ServerState => {
                 return Err(create_decode_error(&key.encode(), "not a cached key"));
             }
         };

@@ -1,9 +1,10 @@
 //! The keys in the store.
 
-use varve_proto::{InodeId, Name, SessionId};
+use varve_proto::{ClientId, InodeId, LockClass, LockOwner, Name, SessionId};
 
 const ENTRY_PREFIX: u8 = b'e';
 const INODE_PREFIX: u8 = b'i';
+const FILE_LOCK_PREFIX: u8 = b'l';
 const QUEUE_PREFIX: u8 = b'q';
 const STRIPE_PREFIX: u8 = b's';
 const SESSION_PREFIX: u8 = b'u';
@@ -16,6 +17,8 @@ pub enum StoreKey {
     Entry(InodeId, Name),
     /// The value is an `Inode`.
     Inode(InodeId),
+    /// The value is the owner's `FileLock`s on the file.
+    FileLocks((InodeId, LockOwner)),
     /// A file that awaits background work. The value is a `QueueReason`.
     Queue(InodeId),
     /// The value is a `Stripe`.
@@ -39,6 +42,12 @@ impl StoreKey {
                 append_entry_key(*directory, name.get_hash(), name.as_bytes(), output)
             }
             Self::Inode(inode) => append_inode_key(INODE_PREFIX, *inode, output),
+            Self::FileLocks((inode, owner)) => {
+                append_inode_key(FILE_LOCK_PREFIX, *inode, output);
+                output.extend_from_slice(&owner.holder.0.to_be_bytes());
+                output.push(owner.class as u8);
+                output.extend_from_slice(&owner.number.to_be_bytes());
+            }
             Self::Queue(inode) => append_inode_key(QUEUE_PREFIX, *inode, output),
             Self::Stripe(inode) => append_inode_key(STRIPE_PREFIX, *inode, output),
             Self::Session(session) => {
@@ -49,9 +58,13 @@ impl StoreKey {
         }
     }
 
-    /// Returns the ranges, in order, that hold all keys other than `Session` and `ServerState`.
+    /// Returns the ranges, in order, that hold the `Entry`, `Inode`, `Queue` and `Stripe` keys.
     pub fn list_namespace_ranges() -> [(Vec<u8>, Vec<u8>); 4] {
         [ENTRY_PREFIX, INODE_PREFIX, QUEUE_PREFIX, STRIPE_PREFIX].map(|it| (vec![it], vec![it + 1]))
+    }
+
+    pub fn get_file_lock_range() -> (Vec<u8>, Vec<u8>) {
+        (vec![FILE_LOCK_PREFIX], vec![FILE_LOCK_PREFIX + 1])
     }
 
     /// Returns the range that holds the `Entry` keys of `directory`.
@@ -73,6 +86,7 @@ impl StoreKey {
         let inode = InodeId(number);
         match prefix {
             INODE_PREFIX if bytes.is_empty() => Some(Self::Inode(inode)),
+            FILE_LOCK_PREFIX => Some(Self::FileLocks((inode, decode_lock_owner(bytes)?))),
             QUEUE_PREFIX if bytes.is_empty() => Some(Self::Queue(inode)),
             STRIPE_PREFIX if bytes.is_empty() => Some(Self::Stripe(inode)),
             SESSION_PREFIX if bytes.is_empty() => Some(Self::Session(SessionId(number))),
@@ -84,6 +98,16 @@ impl StoreKey {
             _ => None,
         }
     }
+}
+
+fn decode_lock_owner(bytes: &[u8]) -> Option<LockOwner> {
+    let (holder, bytes) = bytes.split_first_chunk()?;
+    let (&class, number) = bytes.split_first()?;
+    Some(LockOwner {
+        holder: ClientId(u64::from_be_bytes(*holder)),
+        class: *[LockClass::Flock, LockClass::Range].get(usize::from(class))?,
+        number: u64::from_be_bytes(number.try_into().ok()?),
+    })
 }
 
 fn append_inode_key(prefix: u8, inode: InodeId, output: &mut Vec<u8>) {

@@ -63,6 +63,7 @@ impl Action {
             | Self::MoveDirectory { .. }
             | Self::LowerRank { .. }
             | Self::RequireOwner { .. }
+            | Self::ChangeFileLocks { .. }
             | Self::SetQueueEntry { .. } => [None, None],
         }
     }
@@ -72,10 +73,7 @@ impl Inode {
     /// Returns whether all that a client reads of the inode changes only through an action.
     #[inline]
     pub fn is_leasable(&self) -> bool {
-        self.link_count > 0
-            && self
-                .get_data()
-                .is_none_or(|data| data.locks.is_empty() && data.sharing == Sharing::None)
+        self.link_count > 0 && self.get_data().is_none_or(|data| data.sharing == Sharing::None)
     }
 
     pub fn create_grant(&self, id: InodeId) -> Grant {

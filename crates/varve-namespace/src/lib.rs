@@ -4,6 +4,7 @@
 mod action;
 mod apply;
 mod cache;
+mod file_locks;
 mod file_usage;
 mod hold;
 mod key;
@@ -23,6 +24,7 @@ pub use action::{
 };
 pub use apply::ApplyError;
 pub use cache::{CacheLimits, Generation, LoadedValue};
+pub use file_locks::FileLockChange;
 pub use hold::OpenFileLeases;
 pub use key::StoreKey;
 pub use listing::StripeSnapshot;

@@ -9,6 +9,7 @@ use varve_proto::{
 };
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
+use crate::file_locks::{FileLockTable, LockWaits};
 use crate::file_usage::FileUsage;
 use crate::{
     Action, CacheLimits, Generation, Inode, LoadedValue, OpenFileLeases, ParentLink, StoreKey,
@@ -49,6 +50,8 @@ pub struct Namespace {
     /// Read by planning only, so replay does not depend on it.
     pub holds: OpenFileLeases,
     pub(crate) file_usage: FileUsage,
+    pub(crate) file_locks: FileLockTable,
+    pub(crate) lock_waits: LockWaits,
 }
 
 impl Namespace {
@@ -59,6 +62,8 @@ impl Namespace {
             counts,
             holds: OpenFileLeases::default(),
             file_usage: FileUsage::default(),
+            file_locks: FileLockTable::default(),
+            lock_waits: LockWaits::default(),
         }
     }
 

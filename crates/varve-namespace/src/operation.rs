@@ -8,6 +8,7 @@ mod mkdir;
 mod remove;
 mod rename;
 mod set_attributes;
+mod set_lock;
 
 use varve_proto::{Change, ChangeOutput};
 

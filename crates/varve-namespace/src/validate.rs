@@ -160,8 +160,10 @@ impl Namespace {
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.cache.get_value(StripeKey(*directory))?.ok_or(Errno::EIO)?;
             }
-            Action::PutInode { .. } | Action::SetQueueEntry { .. } | Action::RemoveInode { .. } => {
-            }
+            Action::PutInode { .. }
+            | Action::ChangeFileLocks { .. }
+            | Action::SetQueueEntry { .. }
+            | Action::RemoveInode { .. } => {}
         }
         Ok(None)
     }

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, DataLayout, FileLock, InodeId, LockRequest, StripeVersions, Timestamp, Truncation,
+    ClientId, DataLayout, InodeId, LockRequest, StripeVersions, Timestamp, Truncation,
     get_size_after_truncations,
 };
 
@@ -64,7 +64,6 @@ pub struct DataState {
     pub reserved_size: u64,
     /// At most one for each client.
     pub pending_appends: Vec<PendingAppend>,
-    pub locks: Vec<FileLock>,
     /// The file has no links and no open leases, and its objects may be gone.
     pub is_reclaiming: bool,
     pub sharing: Sharing,
@@ -278,9 +277,11 @@ pub enum DataChange {
     ReleaseMapping {
         holder: ClientId,
     },
-    /// Gives `EAGAIN` on a conflict with a lock whose holder's open lease is valid.
+    /// Gives `EAGAIN` on a conflict with a lock whose holder's open lease is valid, or `EBUSY` if
+    /// all such locks have a `LockQuery::BeginClose`. An unlock ignores `eviction_count`.
     SetLock {
         holder: ClientId,
+        eviction_count: u64,
         request: LockRequest,
     },
     /// Closes a file without links to all clients, so that its objects may be deleted. Gives

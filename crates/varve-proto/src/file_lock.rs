@@ -1,24 +1,30 @@
 //! `flock` and `fcntl` locks.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::Errno;
+use crate::{Errno, InodeId, Timestamp};
 
-/// Locks on one file.
+/// Disjoint ranges that one owner may lock in one file.
 pub const MAX_FILE_LOCK_COUNT: usize = 4096;
+/// Waits in one `QueryOutput::LockWaits`, and waits that one search for a deadlock visits.
+pub const MAX_LOCK_WAIT_COUNT: usize = 64;
+/// A server forgets a `LockQuery::BeginClose` or `LockQuery::BeginWait` after this time.
+pub const LOCK_HINT_TERM: Duration = Duration::from_secs(3);
 
-/// The random identity of one client, which its holds and locks belong to.
+/// The random identity of one client, which its leases and locks belong to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClientId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Locks of different classes never conflict, as in Linux.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockClass {
     Flock,
     Range,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum LockMode {
     Shared,
     Exclusive,
@@ -50,9 +56,63 @@ pub struct FileLock {
     pub mode: LockMode,
 }
 
+/// A process or an open file description. Its locks do not conflict with each other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LockOwner {
+    pub holder: ClientId,
+    pub class: LockClass,
+    pub number: u64,
+}
+
+/// Identifies one blocked call. Of the waits in a cycle, the one with the greatest ID fails.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LockWaitId {
+    pub start_time: Timestamp,
+    pub holder: ClientId,
+    pub sequence: u64,
+}
+
+/// A blocked call whose owner holds other locks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockWait {
+    pub id: LockWaitId,
+    pub inode: InodeId,
+    pub request: LockRequest,
+}
+
+/// A query on the locks of one file. None is logged. Locks of expired clients conflict with nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockQuery {
+    /// Returns `Lock`, or, without `ignores_closes`, `EBUSY` if all conflicts have a `BeginClose`.
+    FindConflict { holder: ClientId, request: LockRequest, ignores_closes: bool },
+    /// Returns `Lock`, with any one lock of `owner`.
+    FindLock { owner: LockOwner },
+    /// States that a descriptor was closed, and that the release of the locks of `owner` may
+    /// follow. Returns `Done`.
+    BeginClose { owner: LockOwner, sequence: u64 },
+    /// States that the descriptor of that `BeginClose` was not the last. Returns `Done`.
+    CancelClose { owner: LockOwner, sequence: u64 },
+    /// Publishes a wait whose owner holds locks on the file's home. Returns `Done`.
+    BeginWait(LockWait),
+    /// Returns `Done`.
+    EndWait(LockWait),
+    /// Returns `LockWaits`: those up to `max_id` of the owners whose locks block `wait`.
+    ListBlockingWaits { wait: LockWait, max_id: LockWaitId },
+}
+
+impl LockWait {
+    pub fn get_owner(&self) -> LockOwner {
+        self.request.get_owner(self.id.holder)
+    }
+}
+
 impl FileLock {
+    pub fn get_owner(&self) -> LockOwner {
+        LockOwner { holder: self.holder, class: self.class, number: self.owner }
+    }
+
     fn has_same_owner(&self, holder: ClientId, request: &LockRequest) -> bool {
-        (self.holder, self.class, self.owner) == (holder, request.class, request.owner)
+        self.get_owner() == request.get_owner(holder)
     }
 
     /// Returns whether this lock prevents `holder`'s `request`.
@@ -66,6 +126,22 @@ impl FileLock {
 }
 
 impl LockRequest {
+    /// Returns the request that releases all locks of `owner`.
+    pub fn create_release(owner: LockOwner) -> Self {
+        Self {
+            class: owner.class,
+            owner: owner.number,
+            pid: 0,
+            start: 0,
+            end: u64::MAX,
+            mode: None,
+        }
+    }
+
+    pub fn get_owner(&self, holder: ClientId) -> LockOwner {
+        LockOwner { holder, class: self.class, number: self.owner }
+    }
+
     /// Returns `locks` after this request from `holder`. The owner's earlier locks are split or
     /// merged as in POSIX. Fails with `EAGAIN` on a conflict.
     pub fn apply_to_locks(

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileIntent,
-    FileState, FileUse, InodeId, Name, Node, Permissions, ServerId, ServerSet, ServerStatus,
-    WriteReport,
+    FileLock, FileState, FileUse, InodeId, LockQuery, LockWait, Name, Node, Permissions, ServerId,
+    ServerSet, ServerStatus, WriteReport,
 };
 
 /// A snapshot of one large stripe, held by its server while clients page through it.
@@ -35,15 +35,29 @@ pub enum Query {
     /// needs a file's attributes at each lookup, and must not wait for a directory's stripes.
     ///
     /// Without `requests_lease`, the client neither reads nor fills its cache.
-    Lookup { parent: DirectoryHandle, name: Name, requests_lease: bool, stats_file: bool },
+    Lookup {
+        parent: DirectoryHandle,
+        name: Name,
+        requests_lease: bool,
+        stats_file: bool,
+    },
     /// Reads an entry and its inode at one instant. Returns `Attributes`.
-    Stat { parent: DirectoryHandle, name: Name },
+    Stat {
+        parent: DirectoryHandle,
+        name: Name,
+    },
     /// For a directory, reads all stripes at one instant. Returns `Attributes`.
-    GetAttributes { node: Node },
+    GetAttributes {
+        node: Node,
+    },
     /// Reads owner and mode from a file's home, or from any stripe of a directory. Returns `Permissions`.
-    GetPermissions { node: Node },
+    GetPermissions {
+        node: Node,
+    },
     /// Returns `Bytes`.
-    ReadLink { file: FileHandle },
+    ReadLink {
+        file: FileHandle,
+    },
     /// Returns `Bytes`.
     GetXattr {
         node: Node,
@@ -51,28 +65,62 @@ pub enum Query {
         name: Vec<u8>,
     },
     /// Returns `Bytes`: each name followed by NUL, sorted.
-    ListXattrs { node: Node },
+    ListXattrs {
+        node: Node,
+    },
     /// Takes a snapshot of all stripes at one instant. Requires read permission. Returns `Listing`.
-    OpenListing { directory: DirectoryHandle },
+    OpenListing {
+        directory: DirectoryHandle,
+    },
     /// Returns `Page`. The permission check is that of `OpenListing`, at the snapshot's instant.
     /// With `allows_newer`, a newer snapshot of the stripe may replace one that the server has lost.
-    ReadListing { listing: ListingId, cursor: ListingCursor, allows_newer: bool },
+    ReadListing {
+        listing: ListingId,
+        cursor: ListingCursor,
+        allows_newer: bool,
+    },
     /// Returns `Status`.
-    GetStatus { server: ServerId },
-    /// Requires the `ACCESS_*` bits of `access`. Returns `FileState`, without expired locks.
-    GetFileState { inode: InodeId, access: u16 },
+    GetStatus {
+        server: ServerId,
+    },
+    /// Requires the `ACCESS_*` bits of `access`. Returns `FileState`.
+    GetFileState {
+        inode: InodeId,
+        access: u16,
+    },
     /// Extends `holder`'s locks on `server`, and the holds on `inodes`, by one term. Returns
     /// `Done`, which proves nothing about a hold that had lapsed.
-    RenewOpenLeases { server: ServerId, holder: ClientId, inodes: Vec<InodeId> },
+    RenewOpenLeases {
+        server: ServerId,
+        holder: ClientId,
+        inodes: Vec<InodeId>,
+    },
     /// Returns `Activity`.
-    GetActivity { server: ServerId },
+    GetActivity {
+        server: ServerId,
+    },
     /// Returns `Location`.
-    LocateDirectory { inode: InodeId },
+    LocateDirectory {
+        inode: InodeId,
+    },
     /// Announces that `holder` uses a file that may have a writer. Returns `FileUse`. If the file
     /// has an exclusive lease, the home first sends a `Notice`, and waits briefly for the report.
-    UseFile { inode: InodeId, holder: ClientId, intent: FileIntent },
+    UseFile {
+        inode: InodeId,
+        holder: ClientId,
+        intent: FileIntent,
+    },
     /// Answers the `Notice` with `tag`. Returns `Done`.
-    ReportWrites { server: ServerId, holder: ClientId, tag: u64, report: Option<WriteReport> },
+    ReportWrites {
+        server: ServerId,
+        holder: ClientId,
+        tag: u64,
+        report: Option<WriteReport>,
+    },
+    FileLocks {
+        inode: InodeId,
+        query: Box<LockQuery>,
+    },
 }
 
 impl Query {
@@ -92,6 +140,7 @@ impl Query {
             Self::ReadListing { listing, .. } => listing.server.into(),
             Self::GetFileState { inode, .. }
             | Self::UseFile { inode, .. }
+            | Self::FileLocks { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_home().into(),
             Self::GetStatus { server }
             | Self::GetActivity { server }
@@ -136,4 +185,6 @@ pub enum QueryOutput {
         parent: InodeId,
     },
     FileUse(Box<FileUse>),
+    Lock(Option<FileLock>),
+    LockWaits(Vec<LockWait>),
 }

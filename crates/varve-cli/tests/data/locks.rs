@@ -1,7 +1,9 @@
 //! File locks across clients.
 
 use std::future::pending;
+use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use varve_client::OpenOptions;
 use varve_proto::{Errno, LockClass, LockMode, LockRequest};
@@ -48,7 +50,7 @@ async fn lock_survives_a_server_crash_and_ends_with_its_file() {
     assert_eq!(waiter.set_lock(LOCK).await.unwrap_err(), Errno::EAGAIN);
     assert_eq!(waiter.find_lock_conflict(LOCK).await.unwrap().unwrap().pid, 42);
     waiter.set_lock(LockRequest { class: LockClass::Flock, ..LOCK }).await.unwrap();
-    let two_terms = std::time::Duration::from_secs(2 * u64::from(SHORT_HOLD_TERM_SECONDS));
+    let two_terms = Duration::from_secs(2 * u64::from(SHORT_HOLD_TERM_SECONDS));
     let result = waiter.wait_for_lock(LOCK, tokio::time::sleep(two_terms)).await;
     assert_eq!(result.unwrap_err(), Errno::EINTR);
 
@@ -56,6 +58,91 @@ async fn lock_survives_a_server_crash_and_ends_with_its_file() {
     drop(holder);
     waiter.wait_for_lock(LOCK, pending()).await.unwrap();
     assert_eq!(read_contents(&waiter).await.unwrap(), b"written under the lock");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() {
+    const OWNER_COUNT: u64 = 40_000;
+    let cluster = start_cluster(1);
+    let file = create_client(&cluster).create_and_open("/file", 0o644).await.unwrap();
+    let home = file.get_handle().inode.get_home();
+    let create_request = |owner, mode| LockRequest { owner, mode, ..LOCK };
+    let set_locks = async |owners: std::ops::Range<u64>, mode| {
+        let file = &file;
+        let set_lock =
+            |owner| async move { file.set_lock(create_request(owner, mode)).await.unwrap() };
+        futures::stream::iter(owners).for_each_concurrent(1024, set_lock).await;
+    };
+    let read_written_bytes = || -> u64 {
+        let path = format!("/proc/{}/io", cluster.get_pid(home).unwrap());
+        let counters = std::fs::read_to_string(path).unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    };
+    let initial_bytes = read_written_bytes();
+    set_locks(0..OWNER_COUNT, Some(LockMode::Shared)).await;
+    let bytes_per_lock = (read_written_bytes() - initial_bytes) / OWNER_COUNT;
+    println!("{bytes_per_lock} bytes written per lock");
+    // Without any group commit, each lock takes one 4 KiB log block, which is first zeroed.
+    assert!(bytes_per_lock < 10_000);
+
+    cluster.stop_server(home).unwrap();
+    cluster.start_all().unwrap();
+    set_locks(1..OWNER_COUNT, None).await;
+    let writer = create_client(&cluster).open("/file", OpenOptions::WRITE).await.unwrap();
+    assert_eq!(writer.find_lock_conflict(LOCK).await.unwrap().unwrap().owner, 0);
+    file.close().await.unwrap();
+    writer.set_lock(LOCK).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cycle_over_three_clients_and_two_homes_fails_only_its_last_wait() {
+    let cluster = start_cluster(1);
+    let paths = ["/0/a", "/1/b", "/0/c"];
+    for server in ["0", "1"] {
+        cluster.run_successfully(["mkdir", "--servers", server, &format!("/{server}")]);
+    }
+    cluster.run_successfully(["touch"].into_iter().chain(paths));
+    let mut locked_files = Vec::new();
+    let mut next_files = Vec::new();
+    for index in 0..3 {
+        let client = create_client(&cluster);
+        locked_files.push(client.open(paths[index], OpenOptions::WRITE).await.unwrap());
+        locked_files[index].set_lock(LOCK).await.unwrap();
+        next_files.push(client.open(paths[(index + 1) % 3], OpenOptions::WRITE).await.unwrap());
+    }
+    let wait_and_unlock = async |index: usize| {
+        // Until the last wait starts, the others form a chain, which is no deadlock.
+        tokio::time::sleep(Duration::from_millis(300 * index as u64)).await;
+        let result = next_files[index]
+            .wait_for_lock(LOCK, tokio::time::sleep(Duration::from_secs(60)))
+            .await;
+        locked_files[index].release_locks(LOCK.class, LOCK.owner).await.unwrap();
+        result
+    };
+    assert_eq!(
+        join_all((0..3).map(wait_and_unlock)).await,
+        [Ok(()), Ok(()), Err(Errno::EDEADLK.into())]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lock_and_unlock_that_time_out_leave_no_lock() {
+    let cluster = start_cluster(1);
+    let client = create_client(&cluster);
+    write_file(&client, "/file", b"").await.unwrap();
+    let file = client.open("/file", OpenOptions::READ).await.unwrap();
+    let timed_file =
+        client.with_timeout(SHORT_TIMEOUT).open("/file", OpenOptions::READ).await.unwrap();
+    let other_file = create_client(&cluster).open("/file", OpenOptions::READ).await.unwrap();
+    let flock = LockRequest { class: LockClass::Flock, ..LOCK };
+    file.set_lock(LOCK).await.unwrap();
+    cluster.kill_server(file.get_handle().inode.get_home()).unwrap();
+    assert!(timed_file.release_locks(LOCK.class, LOCK.owner).await.unwrap_err().is_retryable());
+    assert!(timed_file.set_lock(flock).await.unwrap_err().is_retryable());
+    cluster.start_all().unwrap();
+    for request in [LOCK, flock] {
+        wait_until("the lock is free", async || other_file.set_lock(request).await.is_ok()).await;
+    }
 }
 
 /// A runtime that nobody drives is a suspended client.

@@ -5,16 +5,28 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use varve_cluster::testing::wait_until;
-
 use crate::fixture::{MountedCluster, get_errno};
 
 fn open_for_update(path: &Path) -> File {
     File::options().read(true).write(true).open(path).unwrap()
 }
 
+/// Hides the descriptors of `test` from the child processes of other tests, which would hold
+/// them open until their `exec`.
+pub(crate) fn run_with_private_descriptors(test: impl FnOnce() + Send) {
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            // SAFETY: this thread uses no descriptor above 2 that was opened before this call.
+            let result =
+                unsafe { libc::close_range(3, u32::MAX, libc::CLOSE_RANGE_UNSHARE as i32) };
+            assert_eq!(result, 0);
+            test();
+        });
+    });
+}
+
 /// Calls `fcntl` with a lock `command`, and returns the structure that the kernel left.
-fn control_lock(
+pub(crate) fn control_lock(
     file: &File,
     command: i32,
     lock_type: i32,
@@ -67,16 +79,64 @@ fn range_locks_conflict_by_range_and_end_with_any_close() {
 #[test]
 fn an_open_file_description_lock_ends_with_its_last_descriptor() {
     let Some(mounts) = MountedCluster::start() else { return };
+    run_with_private_descriptors(|| {
+        let (path, other_path) = mounts.get_paths("lock");
+        fs::write(&path, "").unwrap();
+        let (file, other_file) = (open_for_update(&path), open_for_update(&other_path));
+        let _unrelated_file = open_for_update(&path);
+        let lock_file = |file| control_lock(file, libc::F_OFD_SETLK, libc::F_WRLCK, 0..1);
+        control_lock(&file, libc::F_OFD_SETLK, libc::F_WRLCK, 0..1).unwrap();
+        drop(file.try_clone().unwrap());
+        assert_eq!(get_errno(lock_file(&other_file)), libc::EAGAIN);
+        drop(file);
+        lock_file(&other_file).unwrap();
+    });
+}
+
+#[test]
+fn no_lock_outlives_its_close() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    run_with_private_descriptors(|| {
+        let (path, other_path) = mounts.get_paths("lock");
+        let observers = [&path, &other_path].map(|path| File::create(path).unwrap());
+        for index in 0..300 {
+            let observer = &observers[index % 2];
+            let file = File::open(&path).unwrap();
+            file.try_lock().unwrap();
+            control_lock(&file, libc::F_OFD_SETLK, libc::F_RDLCK, 0..1).unwrap();
+            drop(file);
+            match index % 3 {
+                0 => observer.try_lock().unwrap(),
+                1 => {
+                    control_lock(observer, libc::F_OFD_SETLK, libc::F_WRLCK, 0..1).unwrap();
+                }
+                _ => {
+                    let conflict = control_lock(observer, libc::F_OFD_GETLK, libc::F_WRLCK, 0..1);
+                    assert_eq!(conflict.unwrap().0, libc::F_UNLCK);
+                }
+            }
+            observer.unlock().unwrap();
+            control_lock(observer, libc::F_OFD_SETLK, libc::F_UNLCK, 0..1).unwrap();
+        }
+    });
+}
+
+/// This process is a different lock owner on each mount.
+#[test]
+fn one_of_two_conversions_that_wait_for_each_other_gets_edeadlk() {
+    let Some(mounts) = MountedCluster::start() else { return };
     let (path, other_path) = mounts.get_paths("lock");
     fs::write(&path, "").unwrap();
-    let (file, other_file) = (open_for_update(&path), open_for_update(&other_path));
-    let _unrelated_file = open_for_update(&path);
-    let lock_file = |file| control_lock(file, libc::F_OFD_SETLK, libc::F_WRLCK, 0..1);
-    control_lock(&file, libc::F_OFD_SETLK, libc::F_WRLCK, 0..1).unwrap();
-    drop(file.try_clone().unwrap());
-    assert_eq!(get_errno(lock_file(&other_file)), libc::EAGAIN);
-    drop(file);
-    wait_until("the lock is free", || lock_file(&other_file).is_ok());
+    let files = [&path, &other_path].map(|path| open_for_update(path));
+    for file in &files {
+        control_lock(file, libc::F_SETLK, libc::F_RDLCK, 0..1).unwrap();
+    }
+    let threads = files.map(|file| {
+        std::thread::spawn(move || control_lock(&file, libc::F_SETLKW, libc::F_WRLCK, 0..1))
+    });
+    let mut errnos = threads.map(|thread| thread.join().unwrap().err()?.raw_os_error());
+    errnos.sort();
+    assert_eq!(errnos, [None, Some(libc::EDEADLK)]);
 }
 
 #[test]

@@ -1,63 +1,129 @@
 //! `flock` and `fcntl` locks.
 
+mod change;
+mod deadlock;
+mod owners;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use varve_proto::{DataChange, Errno, FileLock, LockClass, LockRequest};
+use futures::future::{join_all, try_join_all};
+use varve_proto::{
+    Errno, FileLock, InodeId, LOCK_HINT_TERM, LockClass, LockOwner, LockQuery, LockRequest,
+    MonotonicTime, Query, QueryOutput,
+};
 
+use self::deadlock::DeadlockDetector;
+pub(super) use self::owners::LockOwners;
 use super::File;
-use super::flush::{RETRY_DELAY, is_transient};
-use super::open_file::OpenFile;
 use crate::{Client, Error};
 
 const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
-const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
+const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
+/// The delay between polls is the time waited so far, divided by this. The more waiters a lock has,
+/// the longer they wait, and so the less often each one polls.
+const POLL_DELAY_DIVISOR: u32 = 8;
+/// A descriptor was not the last one of its `File` if that is still open after this time.
+const LAST_CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 
-fn create_release(class: LockClass, owner: u64) -> LockRequest {
-    LockRequest { class, owner, pid: 0, start: 0, end: u64::MAX, mode: None }
+impl Client {
+    async fn query_file_locks(
+        &self,
+        inode: InodeId,
+        query: LockQuery,
+    ) -> Result<QueryOutput, Error> {
+        self.query(Query::FileLocks { inode, query: Box::new(query) }).await
+    }
+
+    /// Sends a `query` that returns `QueryOutput::Lock`.
+    async fn find_lock(&self, inode: InodeId, query: LockQuery) -> Result<Option<FileLock>, Error> {
+        match self.query_file_locks(inode, query).await? {
+            QueryOutput::Lock(lock) => Ok(lock),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
 }
 
 impl File {
-    /// Locks, converts or unlocks. A conflict gives `EAGAIN`. It first syncs this client's writes,
-    /// and a new lock makes reads see all that was synced before.
+    /// Locks, converts or unlocks, after syncing this client's writes. A conflict gives `EAGAIN`.
+    ///
+    /// An unlock that times out or is dropped continues in the background. A lock that does so is
+    /// released again, unless its owner has other locks on the file.
     pub async fn set_lock(&self, request: LockRequest) -> Result<(), Error> {
-        let _order = self.shared.lock_order.lock().await;
-        self.shared.change_lock(&self.client, self.number, request).await
+        if request.start > request.end {
+            return Err(Errno::EINVAL.into());
+        } else if request.mode.is_none() {
+            return self.shared.start_unlock(request).wait_for_result(&self.client).await;
+        }
+        self.shared.wait_for_flush(&self.client).await?;
+        loop {
+            match self.shared.start_lock(request, self.number).wait_for_result(&self.client).await {
+                Err(error) if error == Errno::EBUSY => {}
+                result => return result,
+            }
+            if self.find_lock_conflict(request).await?.is_some() {
+                return Err(Errno::EAGAIN.into());
+            }
+        }
     }
 
     /// Waits for the lock. If `cancel` completes first, fails with `EINTR` and holds no new lock.
-    /// Waiters poll, so they are served in no particular order, and deadlocks are not detected.
+    /// Waiters poll, so they are served in no particular order.
+    ///
+    /// If owners of `LockClass::Range` wait for each other, on any files, the last one to start
+    /// waiting fails with `EDEADLK`.
     pub async fn wait_for_lock(
         &self,
         request: LockRequest,
         cancel: impl Future<Output = ()> + Send,
     ) -> Result<(), Error> {
+        let mut detector = DeadlockDetector::new(self, request);
+        let result = self.poll_for_lock(request, cancel, &mut detector).await;
+        detector.end_wait().await;
+        result
+    }
+
+    async fn poll_for_lock(
+        &self,
+        request: LockRequest,
+        cancel: impl Future<Output = ()>,
+        detector: &mut DeadlockDetector<'_>,
+    ) -> Result<(), Error> {
         let mut cancel = pin!(cancel);
+        let start_time = self.shared.get_time();
         loop {
-            tokio::select! {
-                result = self.wait_until_available(request) => result?,
-                () = &mut cancel => return Err(Errno::EINTR.into()),
-            }
             match self.set_lock(request).await {
                 Err(error) if error == Errno::EAGAIN => {}
                 result => return result,
             }
-        }
-    }
-
-    async fn wait_until_available(&self, request: LockRequest) -> Result<(), Error> {
-        let mut delay = MIN_POLL_DELAY;
-        while request.mode.is_some() && self.find_lock_conflict(request).await?.is_some() {
             if request.class == LockClass::Flock {
                 // As in Linux. Otherwise two conversions to exclusive would wait for each other.
                 self.release_locks(request.class, request.owner).await?;
             }
-            let engine = &self.shared.service.engine;
-            engine.sleep(engine.add_jitter(delay)).await;
-            delay = (2 * delay).min(MAX_POLL_DELAY);
+            // A refused `set_lock` is logged, and a query is not.
+            loop {
+                let find_conflict = async {
+                    self.sleep_before_poll(start_time).await;
+                    self.find_lock_conflict(request).await
+                };
+                let conflict = tokio::select! {
+                    biased;
+                    () = &mut cancel => return Err(Errno::EINTR.into()),
+                    result = find_conflict => result?,
+                };
+                if conflict.is_none() {
+                    break;
+                }
+                detector.check_for_deadlock().await?;
+            }
         }
-        Ok(())
+    }
+
+    async fn sleep_before_poll(&self, start_time: MonotonicTime) {
+        let engine = &self.shared.service.engine;
+        let delay = (engine.get_time() - start_time) / POLL_DELAY_DIVISOR;
+        engine.sleep(engine.add_jitter(delay.clamp(MIN_POLL_DELAY, MAX_POLL_DELAY))).await;
     }
 
     /// Returns a lock that prevents `request`, like `F_GETLK`.
@@ -66,92 +132,73 @@ impl File {
         request: LockRequest,
     ) -> Result<Option<FileLock>, Error> {
         let holder = self.shared.service.holder;
-        let locks = self.shared.refresh_state(&self.client).await?.locks;
-        Ok(locks.into_iter().find(|lock| lock.is_conflicting(holder, &request)))
+        let start_time = self.shared.get_time();
+        loop {
+            // By then, every `BeginClose` that preceded this call has expired.
+            let ignores_closes = self.shared.get_time() - start_time >= LOCK_HINT_TERM;
+            let query = LockQuery::FindConflict { holder, request, ignores_closes };
+            match self.client.find_lock(self.shared.inode, query).await {
+                Err(error) if error == Errno::EBUSY => self.sleep_before_poll(start_time).await,
+                result => return result,
+            }
+        }
     }
 
     /// Releases all locks of `owner`. Sends nothing if it has none.
     pub async fn release_locks(&self, class: LockClass, owner: u64) -> Result<(), Error> {
-        if !self.shared.state.lock().lock_owners.contains_key(&(class, owner)) {
-            return Ok(());
-        }
-        self.set_lock(create_release(class, owner)).await
-    }
-}
-
-impl OpenFile {
-    /// Returns false if the home has taken this client's locks, which it does all at once.
-    pub(super) async fn verify_locks(&self, client: &Client) -> Result<bool, Error> {
-        if self.state.lock().granted_locks.is_empty() {
-            return Ok(true);
-        }
-        let locks = self.refresh_state(client).await?.locks;
-        Ok(locks.iter().any(|lock| lock.holder == self.service.holder)
-            || self.state.lock().granted_locks.is_empty())
+        let owner = LockOwner { holder: self.shared.service.holder, class, number: owner };
+        self.set_lock(LockRequest::create_release(owner)).await
     }
 
-    /// The caller holds `lock_order`.
-    async fn change_lock(
-        self: &Arc<Self>,
-        client: &Client,
-        file_number: u64,
-        request: LockRequest,
-    ) -> Result<(), Error> {
-        let (holder, key) = (self.service.holder, (request.class, request.owner));
-        if request.mode.is_none() && !self.state.lock().lock_owners.contains_key(&key) {
-            return Ok(());
-        }
-        self.wait_for_flush(client).await?;
-        let record_result = || {
-            let mut state = self.state.lock();
-            // Locks that a later one conflicts with are lost, which revalidation reports.
-            if let Ok(locks) = request.apply_to_locks(holder, &state.granted_locks) {
-                state.granted_locks = locks;
-            }
+    /// Serves the `close` of a descriptor by the process `owner`, whose range locks it releases.
+    /// That release continues if the returned future is dropped.
+    ///
+    /// The kernel tells only after `close` has returned whether the descriptor was the last one.
+    /// Until then, requests that conflict with this `File`'s other locks wait instead of failing.
+    pub fn release_descriptor_locks(&self, owner: u64) -> impl Future<Output = Result<(), Error>> {
+        let owner = LockOwner {
+            holder: self.shared.service.holder,
+            class: LockClass::Range,
+            number: owner,
         };
-        if request.mode.is_some() {
-            self.ensure_open_lease(client).await?;
-            // Before sending: after an unknown outcome, the close must still release the lock.
-            self.state.lock().lock_owners.insert(key, file_number);
-        } else {
-            record_result();
+        let unlock = self.shared.start_unlock(LockRequest::create_release(owner));
+        async move {
+            unlock.wait_for_result(&self.client).await?;
+            let owners = self.shared.lock_owners.lock().list_file_owners(self.number);
+            join_all(owners.into_iter().map(|owner| self.announce_close(owner))).await;
+            Ok(())
         }
-        self.change_data(client, DataChange::SetLock { holder, request }).await?;
-        if request.mode.is_some() {
-            record_result();
-            self.expire_state();
-        } else if request.start == 0 && request.end >= i64::MAX as u64 {
-            self.state.lock().lock_owners.remove(&key);
-        }
-        Ok(())
     }
 
-    /// Returns an owner whose locks end when `File` number `file_number` is closed.
-    pub(super) fn find_lock_owner(&self, file_number: u64) -> Option<(LockClass, u64)> {
-        let state = self.state.lock();
-        state.lock_owners.iter().find(|(_, number)| **number == file_number).map(|(key, _)| *key)
+    /// Ignores errors: without the hint, a conflicting request merely fails until the release.
+    async fn announce_close(&self, owner: LockOwner) {
+        let service = &self.shared.service;
+        let sequence = service.allocate_sequence();
+        let inode = self.shared.inode;
+        let client = self.client.with_timeout(LOCK_HINT_TERM);
+        let _ = client.query_file_locks(inode, LockQuery::BeginClose { owner, sequence }).await;
+        let file = Arc::downgrade(&self.shared);
+        let engine = service.engine.clone();
+        service.engine.spawn_task(async move {
+            engine.sleep(LAST_CLOSE_TIMEOUT).await;
+            if file.upgrade().is_some_and(|file| file.lock_owners.lock().has_open_file(owner)) {
+                let _ = client
+                    .query_file_locks(inode, LockQuery::CancelClose { owner, sequence })
+                    .await;
+            }
+        });
     }
 
-    pub(super) async fn release_file_locks(
-        self: &Arc<Self>,
-        client: &Client,
-        file_number: u64,
-    ) -> Result<(), Error> {
-        let _order = self.lock_order.lock().await;
-        while let Some((class, owner)) = self.find_lock_owner(file_number) {
-            self.change_lock(client, file_number, create_release(class, owner)).await?;
-        }
-        Ok(())
-    }
-
-    /// A lock that is never released would last as long as this client, so this does not give up.
-    pub(super) async fn release_file_locks_persistently(self: Arc<Self>, file_number: u64) {
-        while self
-            .release_file_locks(&self.client, file_number)
-            .await
-            .is_err_and(|e| is_transient(&e))
-        {
-            self.service.engine.sleep(RETRY_DELAY).await;
+    /// Starts to release the locks that were taken through this `File`. That continues if the
+    /// returned future is dropped.
+    pub(super) fn release_file_locks(&self) -> impl Future<Output = Result<(), Error>> {
+        let owners = self.shared.lock_owners.lock().close_file(self.number);
+        let start_release = |owner| self.shared.start_unlock(LockRequest::create_release(owner));
+        let releases: Vec<_> = owners.into_iter().map(start_release).collect();
+        async move {
+            try_join_all(releases.into_iter().map(|release| release.wait_for_result(&self.client)))
+                .await?;
+            Ok(())
         }
     }
 }

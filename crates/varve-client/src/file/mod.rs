@@ -73,10 +73,7 @@ impl Drop for File {
         self.stop_writing();
         let shared = &self.shared;
         shared.state.lock().read_ahead.clear();
-        if shared.find_lock_owner(self.number).is_some() {
-            let release = shared.clone().release_file_locks_persistently(self.number);
-            shared.service.engine.spawn_task(release);
-        }
+        drop(self.release_file_locks());
     }
 }
 
@@ -216,8 +213,9 @@ impl File {
     /// Syncs, and releases the locks that were taken through this `File`.
     pub async fn close(mut self) -> Result<(), Error> {
         self.stop_writing();
+        let lock_release = self.release_file_locks();
         self.flush().await?;
-        self.shared.release_file_locks(&self.client, self.number).await?;
+        lock_release.await?;
         if self.options.write {
             // The writes are durable, and the release continues in the background after an error.
             let _ = self.shared.wait_for_release(&self.client).await;

@@ -11,6 +11,7 @@ use varve_proto::{
     MonotonicTime, ObjectReference, Sharing, Truncation,
 };
 
+use super::lock::LockOwners;
 use super::service::DataService;
 use super::state::{AccessMode, MappingClaim, QueryStart, State};
 use crate::data_engine::{DataConnection, RequestFailure};
@@ -32,8 +33,8 @@ pub(super) struct OpenFile {
     /// Held exclusively during a request that may grant the exclusive lease, so that a recall
     /// cannot overtake the grant. Held shared while a write is buffered.
     pub(super) lease_order: tokio::sync::RwLock<()>,
-    /// Orders this client's lock requests.
-    pub(super) lock_order: tokio::sync::Mutex<()>,
+    /// Locked before `state`.
+    pub(super) lock_owners: Mutex<LockOwners>,
     /// A client has one pending append at a time.
     pub(super) append_order: tokio::sync::Mutex<()>,
 }

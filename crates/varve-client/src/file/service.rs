@@ -121,7 +121,7 @@ impl DataService {
             client: client.with_timeout(None),
             progress: Notify::new(),
             lease_order: tokio::sync::RwLock::default(),
-            lock_order: tokio::sync::Mutex::default(),
+            lock_owners: Mutex::default(),
             append_order: tokio::sync::Mutex::default(),
         });
         files.insert(inode, Arc::downgrade(&file));
@@ -139,13 +139,14 @@ impl DataService {
         self.files.lock().values().filter_map(Weak::upgrade).collect()
     }
 
-    /// Flushes the writes and releases the leases of all files, within the timeout of `client`.
+    /// Flushes the writes and releases the leases and locks of all files, within `client`'s timeout.
     pub(crate) async fn flush_files(&self, client: &Client) {
         let flush_file = |file: Arc<OpenFile>| async move {
             file.state.lock().release_all();
-            let flush = futures::future::try_join(
+            let flush = futures::future::try_join3(
                 file.wait_for_flush(client),
                 file.wait_for_release(client),
+                file.release_all_locks(client),
             );
             if let Err(error) = flush.await {
                 tracing::warn!(inode = file.inode.0, %error, "closing with an unfinished flush");

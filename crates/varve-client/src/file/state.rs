@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use varve_proto::{
-    ClientId, Credentials, DataState, Errno, FileIntent, FileLock, FileState, LockClass,
-    MonotonicTime, Sharing, Timestamp, WriteReport, WriteSummary,
+    ClientId, Credentials, DataState, Errno, FileIntent, FileState, MonotonicTime, Sharing,
+    Timestamp, WriteReport, WriteSummary,
 };
 
 use super::buffer::{BufferUsage, WriteBuffer};
@@ -141,10 +140,6 @@ pub(super) struct State {
     /// The file was reclaimed, or this client lost its locks, mapping or buffered writes to an
     /// eviction.
     pub(super) is_stale: bool,
-    /// The locks that this client certainly holds.
-    pub(super) granted_locks: Vec<FileLock>,
-    /// The owners that may hold locks, with the number of the `File` that each used last.
-    pub(super) lock_owners: FxHashMap<(LockClass, u64), u64>,
 }
 
 /// When a query for the file's state was sent.

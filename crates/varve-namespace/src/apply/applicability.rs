@@ -82,6 +82,10 @@ impl Namespace {
             | Action::SetDirectoryXattrs { directory, .. } => {
                 self.require_stripe(*directory).map(drop)
             }
+            Action::ChangeFileLocks { id, change } => {
+                let locks = self.file_locks.compute_locks(*id, change.holder, &change.request);
+                check_counter(locks.is_ok(), *id, "a lock or the count of locks")
+            }
             Action::Repair(repair) => match **repair {
                 Repair::SetCounts { .. } | Repair::SetParent { .. } => {
                     self.require_stripe(repair.get_inode()).map(drop)

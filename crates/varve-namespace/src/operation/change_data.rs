@@ -1,8 +1,8 @@
-//! Changes to a regular file's sharing, size, layout, epoch and locks, and its reclamation.
+//! Changes to a regular file's sharing, size, layout and epoch, and its reclamation.
 
 use varve_proto::{
     Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataLayout, DataState, Errno,
-    FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId, LockRequest, MAX_FILE_BYTES,
+    FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId, MAX_FILE_BYTES,
     MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend, Sharing, Timestamp,
     WriteSummary,
 };
@@ -37,7 +37,6 @@ impl Namespace {
         inode.permissions.check_access(caller, access)?;
         let mut state = inode.get_file_state();
         if let Some(data) = &mut state.data {
-            data.locks.retain(|lock| self.holds.is_holder_alive(lock.holder));
             self.holds.remove_expired_appends(id, &mut data.pending_appends);
         }
         Ok(state)
@@ -73,6 +72,9 @@ impl Planner<'_> {
     pub(super) fn plan_change_data(&mut self, id: InodeId, change: &DataChange) -> PlanResult {
         self.add_read(id);
         let file = FileHandle { inode: id, kind: FileKind::Regular };
+        if let DataChange::SetLock { holder, eviction_count, request } = *change {
+            return self.plan_set_lock(file, holder, eviction_count, request);
+        }
         let mut inode = self.namespace.get_inode(file)?.clone();
         let extension = inode.extension.get_or_insert_default();
         let mut data = match (extension.data.take(), change) {
@@ -197,7 +199,7 @@ impl FileUpdate<'_> {
             DataChange::ReleaseMapping { holder } => {
                 self.data.mapping_holder.take_if(|it| *it == holder);
             }
-            DataChange::SetLock { holder, ref request } => self.set_lock(holder, request)?,
+            DataChange::SetLock { .. } => unreachable!("`plan_set_lock` plans locks"),
             DataChange::BeginReclaim
                 if self.inode.link_count == 0 && !self.open_leases.is_file_held(self.id) =>
             {
@@ -393,18 +395,6 @@ impl FileUpdate<'_> {
             }
         }
         self.data.mapping_holder = Some(holder);
-        Ok(())
-    }
-
-    fn set_lock(&mut self, holder: ClientId, request: &LockRequest) -> Result<(), Errno> {
-        self.open_leases.renew_open_leases(holder, &[]);
-        let data = &mut *self.data;
-        let is_expired = |holder: &ClientId| !self.open_leases.is_holder_alive(*holder);
-        while let Some(expired) = data.locks.iter().map(|lock| lock.holder).find(is_expired) {
-            data.locks.retain(|lock| lock.holder != expired);
-            data.evict_holder(expired, self.inode.size);
-        }
-        data.locks = request.apply_to_locks(holder, &data.locks)?;
         Ok(())
     }
 

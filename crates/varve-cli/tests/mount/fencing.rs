@@ -1,0 +1,114 @@
+//! A mount that is paused for longer than the hold term loses its locks, and cannot write any more.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use varve_cluster::ClusterSpecification;
+use varve_cluster::testing::{TestCluster, require_fuse, wait_until};
+
+use crate::fixture::get_errno;
+use crate::locks::run_with_private_descriptors;
+
+const FILE_COUNT: usize = 8;
+const WRITE_BYTES: usize = 4 << 20;
+const HOLD_TERM_SECONDS: u16 = 5;
+
+/// The process of a foreground mount.
+struct MountProcess(Child);
+
+impl MountProcess {
+    fn start(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+
+    fn send_signal(&self, signal: i32) {
+        // SAFETY: `kill` takes no pointer, and the child keeps its ID until it is reaped.
+        assert_eq!(unsafe { libc::kill(self.0.id() as i32, signal) }, 0);
+    }
+}
+
+impl Drop for MountProcess {
+    fn drop(&mut self) {
+        self.send_signal(libc::SIGCONT);
+        self.send_signal(libc::SIGTERM);
+        self.0.wait().unwrap();
+    }
+}
+
+fn write_durably(file: &File, byte: u8) -> std::io::Result<()> {
+    file.write_all_at(&vec![byte; WRITE_BYTES], 0)?;
+    file.sync_all()
+}
+
+#[test]
+fn paused_mount_does_not_overwrite_the_next_lock_holder() {
+    if !require_fuse() {
+        return;
+    }
+    let specification = ClusterSpecification {
+        metadata_server_count: 2,
+        data_server_count: 2,
+        ..Default::default()
+    };
+    let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
+    let mut config = cluster.load_config().unwrap();
+    config.hold_term_seconds = HOLD_TERM_SECONDS.try_into().ok();
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
+    let [paused_root, running_root] =
+        ["paused", "running"].map(|name| cluster.get_scratch_path(name));
+    for root in [&paused_root, &running_root] {
+        fs::create_dir(root).unwrap();
+    }
+    let arguments = ["mount", "--timeout", "120"];
+    cluster.run_successfully(arguments.into_iter().chain(running_root.to_str()));
+    let paused_mount = MountProcess::start(
+        cluster.create_command().args(arguments).arg("--foreground").arg(&paused_root),
+    );
+    let names: Vec<_> = (0..FILE_COUNT).map(|index| index.to_string()).collect();
+    for name in &names {
+        File::create(running_root.join(name)).unwrap();
+    }
+    wait_until("the mount is ready", || paused_root.join(&names[0]).exists());
+
+    let writer_count = AtomicUsize::new(0);
+    let was_paused = AtomicBool::new(false);
+    let write_until_paused = |name: &str| {
+        let file = File::options().write(true).open(paused_root.join(name)).unwrap();
+        file.lock().unwrap();
+        write_durably(&file, b'A').unwrap();
+        writer_count.fetch_add(1, SeqCst);
+        while write_durably(&file, b'A').is_ok() && !was_paused.load(SeqCst) {}
+        assert_eq!(get_errno(write_durably(&file, b'A')), libc::ESTALE);
+    };
+    run_with_private_descriptors(|| {
+        std::thread::scope(|scope| {
+            for name in &names {
+                scope.spawn(|| write_until_paused(name));
+            }
+            wait_until("all files are being written", || writer_count.load(SeqCst) == FILE_COUNT);
+            // These files become write-shared. The others keep their exclusive lease.
+            for name in names.iter().step_by(2) {
+                File::open(running_root.join(name)).unwrap().read_exact_at(&mut [0], 0).unwrap();
+            }
+            paused_mount.send_signal(libc::SIGSTOP);
+            let takeover = scope.spawn(|| {
+                for name in &names {
+                    let file = File::options().write(true).open(running_root.join(name)).unwrap();
+                    file.lock().unwrap();
+                    write_durably(&file, b'B').unwrap();
+                }
+            });
+            let result = takeover.join();
+            was_paused.store(true, SeqCst);
+            paused_mount.send_signal(libc::SIGCONT);
+            result.unwrap();
+        });
+    });
+    for path in names.iter().flat_map(|name| [paused_root.join(name), running_root.join(name)]) {
+        assert!(fs::read(&path).unwrap() == vec![b'B'; WRITE_BYTES], "{path:?} was overwritten");
+    }
+    cluster.run_successfully(["fsck"]);
+}

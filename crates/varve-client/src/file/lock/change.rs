@@ -1,0 +1,242 @@
+//! Sends lock changes to the file's home.
+//!
+//! A lock that its client has forgotten would last as long as that client. So each change runs in a
+//! task of its own, without a timeout, and the changes of one owner run in the order of their calls.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tokio::sync::oneshot;
+use varve_proto::{DataChange, Errno, LockOwner, LockQuery, LockRequest};
+
+use crate::file::flush::{RETRY_DELAY, is_transient};
+use crate::file::open_file::OpenFile;
+use crate::{Cause, Client, Error};
+
+type ResultSender = oneshot::Sender<Result<(), Error>>;
+
+/// A change that has started.
+pub(super) struct LockChange<'a> {
+    file: &'a OpenFile,
+    /// `None` if there was nothing to change.
+    receiver: Option<oneshot::Receiver<Result<(), Error>>>,
+}
+
+impl LockChange<'_> {
+    /// Waits for at most the timeout of `client`, or its `unreachable_timeout`.
+    pub(super) async fn wait_for_result(self, client: &Client) -> Result<(), Error> {
+        let Some(mut receiver) = self.receiver else { return Ok(()) };
+        let engine = &self.file.service.engine;
+        let stall_count = self.file.lock_owners.lock().stalls.count;
+        let mut timer = pin!(engine.sleep_until(client.compute_deadline()));
+        let cause = loop {
+            let progress = self.file.progress.notified();
+            // An unlock stalls when `unreachable_timeout` has passed.
+            if engine.get_config().options.unreachable_timeout.is_some() {
+                self.file.lock_owners.lock().stalls.check_since(stall_count)?;
+            }
+            tokio::select! {
+                biased;
+                result = &mut receiver => match result {
+                    Ok(result) => return result,
+                    Err(_) => break Cause::Closed,
+                },
+                () = progress => {}
+                () = &mut timer => break Cause::Timeout,
+            }
+        };
+        Err(Error::OutcomeUnknown { server: self.file.inode.get_home(), cause })
+    }
+}
+
+impl OpenFile {
+    /// Starts the lock `request` through the `File` with `file_number`.
+    pub(super) fn start_lock(
+        self: &Arc<Self>,
+        request: LockRequest,
+        file_number: u64,
+    ) -> LockChange<'_> {
+        let (sender, receiver) = oneshot::channel();
+        let owner = request.get_owner(self.service.holder);
+        self.spawn_request(owner, self.clone().run_lock(request, file_number, sender));
+        LockChange { file: self, receiver: Some(receiver) }
+    }
+
+    pub(super) fn start_unlock(self: &Arc<Self>, request: LockRequest) -> LockChange<'_> {
+        let owner = request.get_owner(self.service.holder);
+        if !self.lock_owners.lock().has_owner(owner) {
+            return LockChange { file: self, receiver: None };
+        }
+        let (sender, receiver) = oneshot::channel();
+        let file = self.clone();
+        self.spawn_request(owner, async move {
+            let is_needed = file.lock_owners.lock().get_file_number(owner).is_some();
+            let _ = sender.send(if is_needed { file.send_unlock(request).await } else { Ok(()) });
+        });
+        LockChange { file: self, receiver: Some(receiver) }
+    }
+
+    /// Releases the locks of all owners, within the timeout of `client`.
+    pub(in crate::file) async fn release_all_locks(
+        self: &Arc<Self>,
+        client: &Client,
+    ) -> Result<(), Error> {
+        let requests =
+            self.lock_owners.lock().list_owners().into_iter().map(LockRequest::create_release);
+        try_join_all(requests.map(|request| self.start_unlock(request).wait_for_result(client)))
+            .await?;
+        Ok(())
+    }
+
+    /// Runs `request` after the requests of `owner` that were spawned before it.
+    fn spawn_request(
+        self: &Arc<Self>,
+        owner: LockOwner,
+        request: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let (completion_sender, completion) = oneshot::channel();
+        let predecessor = self.lock_owners.lock().begin_request(owner, completion);
+        let file = self.clone();
+        self.service.engine.spawn_task(async move {
+            if let Some(predecessor) = predecessor {
+                let _ = predecessor.await;
+            }
+            request.await;
+            file.lock_owners.lock().end_request(owner);
+            let _ = completion_sender.send(());
+        });
+    }
+
+    async fn run_lock(
+        self: Arc<Self>,
+        request: LockRequest,
+        file_number: u64,
+        sender: ResultSender,
+    ) {
+        let owner = request.get_owner(self.service.holder);
+        let is_first_lock = self.lock_owners.lock().get_file_number(owner).is_none();
+        {
+            // While the caller waits, its `File` is open, so its close will find the owner.
+            let mut owners = self.lock_owners.lock();
+            if sender.is_closed() {
+                return;
+            }
+            owners.set_file_number(owner, Some(file_number));
+        }
+        let result = self.send_lock(request).await;
+        let is_granted = result.is_ok();
+        let is_refused = matches!(result, Err(Error::Errno(_)));
+        if is_first_lock && is_refused {
+            self.lock_owners.lock().set_file_number(owner, None);
+        }
+        let is_grant_delivered = sender.send(result).is_ok() && is_granted;
+        if is_first_lock && !is_refused && !is_grant_delivered {
+            let _ = self.send_unlock(LockRequest::create_release(owner)).await;
+        }
+    }
+
+    async fn send_lock(&self, request: LockRequest) -> Result<(), Error> {
+        let holder = self.service.holder;
+        loop {
+            self.ensure_open_lease(&self.client).await?;
+            let eviction_count = self.state.lock().verified_eviction_count;
+            let change = DataChange::SetLock { holder, eviction_count, request };
+            match self.client.change_file_data(self.inode, change).await {
+                Ok(_) => return self.record_grant(request, eviction_count).await,
+                Err(error) if error == Errno::ESTALE => self.refresh_state(&self.client).await?,
+                Err(error) => return Err(self.convert_error(error)),
+            };
+        }
+    }
+
+    /// Records `request`, which the home granted when the file had `eviction_count` evictions.
+    async fn record_grant(
+        &self,
+        request: LockRequest,
+        mut eviction_count: u64,
+    ) -> Result<(), Error> {
+        let owner = request.get_owner(self.service.holder);
+        // An eviction has fenced the previous holder only for writes in the new epoch.
+        self.expire_state();
+        loop {
+            {
+                // `verify_locks` has missed this grant for the evictions that are already known.
+                let mut owners = self.lock_owners.lock();
+                let known_count = self.get_data().eviction_count;
+                if known_count == eviction_count {
+                    owners.record_change(owner, &request);
+                    return Ok(());
+                }
+                eviction_count = known_count;
+            }
+            if !self.has_locks_at_home(&self.client, owner).await? {
+                return Err(self.mark_stale());
+            }
+        }
+    }
+
+    /// Flushes and unlocks, and repeats both after a transient error.
+    async fn send_unlock(self: &Arc<Self>, request: LockRequest) -> Result<(), Error> {
+        let holder = self.service.holder;
+        let owner = request.get_owner(holder);
+        while let Err(error) = self.wait_for_flush(&self.client).await
+            && is_transient(&error)
+        {
+            self.delay_unlock(error).await;
+        }
+        self.lock_owners.lock().record_change(owner, &request);
+        // With the last granted range, this also releases those of requests with unknown outcomes.
+        let is_last_unlock = !self.lock_owners.lock().has_granted_locks(owner);
+        let request = if is_last_unlock { LockRequest::create_release(owner) } else { request };
+        let change = DataChange::SetLock { holder, eviction_count: 0, request };
+        while !self.is_owner_reopened(owner)
+            && let Err(error) = self.change_data(&self.client, change.clone()).await
+        {
+            if !is_transient(&error) {
+                return Err(error);
+            }
+            self.delay_unlock(error).await;
+        }
+        if is_last_unlock {
+            self.lock_owners.lock().set_file_number(owner, None);
+        }
+        Ok(())
+    }
+
+    async fn delay_unlock(&self, error: Error) {
+        let error = match error {
+            Error::NotApplied { server, cause } => Error::OutcomeUnknown { server, cause },
+            error => error,
+        };
+        self.lock_owners.lock().stalls.record_error(error);
+        self.progress.notify_waiters();
+        self.service.engine.sleep(RETRY_DELAY).await;
+    }
+
+    /// Returns whether this file is stale, and `owner` has locked it again through a new open.
+    fn is_owner_reopened(self: &Arc<Self>, owner: LockOwner) -> bool {
+        let current = self.service.find_file(self.inode);
+        current.is_some_and(|file| {
+            !Arc::ptr_eq(&file, self) && file.lock_owners.lock().has_owner(owner)
+        })
+    }
+
+    /// Returns false if the home has taken this client's locks, which it does all at once.
+    pub(in crate::file) async fn verify_locks(&self, client: &Client) -> Result<bool, Error> {
+        loop {
+            let Some((owner, version)) = self.lock_owners.lock().find_grant() else {
+                return Ok(true);
+            };
+            if self.has_locks_at_home(client, owner).await? {
+                return Ok(true);
+            } else if self.lock_owners.lock().get_version(owner) == Some(version) {
+                return Ok(false);
+            }
+        }
+    }
+
+    async fn has_locks_at_home(&self, client: &Client, owner: LockOwner) -> Result<bool, Error> {
+        Ok(client.find_lock(self.inode, LockQuery::FindLock { owner }).await?.is_some())
+    }
+}

@@ -1,0 +1,122 @@
+//! What a client knows about the locks of its own owners on one file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tokio::sync::oneshot;
+use varve_proto::{FileLock, LockOwner, LockRequest};
+
+use crate::file::state::ErrorSequence;
+
+#[derive(Default)]
+struct OwnerState {
+    running_request_count: usize,
+    /// Signals the end of the latest request.
+    last_completion: Option<oneshot::Receiver<()>>,
+    /// The locks that the owner certainly holds, unless the client was evicted.
+    granted_locks: Vec<FileLock>,
+    /// The value of `LockOwners::version` after the last change of `granted_locks`.
+    version: u64,
+    /// The `File` that the owner last locked through. It is `None` only if the home has no lock of
+    /// the owner, also after a request with an unknown outcome.
+    file_number: Option<u64>,
+}
+
+#[derive(Default)]
+pub(in crate::file) struct LockOwners {
+    owners: BTreeMap<LockOwner, OwnerState>,
+    /// The inverse of `OwnerState::file_number`, for the `File`s that are open.
+    file_owners: BTreeMap<u64, BTreeSet<LockOwner>>,
+    version: u64,
+    /// Errors after which an unlock tries again.
+    pub(super) stalls: ErrorSequence,
+}
+
+impl LockOwners {
+    /// Queues a request that signals its end on `completion`. Returns that of its predecessor.
+    pub(super) fn begin_request(
+        &mut self,
+        owner: LockOwner,
+        completion: oneshot::Receiver<()>,
+    ) -> Option<oneshot::Receiver<()>> {
+        let state = self.owners.entry(owner).or_default();
+        state.running_request_count += 1;
+        state.last_completion.replace(completion)
+    }
+
+    pub(super) fn end_request(&mut self, owner: LockOwner) {
+        let state = self.owners.get_mut(&owner).expect("the owner has a running request");
+        state.running_request_count -= 1;
+        if state.running_request_count == 0 && state.file_number.is_none() {
+            self.owners.remove(&owner);
+        }
+    }
+
+    pub(super) fn has_granted_locks(&self, owner: LockOwner) -> bool {
+        self.owners.get(&owner).is_some_and(|state| !state.granted_locks.is_empty())
+    }
+
+    /// Returns whether `owner` may have locks, or has a running request.
+    pub(super) fn has_owner(&self, owner: LockOwner) -> bool {
+        self.owners.contains_key(&owner)
+    }
+
+    pub(super) fn list_owners(&self) -> Vec<LockOwner> {
+        self.owners.keys().copied().collect()
+    }
+
+    pub(super) fn list_file_owners(&self, file_number: u64) -> Vec<LockOwner> {
+        self.file_owners.get(&file_number).into_iter().flatten().copied().collect()
+    }
+
+    /// Returns the owners whose locks the caller must release.
+    pub(super) fn close_file(&mut self, file_number: u64) -> BTreeSet<LockOwner> {
+        self.file_owners.remove(&file_number).unwrap_or_default()
+    }
+
+    pub(super) fn get_file_number(&self, owner: LockOwner) -> Option<u64> {
+        self.owners.get(&owner)?.file_number
+    }
+
+    /// Returns whether `owner` may have locks, and the `File` that it used last is open.
+    pub(super) fn has_open_file(&self, owner: LockOwner) -> bool {
+        let owners = self.get_file_number(owner).and_then(|number| self.file_owners.get(&number));
+        owners.is_some_and(|owners| owners.contains(&owner))
+    }
+
+    pub(super) fn set_file_number(&mut self, owner: LockOwner, file_number: Option<u64>) {
+        let state = self.owners.get_mut(&owner).expect("the owner has a running request");
+        if let Some(old_number) = std::mem::replace(&mut state.file_number, file_number)
+            && let Some(owners) = self.file_owners.get_mut(&old_number)
+        {
+            owners.remove(&owner);
+            if owners.is_empty() {
+                self.file_owners.remove(&old_number);
+            }
+        }
+        if let Some(number) = file_number {
+            self.file_owners.entry(number).or_default().insert(owner);
+        }
+    }
+
+    /// Records a lock after its grant, or an unlock before it is sent.
+    pub(super) fn record_change(&mut self, owner: LockOwner, request: &LockRequest) {
+        let state = self.owners.get_mut(&owner).expect("the owner has a running request");
+        // The home also refuses a request that splits the owner's locks into too many ranges.
+        if let Ok(locks) = request.apply_to_locks(owner.holder, &state.granted_locks) {
+            state.granted_locks = locks;
+        }
+        self.version += 1;
+        state.version = self.version;
+    }
+
+    /// Returns an owner that certainly has locks, and the version of those locks.
+    pub(super) fn find_grant(&self) -> Option<(LockOwner, u64)> {
+        let (owner, state) =
+            self.owners.iter().find(|(_, state)| !state.granted_locks.is_empty())?;
+        Some((*owner, state.version))
+    }
+
+    pub(super) fn get_version(&self, owner: LockOwner) -> Option<u64> {
+        Some(self.owners.get(&owner)?.version)
+    }
+}

@@ -1,0 +1,134 @@
+//! The granted locks, by owner and by range.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use varve_proto::{
+    ClientId, Errno, FileLock, InodeId, LOCK_HINT_TERM, LockOwner, LockRequest, MonotonicTime,
+};
+
+use super::range_index::RangeIndex;
+
+/// The latest `LockQuery::BeginClose` of an owner.
+#[derive(Default)]
+struct CloseHint {
+    sequence: u64,
+    expiry: MonotonicTime,
+}
+
+#[derive(Default)]
+struct OwnerLocks {
+    /// Not empty, disjoint, and ordered by start.
+    locks: Vec<FileLock>,
+    close_hint: CloseHint,
+}
+
+#[derive(Default)]
+struct LockedFile {
+    /// Not empty.
+    owners: BTreeMap<LockOwner, OwnerLocks>,
+    index: RangeIndex,
+}
+
+#[derive(Default)]
+pub(crate) struct FileLockTable {
+    files: FxHashMap<InodeId, LockedFile>,
+}
+
+/// Returns the elements of `locks` that `others` lacks. `others` is ordered by start.
+fn subtract_locks<'a>(
+    locks: &'a [FileLock],
+    others: &[FileLock],
+) -> impl Iterator<Item = &'a FileLock> {
+    locks.iter().filter(move |lock| {
+        let index = others.binary_search_by_key(&lock.start, |other| other.start);
+        !index.is_ok_and(|index| others[index] == **lock)
+    })
+}
+
+impl FileLockTable {
+    fn find_owner(&self, inode: InodeId, owner: LockOwner) -> Option<&OwnerLocks> {
+        self.files.get(&inode)?.owners.get(&owner)
+    }
+
+    fn find_close_hint(&mut self, inode: InodeId, owner: LockOwner) -> Option<&mut CloseHint> {
+        Some(&mut self.files.get_mut(&inode)?.owners.get_mut(&owner)?.close_hint)
+    }
+
+    pub(super) fn get_locks(&self, inode: InodeId, owner: LockOwner) -> &[FileLock] {
+        self.find_owner(inode, owner).map_or(&[], |owner| &owner.locks)
+    }
+
+    /// Returns the locks that the owner of `request` has after it.
+    pub(crate) fn compute_locks(
+        &self,
+        inode: InodeId,
+        holder: ClientId,
+        request: &LockRequest,
+    ) -> Result<Vec<FileLock>, Errno> {
+        request.apply_to_locks(holder, self.get_locks(inode, request.get_owner(holder)))
+    }
+
+    pub(super) fn iterate_owners(&self, inode: InodeId) -> impl Iterator<Item = LockOwner> {
+        self.files.get(&inode).into_iter().flat_map(|file| file.owners.keys().copied())
+    }
+
+    pub(super) fn iterate_conflicts(
+        &self,
+        inode: InodeId,
+        holder: ClientId,
+        request: LockRequest,
+    ) -> impl Iterator<Item = FileLock> {
+        let file = self.files.get(&inode).into_iter();
+        let locks = file.flat_map(move |file| file.index.iterate_incompatible(request));
+        locks.filter(move |lock| lock.get_owner() != request.get_owner(holder))
+    }
+
+    pub(super) fn replace_locks(
+        &mut self,
+        inode: InodeId,
+        owner: LockOwner,
+        mut locks: Vec<FileLock>,
+    ) {
+        locks.sort_by_key(|lock| lock.start);
+        let LockedFile { owners, index } = self.files.entry(inode).or_default();
+        let old = owners.remove(&owner).unwrap_or_default();
+        for lock in subtract_locks(&old.locks, &locks) {
+            index.remove_lock(lock);
+        }
+        for lock in subtract_locks(&locks, &old.locks) {
+            index.insert_lock(lock);
+        }
+        if !locks.is_empty() {
+            owners.insert(owner, OwnerLocks { locks, ..old });
+        } else if owners.is_empty() {
+            self.files.remove(&inode);
+        }
+    }
+
+    pub(super) fn begin_close(
+        &mut self,
+        inode: InodeId,
+        owner: LockOwner,
+        sequence: u64,
+        now: MonotonicTime,
+    ) {
+        if let Some(hint) =
+            self.find_close_hint(inode, owner).filter(|hint| hint.sequence < sequence)
+        {
+            *hint = CloseHint { sequence, expiry: now + LOCK_HINT_TERM };
+        }
+    }
+
+    pub(super) fn cancel_close(&mut self, inode: InodeId, owner: LockOwner, sequence: u64) {
+        if let Some(hint) =
+            self.find_close_hint(inode, owner).filter(|hint| hint.sequence <= sequence)
+        {
+            *hint = CloseHint { sequence, expiry: MonotonicTime::default() };
+        }
+    }
+
+    pub(super) fn is_closing(&self, inode: InodeId, owner: LockOwner, now: MonotonicTime) -> bool {
+        self.find_owner(inode, owner).is_some_and(|owner| now < owner.close_hint.expiry)
+    }
+}
