@@ -67,8 +67,7 @@ pub async fn retire_disk(
     also_lost: ServerSet,
     timeout: Duration,
 ) -> Result<(Replacement, Option<RootCopy>)> {
-    let (lost, all) =
-        (also_lost | server.into(), ServerSet::from_count(config.metadata_servers.len()));
+    let (lost, all) = (also_lost | server.into(), ServerSet::from_count(config.get_shard_count()));
     ensure!(
         all.contains(server) && all.contains_all(lost),
         "the cluster file lists metadata servers {all:?} only"

@@ -1,11 +1,13 @@
 //! The calls of a server's driver.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use varve_core::{FatalError, ProtocolError, Server, StoreRequest, StoreResult};
+use varve_core::{FatalError, ProtocolError, Replacement, Server, StoreRequest, StoreResult};
 use varve_proto::codec::decode_value;
-use varve_proto::{HostId, LogPosition, MonotonicTime, SectionKind, ServerId, ServerStatus};
+use varve_proto::{
+    HostId, LogPosition, MonotonicTime, SectionKind, ServerId, ServerSet, ServerStatus,
+};
 use varve_replica::{Effect, Replicator};
 
 use crate::client_router::ClientRouter;
@@ -51,6 +53,8 @@ pub struct Host {
     shards: LedShards,
     /// Each shard's leader, as the led shards know it, and the sequence number of that map.
     leaders: (u64, Arc<[HostId]>),
+    /// The first call for each shard, if its next takeover here is a forced recovery.
+    rollbacks: BTreeMap<ServerId, ServerCall>,
     clients: ClientRouter,
     peers: PeerRouter,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
@@ -80,6 +84,7 @@ impl Host {
             leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
             peers: PeerRouter::new(config.host),
+            rollbacks: BTreeMap::new(),
             protocol_errors: Vec::new(),
             fatal_error: None,
             context: Context {
@@ -155,6 +160,17 @@ impl Host {
         &self.context.logs.replicator
     }
 
+    /// Makes the next forced recovery of `shard` on this server call [`Server::log_rollback`].
+    pub fn prepare_rollback(
+        &mut self,
+        shard: ServerId,
+        replacement: Replacement,
+        fenced_shards: ServerSet,
+    ) {
+        let call = move |server: &mut Server| server.log_rollback(replacement, fenced_shards);
+        self.rollbacks.insert(shard, Box::new(call));
+    }
+
     /// Hands a stalled shard over at once, if another replica can take it.
     pub fn resign_leadership(&mut self, leadership: Leadership) {
         if self.shards.find_leadership(leadership).is_some() {
@@ -180,6 +196,12 @@ impl Host {
                 Effect::StartLeading { group, epoch } => {
                     let leadership = Leadership { shard: to_shard(group), epoch };
                     self.start_leading(leadership);
+                    let entry = self.context.find_entry(leadership.shard);
+                    if let Some(call) = self.rollbacks.remove(&leadership.shard)
+                        && entry.is_some_and(|entry| entry.recovery_epoch == epoch)
+                    {
+                        self.call_server(leadership, call);
+                    }
                     // The leader lease begins only when all earlier leases have ended.
                     self.call_server(leadership, Box::new(Server::skip_restart_wait));
                     self.context

@@ -108,6 +108,10 @@ impl Store {
     pub(crate) fn set_pending_start(&mut self, leadership: Option<Leadership>) {
         self.pending_start = leadership;
         self.remote_tables.clear();
+        // A forced recovery may start a store that was found unusable.
+        if leadership.is_some() {
+            self.retry_time = MonotonicTime::default();
+        }
     }
 
     pub(crate) fn finish_start(&mut self) {

@@ -277,10 +277,7 @@ impl EventLoop {
             Event::Servers { host_count, first_leaders } => {
                 self.host.extend_cluster(host_count, first_leaders)
             }
-            Event::Replication(request, reply) => {
-                let _ =
-                    reply.send(self.host.update_replicator(|it| it.handle_admin_request(&request)));
-            }
+            Event::CallHost(call) => call(&mut self.host),
             Event::SetClosed(is_closed) => {
                 self.host.update_conditions(|conditions| conditions.is_closed = is_closed);
             }

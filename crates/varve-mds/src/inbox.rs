@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use varve_host::{JobResult, Leadership, ServerCall, Shard};
+use varve_host::{Host, JobResult, Leadership, ServerCall, Shard};
 use varve_net::Faults;
 use varve_proto::{HostId, LogPosition};
 
@@ -45,8 +45,8 @@ pub(crate) enum Event {
         host_count: usize,
         first_leaders: Vec<HostId>,
     },
-    /// An encoded request of an operator, and its encoded response.
-    Replication(Vec<u8>, oneshot::Sender<Result<Vec<u8>, String>>),
+    /// Runs on the event loop, so it must be short.
+    CallHost(Box<dyn FnOnce(&mut Host) + Send>),
     SetClosed(bool),
     /// The reply holds the running shards, and a report to which they are yet to be added.
     GetReport(oneshot::Sender<(Vec<LedShard>, Report)>),

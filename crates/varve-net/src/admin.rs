@@ -66,6 +66,9 @@ pub enum AdminRequest {
     SelectShard(ServerId),
     /// An encoded `varve_replica::ReplicationRequest`. Answered by `Replication`.
     Replication(ByteBuf),
+    /// The encoded arguments of `varve_core::Server::log_rollback`, for the shard's next forced
+    /// recovery on this server.
+    PrepareRollback(ServerId, ByteBuf),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -130,3 +130,33 @@ fn shard_that_lost_two_copies_in_a_power_loss_needs_explicit_recovery() {
     assert_eq!(cluster.run_successfully(["ls", "/directory"]), "file\n");
     cluster.run_successfully(["fsck"]);
 }
+
+#[test]
+fn shard_recovers_from_a_copy_that_lacks_changes_and_reuses_no_inode_number() {
+    let cluster = start_cluster(6);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/directory"]);
+    cluster.run_successfully(["touch", "/directory/kept"]);
+    let [first, second, survivor] = get_first_targets(&cluster);
+    // The copy ends amid transactions, which the others then settle and forget.
+    let load = Load::start_jobs(&cluster);
+    cluster.kill_server(survivor).unwrap();
+    load.verify_jobs(&cluster);
+    let create_file = |path| {
+        cluster.run_successfully(["touch", path]);
+        cluster.run_command(["stat", "--json", path]).expect_json()["inode"].as_u64().unwrap()
+    };
+    let lost_inode = create_file("/directory/lost");
+    let lost_servers = [first.into(), second.into()];
+    cluster.kill_servers(&lost_servers).unwrap();
+    lost_servers.iter().for_each(|&server| cluster.erase_disk(server).unwrap());
+    cluster.start_servers(&[first, second, survivor].map(Into::into)).unwrap();
+
+    let output = cluster.run_successfully(["recover", "--accept-data-loss"]);
+    assert!(output.contains("The changes that it lacks are lost"), "{output}");
+    assert_eq!(cluster.run_successfully(["ls", "/directory"]), "kept\n");
+    assert!(create_file("/directory/new") > lost_inode);
+    cluster.run_command(["fsck", "--repair"]);
+    cluster.run_successfully(["fsck"]);
+    cluster.run_successfully(["rm", "-r", "/scratch", "/archive"]);
+    wait_until_healthy(&cluster);
+}

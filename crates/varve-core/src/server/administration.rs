@@ -1,13 +1,16 @@
 //! The calls of administrators, monitoring and tests. Serving requests needs none of them.
 
 use varve_namespace::Action;
-use varve_proto::{LogPosition, ServerCounters, ServerId, ServerStatus};
-use varve_txn::Effects;
+use varve_proto::{LogPosition, ServerCounters, ServerId, ServerSet, ServerStatus, SessionId};
+use varve_txn::coverage::record_mark;
+use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
 
 use super::Server;
 use crate::context::Context;
 use crate::maintenance::{attempt_repair, get_lost_peer_status};
-use crate::{ClusterSnapshotState, LatencyHistogram, LostPeerStatus, RepairStatus, Replacement};
+use crate::{
+    ClusterSnapshotState, LatencyHistogram, LogRecord, LostPeerStatus, RepairStatus, Replacement,
+};
 
 impl Server {
     pub fn get_status(&self) -> ServerStatus {
@@ -134,7 +137,50 @@ impl Server {
 
     /// Step 3, once no survivor has an undecided transaction with `peer`.
     pub fn forget_peer_transactions(&mut self, peer: ServerId, replacement: Replacement) {
-        let record = replacement.create_settled_record(peer);
+        self.log_engine_record(replacement.create_settled_record(peer));
+    }
+
+    /// Continues from a copy that lacks durable records, after the other shards have taken those three
+    /// steps for all of `fenced_shards`. This shard then never answers for an earlier transaction, and
+    /// reuses no sequence number or session. Call it before any peer or client connects.
+    pub fn log_rollback(&mut self, replacement: Replacement, fenced_shards: ServerSet) {
+        assert!(!self.is_serving(), "shard {} is already serving", self.context.id);
+        let prepared = self.context.database.engine.iterate_prepared();
+        for id in Vec::from_iter(prepared.map(|prepared| prepared.record.header.id)) {
+            record_mark("prepared_transaction_rolled_back");
+            self.log_engine_record(EngineRecord::Outcome { id, outcome: Outcome::Abort });
+            self.run_ready_work();
+            // The true outcome may differ, so this one is forgotten before a peer can ask for it.
+            let announcement =
+                SettledRange { start: id.sequence, end: id.sequence + 1, exceptions: Vec::new() };
+            self.log_engine_record(EngineRecord::Settled {
+                coordinator: id.coordinator,
+                announcement,
+            });
+        }
+        self.log_engine_record(EngineRecord::NextSequence(replacement.first_sequence));
+        self.log_engine_record(replacement.create_settled_record(self.context.id));
+        for peer in (fenced_shards - self.context.id.into()).iter() {
+            assert!(self.fence_peer(peer, replacement), "shard {peer} is connected");
+        }
+
+        let Context { membership, outbox, now, .. } = &mut self.context;
+        let sessions = &mut self.coordinator.sessions;
+        let last_session = SessionId(replacement.first_sequence);
+        sessions.insert_session(last_session, now.monotonic);
+        outbox.append_record(&LogRecord::SessionOpened(last_session));
+        for session in Vec::from_iter(sessions.list_sorted_slots().into_keys()) {
+            sessions.close_session(session, outbox);
+        }
+        // Last, because the peers accept the shard only with this record.
+        let incarnation = replacement.incarnation;
+        membership.get_incarnations_mut().begin_incarnation(incarnation, outbox.get_end_position());
+        outbox.append_record(&LogRecord::Started { incarnation });
+        outbox.mark_transaction_end();
+        outbox.request_flush();
+    }
+
+    fn log_engine_record(&mut self, record: EngineRecord) {
         self.context.database.engine.apply_record(&record);
         self.context.outbox.append_engine_record(record);
     }

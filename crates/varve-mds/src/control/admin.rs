@@ -1,6 +1,7 @@
 //! Answers administration requests.
 
 use anyhow::{Context, Result, ensure};
+use varve_host::Host;
 use varve_net::{AdminRequest, AdminResponse, Connection};
 use varve_proto::ServerId;
 use varve_proto::codec::{decode_value, encode_value};
@@ -27,6 +28,18 @@ impl Control {
                 break;
             }
         }
+    }
+
+    async fn call_host<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Host) -> T + Send + 'static,
+    ) -> Result<T> {
+        let reply = self.inbox.request_reply(|reply| {
+            Event::CallHost(Box::new(move |host| {
+                let _ = reply.send(call(host));
+            }))
+        });
+        reply.await.context(STOPPING_MESSAGE)
     }
 
     /// Returns the running shards, and the report that lacks them.
@@ -116,11 +129,19 @@ impl Control {
                 Ok(AdminResponse::Done)
             }
             AdminRequest::Replication(request) => {
-                let reply =
-                    self.inbox.request_reply(|reply| Event::Replication(request.into_vec(), reply));
-                let response =
-                    reply.await.context(STOPPING_MESSAGE)?.map_err(anyhow::Error::msg)?;
+                let call = move |host: &mut Host| {
+                    host.update_replicator(|it| it.handle_admin_request(&request))
+                };
+                let response = self.call_host(call).await?.map_err(anyhow::Error::msg)?;
                 Ok(AdminResponse::Replication(response.into()))
+            }
+            AdminRequest::PrepareRollback(shard, rollback) => {
+                let (replacement, fenced_shards) = decode_value(&rollback)?;
+                self.call_host(move |host| {
+                    host.prepare_rollback(shard, replacement, fenced_shards)
+                })
+                .await?;
+                Ok(AdminResponse::Done)
             }
             AdminRequest::WriteCheckpoint => {
                 for shard in self.list_shards().await?.0 {

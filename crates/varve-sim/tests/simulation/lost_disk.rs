@@ -34,8 +34,8 @@ fn flush_logs(cluster: &mut Cluster, servers: ServerSet) {
     }
 }
 
-/// Returns whether recovery was blocked on the lost server.
-fn replace_disk(cluster: &mut Cluster, lost: ServerId) -> bool {
+/// Returns the new identity, and whether recovery was blocked on the lost server.
+fn retire_disk(cluster: &mut Cluster, lost: ServerId) -> (Replacement, bool) {
     let survivors = cluster.get_all_servers() - lost.into();
     let list_statuses = |cluster: &Cluster| {
         Vec::from_iter(
@@ -66,7 +66,12 @@ fn replace_disk(cluster: &mut Cluster, lost: ServerId) -> bool {
         cluster.update_server(id, |server| server.forget_peer_transactions(lost, replacement));
     }
     flush_logs(cluster, survivors);
+    (replacement, was_blocked)
+}
 
+/// Returns whether recovery was blocked on the lost server.
+fn replace_disk(cluster: &mut Cluster, lost: ServerId) -> bool {
+    let (replacement, was_blocked) = retire_disk(cluster, lost);
     let mut store = MemoryStore::default();
     store.apply_writes(&create_replacement_writes(lost, replacement, None));
     let empty_disk = Disk::format_disk(lost, cluster.get_config(), Default::default());
@@ -90,9 +95,7 @@ fn is_explained_by_loss(damage: &Damage, lost: ServerId) -> bool {
     }
 }
 
-fn run_scenario(seed: u64) -> bool {
-    let mut random = Rng::with_seed(seed);
-    let server_count = random.u8(2..=5);
+fn start_workload(server_count: u8, seed: u64) -> (Cluster, Rc<Workload<Client>>) {
     // The audit would count an outcome that only the lost disk held.
     let config =
         ClusterConfig { is_auditing: false, ..ClusterConfig::new(server_count.into(), seed) };
@@ -103,6 +106,13 @@ fn run_scenario(seed: u64) -> bool {
             GeneratorOptions { large_name_count: 0, users: Vec::new(), ..Default::default() };
         Workload::create_directories(&client, recorder, None, options, seed).await.unwrap()
     }));
+    (cluster, workload)
+}
+
+fn run_scenario(seed: u64) -> bool {
+    let mut random = Rng::with_seed(seed);
+    let server_count = random.u8(2..=5);
+    let (mut cluster, workload) = start_workload(server_count, seed);
     let mut tasks = start_callers(&mut cluster, &workload);
     cluster.run_events(random.usize(100..2000), || false);
 
@@ -134,4 +144,32 @@ fn run_scenario(seed: u64) -> bool {
 fn survivors_agree_and_settle_after_a_disk_is_replaced() {
     let blocked_count = (0..500).filter(|seed| run_scenario(*seed)).count();
     assert!(blocked_count >= 20, "only {blocked_count} runs needed the lost server's answer");
+}
+
+/// A forced recovery takes these steps. A second outcome of any transaction would stop a server.
+#[test]
+fn shard_that_is_rolled_back_to_an_old_copy_settles_with_its_peers() {
+    for seed in 0..300 {
+        let mut random = Rng::with_seed(seed);
+        let (mut cluster, workload) = start_workload(4, seed);
+        let lost = ServerId(random.u8(..4));
+        let mut tasks = start_callers(&mut cluster, &workload);
+        cluster.run_events(random.usize(100..1500), || false);
+        let copy = cluster.get_disk(lost).copy_disk();
+        cluster.run_events(1 << random.usize(..12), || false);
+        cluster.apply_fault(Fault::KillServer(lost));
+        let (replacement, _) = retire_disk(&mut cluster, lost);
+        cluster.replace_disk(lost, copy);
+        cluster.apply_fault(Fault::StartServer(lost));
+        cluster.update_server(lost, |server| server.log_rollback(replacement, lost.into()));
+
+        tasks.extend(start_callers(&mut cluster, &workload));
+        assert!(cluster.run_until(PROGRESS_TIMEOUT, |_| tasks.iter().all(Task::is_finished)));
+        cluster.wait_until_settled();
+        // The rollback's records replay.
+        cluster.apply_fault(Fault::CutPower(lost));
+        cluster.apply_fault(Fault::StartServer(lost));
+        cluster.wait_until_settled();
+    }
+    assert!(varve_txn::coverage::take_marks()["prepared_transaction_rolled_back"] >= 50);
 }
