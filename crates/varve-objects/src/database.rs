@@ -19,6 +19,7 @@ use crate::index::Index;
 use crate::journal::{CommitError, Journal, visit_records};
 use crate::range_lock::RangeLocks;
 use crate::record::{FileOperation, IndexUpdate, ObjectState, ObjectUpdate, Record};
+use crate::sync_group::SyncGroups;
 
 const OBJECT_MUTEX_COUNT: usize = 4096;
 
@@ -48,6 +49,7 @@ pub(crate) struct Database<D: Disk> {
     pub journal: Journal<D::JournalStorage>,
     pub incarnations: Incarnations,
     pub range_locks: RangeLocks,
+    pub sync_groups: SyncGroups,
     /// Held to change an object's rows, and to apply its deferred operations.
     object_mutexes: Vec<Mutex<()>>,
     /// With the end positions of their records. Records are appended under this lock, so that its
@@ -93,6 +95,7 @@ impl<D: Disk> Database<D> {
             journal,
             incarnations: Incarnations::from_starts(&starts),
             range_locks: RangeLocks::default(),
+            sync_groups: SyncGroups::default(),
             object_mutexes: (0..OBJECT_MUTEX_COUNT).map(|_| Mutex::default()).collect(),
             deferred_operations: Mutex::default(),
             waiters: Mutex::default(),

@@ -19,6 +19,7 @@ mod scrub;
 mod session;
 mod simulated;
 mod store;
+mod sync_group;
 mod write;
 
 pub use checksum::BLOCK_BYTES;

@@ -227,8 +227,8 @@ fn write_in_place<D: Disk>(
         })?;
         database.commit_records(database.index.get_object_position(inode))?;
     }
-    for extent in extents {
-        database.disk.stream_range(file, extent.offset, &extent.data)?;
-    }
+    let write_extent =
+        |extent: &Extent| database.disk.stream_range(file, extent.offset, &extent.data);
+    database.sync_groups.run_write(inode, || extents.iter().try_for_each(write_extent))?;
     Ok(database.sync_object(inode, file, state.is_name_durable)?)
 }

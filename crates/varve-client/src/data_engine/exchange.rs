@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::sync::oneshot;
 use varve_proto::{
     DataError, DataOutput, DataRequest, DataServerStatus, Errno, MonotonicTime, WriteId,
@@ -11,6 +12,9 @@ use varve_proto::{
 
 use super::{DataConnectionId, DataEngine};
 use crate::{Cause, Error};
+
+/// The checksum of this many bytes takes about 80 µs, which repays a task of its own.
+const MIN_CHECKSUM_TASK_BYTES: usize = 2 << 20;
 
 /// Why a request has no output.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -44,6 +48,17 @@ pub(crate) struct DataConnection<'a> {
 }
 
 impl DataConnection<'_> {
+    /// Large payloads use separate tasks, so that one flush can use several cores.
+    pub(crate) async fn compute_checksum(self, payload: &[Bytes]) -> u32 {
+        if payload.iter().map(Bytes::len).sum::<usize>() < MIN_CHECKSUM_TASK_BYTES {
+            return compute_payload_checksum(payload);
+        }
+        let payload = payload.to_vec();
+        let (task, checksum) = async move { compute_payload_checksum(&payload) }.remote_handle();
+        self.engine.spawn_task(task);
+        checksum.await
+    }
+
     pub(crate) async fn send_request(
         self,
         request: &DataRequest,

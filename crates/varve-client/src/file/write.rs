@@ -6,7 +6,6 @@ use bytes::Bytes;
 use varve_proto::{
     ChangeOutput, DataChange, DataError, DataOutput, DataRequest, DataState, Errno, FileIntent,
     MonotonicTime, ObjectRange, ObjectReference, ObjectStatus, Sharing, Timestamp, WriteId,
-    compute_payload_checksum,
 };
 
 use super::buffer::{ObjectWrite, split_into_units};
@@ -248,7 +247,7 @@ pub(super) async fn send_write(
     let request = DataRequest::Write {
         object,
         ranges: write.ranges.clone(),
-        checksum: compute_payload_checksum(&write.payload),
+        checksum: connection.compute_checksum(&write.payload).await,
         time: time.unwrap_or_default(),
         id,
     };
