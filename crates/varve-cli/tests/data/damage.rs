@@ -1,6 +1,8 @@
 //! Damaged, replaced and nearly full disks: errors, placement, and what the tools report.
 
 use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
@@ -18,6 +20,30 @@ fn list_conditions(cluster: &TestCluster) -> Vec<String> {
         serde_json::from_value(report["data_servers"][0]["conditions"].clone()).unwrap();
     assert!(conditions.is_empty() || output.exit_code == Some(1), "{}", output.stdout);
     conditions
+}
+
+fn read_metric(cluster: &TestCluster, name: &str) -> u64 {
+    let address = cluster.load_config().unwrap().data_servers.remove(0).metrics_address.unwrap();
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+    let prefix = format!("varve_data_{name}{{server=\"0\"}} ");
+    let response = io::read_to_string(socket).unwrap();
+    response.lines().find_map(|line| line.strip_prefix(&prefix)).expect(&response).parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn background_scrub_finds_a_changed_byte_within_its_rate_limit() {
+    let cluster = start_cluster(1);
+    write_file(&connect_client(&cluster).await, "/file", &vec![1; 64 * MIB]).await.unwrap();
+    cluster.kill_server(get_data_server(0)).unwrap();
+    let object = fs::File::options().write(true).open(&list_object_paths(&cluster)[0]).unwrap();
+    object.write_all_at(&[0], 63 * MIB as u64).unwrap();
+    let start_time = std::time::Instant::now();
+    cluster.start_all().unwrap();
+    wait_until("the scrub ends", async || read_metric(&cluster, "scrub_passes_total") == 1).await;
+    assert!(start_time.elapsed().as_secs() >= 2, "64 MiB take 2 s at the default rate");
+    assert_eq!(read_metric(&cluster, "scrubbed_bytes_total"), 64 * MIB as u64);
+    assert_eq!(read_metric(&cluster, "damaged_objects"), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -99,6 +125,8 @@ async fn new_files_avoid_a_server_that_lacks_bytes_or_inodes() {
     write_file(&connect_client(&cluster).await, "/old", &expected).await.unwrap();
     let check_avoidance = async |condition| {
         assert_eq!(list_conditions(&cluster), [condition]);
+        assert_eq!(read_metric(&cluster, "nearly_full"), 1);
+        assert_eq!(read_metric(&cluster, "full"), u64::from(condition == "full"));
         let client = connect_client(&cluster).await;
         let file = client.create_and_open(format!("/{condition}"), 0o644).await.unwrap();
         file.write_at(0, &expected).await.unwrap();
