@@ -18,7 +18,7 @@ use fuser::{
 };
 use futures::TryFutureExt;
 use varve_client::engine::Clock;
-use varve_client::{BootClock, Client, Error, SOCKET_XATTR_NAME};
+use varve_client::{BootClock, Client, Error, LocalServer, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, XattrChange};
 
 use crate::call_stack::StackClassifier;
@@ -53,8 +53,7 @@ const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
 /// The parts of a mount. Each owns its state, and none refers to another.
 pub(crate) struct FileSystem {
     pub(crate) client: Client,
-    /// The value of `SOCKET_XATTR_NAME`.
-    pub(crate) socket_address: String,
+    pub(crate) local_server: Arc<LocalServer>,
     pub(crate) namespace: Namespace,
     pub(crate) directories: OpenDirectories,
     pub(crate) files: OpenFiles,
@@ -299,12 +298,12 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, name: &OsStr, buffer_size: u32,
         reply: ReplyXattr,
     ) {
-        let FileSystem { client, namespace, socket_address, .. } = self.file_system;
+        let FileSystem { client, namespace, local_server, .. } = self.file_system;
         let caller = Caller::from(request);
         let name = name.as_bytes().to_vec();
         let operation = async move {
             if number == INodeNo::ROOT && name == SOCKET_XATTR_NAME.as_bytes() {
-                return Ok(socket_address.clone().into());
+                return Ok(local_server.get_address().into());
             }
             let read_value = |node| get_xattr(client, caller, node, &name);
             namespace.read_by_name(caller, number, read_value).await
@@ -326,6 +325,10 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
+        if number == INodeNo::ROOT && name == SOCKET_XATTR_NAME {
+            let result = self.file_system.local_server.allow_changes(value);
+            return reply.send_result(MetadataChange, result.map_err(Into::into));
+        }
         self.run_xattr_change(request, number, name, convert_xattr_change(value, flags), reply);
     }
 

@@ -7,9 +7,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use fuser::MountOption;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
-use varve_client::{Client, ClientOptions, Connector, LocalServer};
+use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
 use crate::session::Session;
@@ -45,6 +46,12 @@ pub struct MountArgs {
     /// Serve all users, as a mount by root does (needs user_allow_other in /etc/fuse.conf)
     #[arg(long)]
     allow_other: bool,
+    /// Refuse all changes
+    #[arg(long, visible_alias = "ro")]
+    read_only: bool,
+    /// Refuse to execute files
+    #[arg(long)]
+    noexec: bool,
     /// An existing directory
     #[arg(value_name = "PATH")]
     mount_point: PathBuf,
@@ -107,15 +114,16 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
     let runtime = create_runtime("request", REQUEST_THREAD_COUNT)?;
     let _runtime_context = runtime.enter();
     let (client, connector) = runtime.block_on(connect_client(args))?;
-    let socket_address = LocalServer::start(client.clone(), connector)
-        .context("cannot open the socket for users")?;
+    let flags =
+        [args.read_only.then_some(MountOption::RO), args.noexec.then_some(MountOption::NoExec)];
     let is_shared = args.allow_other || rustix::process::geteuid().is_root();
     let session = Session::start(
         client,
-        socket_address,
+        connector,
         &args.config,
         &args.mount_point.canonicalize()?,
         is_shared,
+        flags.into_iter().flatten().collect(),
     )?;
     if !args.foreground {
         detach_process(&log_file)?;

@@ -4,14 +4,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use fuser::{MountOption, SessionACL, SessionUnmounter};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use varve_client::Client;
+use varve_client::{Client, Connector, LocalServer};
 
 use crate::adapter::{Adapter, FileSystem};
 use crate::call_stack::StackClassifier;
+use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::file::OpenFiles;
@@ -32,10 +33,11 @@ impl Session {
     /// Requests that wait run on the current runtime.
     pub(crate) fn start(
         client: Client,
-        socket_address: String,
+        connector: Connector,
         config_path: &Path,
         mount_point: &Path,
         is_shared: bool,
+        flags: Vec<MountOption>,
     ) -> anyhow::Result<Self> {
         let permission_mode = if is_shared || StackClassifier::is_available() {
             PermissionMode::KernelAndServers
@@ -43,17 +45,23 @@ impl Session {
             PermissionMode::ServersOnly
         };
         let classifier = Arc::new(StackClassifier::default());
+        let files = OpenFiles::new(client.clone());
+        let page_cache = files.page_cache.clone();
+        let write_listener = Box::new(move |inode| page_cache.mark_stale(convert_inode(inode)));
+        let local_server = LocalServer::start(client.clone(), connector, write_listener)
+            .context("cannot open the socket for users")?;
         // Requests borrow the file system for the life of the process.
         let file_system = &*Box::leak(Box::new(FileSystem {
             namespace: Namespace::new(client.clone(), permission_mode, classifier.clone()),
             directories: OpenDirectories::new(),
-            files: OpenFiles::new(client.clone()),
+            files,
             client,
-            socket_address,
+            local_server,
         }));
         let dispatcher = Dispatcher::new(Handle::current());
         let adapter = Adapter { file_system, dispatcher, classifier: classifier.clone() };
-        let config = create_config(config_path, is_shared, permission_mode)?;
+        let mut config = create_config(config_path, is_shared, permission_mode)?;
+        config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let mut session = fuser::Session::new(adapter, mount_point, &config)?;
         file_system.files.set_notifier(session.notifier());

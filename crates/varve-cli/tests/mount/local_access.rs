@@ -1,14 +1,14 @@
 //! The library and the commands, for users without credentials.
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
-use varve_client::{Client, Error, PathChange, Request};
+use varve_client::{Client, Error, OpenOptions, PathChange, Request};
 use varve_proto::{Credentials, Errno, LayoutRequest, Name, Node, ServerId};
 
-use crate::fixture::{MountedCluster, list_names};
+use crate::fixture::{MountedCluster, generate_bytes, get_errno, list_names};
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
 use crate::watches::run_as_user;
 
@@ -146,9 +146,58 @@ fn commands_need_no_credentials_and_no_configuration() {
     ));
     let commands = r#"PATH=$LOCAL:$PATH; varve mkdir -p --stripe-count 2 run/output; varve touch run/output/a
         for attempt in 1 2; do varve mv --request-file request run/output/a run/b; done
+        varve cp /bin/sh varve:run/output/sh; varve cp -a /usr/share/common-licenses varve:run/output/tree >&2
+        cmp /bin/sh run/output/sh; diff -r /usr/share/common-licenses run/output/tree
         cd /; varve ls $FIRST/run; stat -c %u $SECOND/run/b; varve rm -r $FIRST/run; ls $SECOND"#;
     let output = mounts.run_script(&format!("{NON_MEMBER} sh -ec '{commands}'"));
     assert_eq!(output, "b\noutput\n1002\nother\nrequest\n");
     expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm -r other/run", "Permission denied");
     expect_denial(&mounts, NON_MEMBER, "$LOCAL/varve rm --admin -r other/run", "credential file");
+}
+
+#[test]
+fn file_contents_are_coherent_with_the_page_cache() {
+    let Some(mounts) = start_accessible_mounts() else { return };
+    mounts.run_script("install -m 644 /dev/null foreign");
+    let mut expected_bytes = generate_bytes(1, (3 << 20) + 5);
+    run_as_user(|| {
+        run_with_client(&mounts.first, async |client| {
+            let file = client.create_and_open("/file", 0o600).await.unwrap();
+            file.write_at(0, &expected_bytes).await.unwrap();
+            let cached_reader = std::fs::File::open(mounts.first.join("file")).unwrap();
+            for text in [b"first", b"again"] {
+                file.write_at(0, text).await.unwrap();
+                cached_reader.read_exact_at(&mut expected_bytes[..5], 0).unwrap();
+                assert_eq!(&expected_bytes[..5], text);
+            }
+            file.truncate(3 << 20).await.unwrap();
+            assert_eq!(file.append(&expected_bytes[3 << 20..]).await, Ok(3 << 20));
+            assert_eq!(file.append(&expected_bytes).await, Err(Errno::E2BIG.into()));
+            assert!(file.read_at(0, usize::MAX).await.unwrap() == expected_bytes);
+            file.close().await.unwrap();
+            assert_eq!(
+                client.open("/foreign", OpenOptions::WRITE).await.err(),
+                Some(Errno::EACCES.into())
+            );
+            let foreign_file = client.open("/foreign", OpenOptions::READ).await.unwrap();
+            assert_eq!(foreign_file.write_at(0, b"x").await, Err(Errno::EBADF.into()));
+        });
+    });
+    assert!(std::fs::read(mounts.second.join("file")).unwrap() == expected_bytes);
+}
+
+#[test]
+fn read_only_mount_refuses_changes_by_system_call_and_by_socket() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script(r#"echo -n data > file; mkdir "$LOCAL/mount""#);
+    let path = mounts.cluster.get_scratch_path("local/mount");
+    mounts.cluster.run_successfully(["mount", "--ro", path.to_str().unwrap()]);
+    assert_eq!(get_errno(std::fs::remove_file(path.join("file"))), libc::EROFS);
+    run_with_client(&path, async |client| {
+        let expected_error = Some(Errno(libc::EROFS as u8).into());
+        assert_eq!(client.unlink("/file").await.err(), expected_error);
+        assert_eq!(client.open("/file", OpenOptions::WRITE).await.err(), expected_error);
+        let file = client.open("/file", OpenOptions::READ).await.unwrap();
+        assert_eq!(file.read_at(0, 9).await.unwrap(), "data");
+    });
 }

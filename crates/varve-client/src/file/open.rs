@@ -8,15 +8,16 @@ use varve_proto::{
     FileState, InodeId, MonotonicTime, Name, NewFile, Node, Query, QueryOutput,
 };
 
-use super::File;
 use super::open_file::OpenFile;
 use super::placement::{choose_layout, fetch_statuses};
 use super::service::DataService;
 use super::state::MappingClaim;
-use crate::{Client, Error, Symlinks};
+use crate::file_route::FileRoute;
+use crate::local::{LocalCall, LocalFile, LocalOutput};
+use crate::{Client, DirectFile, Error, File, Symlinks};
 
 /// How a file is opened.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct OpenOptions {
     pub read: bool,
     pub write: bool,
@@ -85,12 +86,17 @@ impl Client {
         options: OpenOptions,
         link_time: Option<MonotonicTime>,
     ) -> Result<File, Error> {
+        if self.is_local() {
+            return Ok(File(FileRoute::Local(
+                Box::pin(LocalFile::open_file(self, file, options)).await?,
+            )));
+        }
         let shared = self.open_inode(file, options.get_access(), link_time).await?;
-        let file = File::new(self.clone(), shared, options);
+        let file = DirectFile::new(self.clone(), shared, options);
         if options.truncate {
             Box::pin(file.shared.truncate_file(self, 0)).await?;
         }
-        Ok(file)
+        Ok(File(FileRoute::Direct(file)))
     }
 
     async fn open_inode(
@@ -135,6 +141,11 @@ impl Client {
         mode: u16,
         options: OpenOptions,
     ) -> Result<(File, Attributes), Error> {
+        if self.is_local() {
+            let (file, attributes) =
+                Box::pin(LocalFile::create_file(self, parent, name, mode, options)).await?;
+            return Ok((File(FileRoute::Local(file)), attributes));
+        }
         let service = self.get_data_service()?;
         // Without a usable data server, the layout is left to the first flush.
         let layout: DataLayout = choose_layout(&service.engine).await.unwrap_or_default();
@@ -156,7 +167,7 @@ impl Client {
             FileState { size: 0, link_count: 1, modify_time: time, change_time: time, data };
         let inode = created.handle.inode;
         let shared = service.register_file(self, inode, (file_state, send_time), send_time);
-        let file = File::new(self.clone(), shared, options);
+        let file = DirectFile::new(self.clone(), shared, options);
         if options.write {
             // Another task of this client may already have opened the file and replaced the lease.
             let _order = file.shared.lease_order.write().await;
@@ -180,11 +191,15 @@ impl Client {
             change_time: time,
             contents,
         };
-        Ok((file, attributes))
+        Ok((File(FileRoute::Direct(file)), attributes))
     }
 
     /// Sets the size of a regular file, which requires write permission.
     pub async fn truncate_file(&self, file: FileHandle, size: u64) -> Result<(), Error> {
+        if self.is_local() {
+            let file = self.open_file(file, OpenOptions::WRITE).await?;
+            return file.truncate(size).await;
+        }
         self.open_inode(file, ACCESS_WRITE, None).await?.truncate_file(self, size).await
     }
 
@@ -199,6 +214,16 @@ impl Client {
     /// Returns each data server's status, in index order. It is current unless the server takes
     /// over 250 ms to answer.
     pub async fn get_data_server_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
+        if self.is_local() {
+            return match self
+                .run_local_call(LocalCall::GetDataServerStatuses, self.compute_deadline())
+                .await
+            {
+                Ok(LocalOutput::DataServerStatuses(statuses)) => statuses,
+                Ok(output) => vec![Err(Error::from_unexpected_reply(output))],
+                Err(error) => vec![Err(error)],
+            };
+        }
         let Ok(service) = self.get_data_service() else { return Vec::new() };
         fetch_statuses(&service.engine).await
     }

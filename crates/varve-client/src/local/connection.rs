@@ -15,8 +15,7 @@ use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{Credentials, Errno, InodeId, ListingId, MonotonicTime, Node};
 
 use super::message::{
-    LocalCall, LocalOutput, LocalReply, LocalRequest, MAX_REQUEST_BYTES, MAX_WALK_NAME_COUNT,
-    Proof, append_message,
+    LocalCall, LocalOutput, LocalReply, LocalRequest, MAX_WALK_NAME_COUNT, Proof, append_message,
 };
 use crate::engine::Clock;
 use crate::{BootClock, Cause, Error};
@@ -121,6 +120,16 @@ impl LocalConnection {
         self.send_request(&LocalRequest::CloseListing(listing));
     }
 
+    pub(super) fn allocate_number(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.last_tag += 1;
+        state.last_tag
+    }
+
+    pub(super) fn drop_file(&self, number: u64) {
+        self.send_request(&LocalRequest::DropFile { number });
+    }
+
     pub(crate) async fn run_call(
         &self,
         call: LocalCall,
@@ -156,11 +165,10 @@ impl LocalConnection {
                 Ok(Ok(None)) => tokio::time::sleep(admission_delay).await,
                 _ => {
                     let cause = Cause::Unreachable("the mount's process did not reply".into());
-                    return Err(match call {
-                        LocalCall::Change(_) | LocalCall::Submit(_) => {
-                            Error::OutcomeUnknown { server, cause }
-                        }
-                        _ => Error::NotApplied { server, cause },
+                    return Err(if call.is_change() {
+                        Error::OutcomeUnknown { server, cause }
+                    } else {
+                        Error::NotApplied { server, cause }
                     });
                 }
             }
@@ -184,7 +192,7 @@ impl LocalConnection {
         state.last_tag += 1;
         let tag = state.last_tag;
         let request = encode_value(&LocalRequest::Call { tag, timeout, call, proofs });
-        if request.len() + varve_net::FRAME_HEADER_BYTES > MAX_REQUEST_BYTES {
+        if request.len() + varve_net::FRAME_HEADER_BYTES > call.get_max_request_bytes() {
             return Err(Errno::E2BIG.into());
         }
         varve_net::append_frame(&mut state.output, &request);

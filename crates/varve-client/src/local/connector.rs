@@ -63,9 +63,9 @@ impl MountConnector {
         &self.mount_point
     }
 
-    /// Returns a client whose metadata calls the mount's process runs, as this process's effective
-    /// user and groups. Paths start at the file system's root. File contents are not available.
-    /// Of `options`, only `timeout` applies. This call blocks for one exchange with the mount.
+    /// Returns a client whose calls the mount's process runs, as this process's effective
+    /// user and groups. Paths start at the file system's root.
+    /// Of `options`, only `timeout` applies. This call blocks for two exchanges with the mount.
     ///
     /// # Panics
     /// Outside a tokio runtime that has I/O and time enabled.
@@ -78,6 +78,17 @@ impl MountConnector {
             &mut stream,
             Hello { token: self.token.clone(), job_id: job_id.unwrap_or(0) },
         )?;
+        let connection_id = cluster.connection_id.as_bytes();
+        match rustix::fs::setxattr(
+            &self.mount_point,
+            SOCKET_XATTR_NAME,
+            connection_id,
+            rustix::fs::XattrFlags::empty(),
+        ) {
+            // Changes then give `EROFS` too.
+            Err(rustix::io::Errno::ROFS) => {}
+            result => result?,
+        }
         stream.set_nonblocking(true)?;
         let config = EngineConfig {
             cluster_id: cluster.cluster_id,

@@ -1,21 +1,27 @@
 //! Runs the calls of one connection on the mount's client.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 use varve_proto::{Change, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput};
 
-use super::authority::{HandleAuthority, RequestAuthority};
+use super::LocalServer;
+use super::authority::HandleAuthority;
+use super::file_table::FileTable;
 use super::message::{LocalCall, LocalOutput, LocalReply};
 use super::user_limits::UserLimits;
-use crate::{Changed, Client, Connector, Error};
+use crate::{Changed, Client, Error};
 
 pub(super) struct Executor<'a> {
     /// Acts as the connection's user.
     client: Client,
-    connector: &'a Connector,
-    request_authority: &'a RequestAuthority,
+    server: &'a LocalServer,
+    is_writable: Arc<AtomicBool>,
+    pub(super) files: FileTable<'a>,
     limits: &'a UserLimits,
     pub(super) handle_authority: HandleAuthority,
     /// Readers share a snapshot, so a connection may release only what it has opened.
@@ -31,15 +37,16 @@ impl From<Changed> for LocalOutput {
 impl<'a> Executor<'a> {
     pub(super) fn new(
         client: Client,
-        connector: &'a Connector,
-        request_authority: &'a RequestAuthority,
+        server: &'a LocalServer,
+        is_writable: Arc<AtomicBool>,
         limits: &'a UserLimits,
     ) -> Self {
         let handle_authority = HandleAuthority::new(client.get_root());
         Self {
             client,
-            connector,
-            request_authority,
+            server,
+            is_writable,
+            files: FileTable::new(&limits.file_permits, &server.write_listener),
             limits,
             handle_authority,
             snapshots: Mutex::default(),
@@ -67,6 +74,10 @@ impl<'a> Executor<'a> {
     }
 
     async fn run_call(&self, client: &Client, call: LocalCall) -> Result<LocalOutput, Error> {
+        if call.is_change() && !self.is_writable.load(Ordering::Acquire) {
+            return Err(Errno(libc::EROFS as u8).into());
+        }
+        let LocalServer { connector, request_authority, .. } = self.server;
         let credentials = client.get_credentials();
         let timeout = client.get_timeout();
         Ok(match call {
@@ -99,23 +110,32 @@ impl<'a> Executor<'a> {
             LocalCall::Walk { directory, names } => {
                 LocalOutput::Directories(walk_directories(client, directory, names).await?)
             }
+            LocalCall::Open { number, file, options } => {
+                let _write_guard = options.truncate.then(|| self.files.begin_write(file.inode));
+                let open = async { Ok((client.open_file(file, options).await?, None)) };
+                Box::pin(self.files.insert_file(number, open)).await?
+            }
+            LocalCall::Create { number, parent, name, mode, options } => {
+                let open = client.create_open_file(parent, name, mode, options);
+                let open = open.map_ok(|(file, attributes)| (file, Some(attributes)));
+                Box::pin(self.files.insert_file(number, open)).await?
+            }
+            LocalCall::File { number, call } => Box::pin(self.files.run_call(number, call)).await?,
+            LocalCall::GetDataServerStatuses => {
+                LocalOutput::DataServerStatuses(Box::pin(client.get_data_server_statuses()).await)
+            }
             LocalCall::Prepare(change) => {
-                let request = self.limits.prepare_request(
-                    self.connector,
-                    credentials.clone(),
-                    timeout,
-                    change,
-                );
-                LocalOutput::Prepared(self.request_authority.sign_request(Box::pin(request).await?))
+                let request =
+                    self.limits.prepare_request(connector, credentials.clone(), timeout, change);
+                LocalOutput::Prepared(request_authority.sign_request(Box::pin(request).await?))
             }
             LocalCall::Submit(request) => {
-                let request = self.request_authority.verify_request(request, credentials.uid)?;
+                let request = request_authority.verify_request(request, credentials.uid)?;
                 Box::pin(client.submit_request(&request)).await?.into()
             }
             LocalCall::Acknowledge(request) => {
-                let request = self.request_authority.verify_request(request, credentials.uid)?;
-                Box::pin(self.limits.acknowledge_request(self.connector, timeout, &request))
-                    .await?;
+                let request = request_authority.verify_request(request, credentials.uid)?;
+                Box::pin(self.limits.acknowledge_request(connector, timeout, &request)).await?;
                 LocalOutput::Acknowledged
             }
         })

@@ -2,22 +2,29 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use varve_net::append_frame_with;
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    Change, ChangeOutput, Credentials, DirectoryHandle, ListingId, Name, NewFile, Node, Query,
-    QueryOutput, ServerId,
+    Attributes, Change, ChangeOutput, Credentials, DataServerStatus, DirectoryHandle, FileHandle,
+    ListingId, Name, NewFile, Node, Query, QueryOutput, ServerId,
 };
 
-use crate::{Error, Request};
+use crate::{Error, OpenOptions, Request};
 
 /// On the root of a mount: the wire version, the socket's abstract name and the access token,
 /// separated by spaces. A container that has only a subdirectory of the mount cannot read it.
+///
+/// A connection is read-only until its ID is written to this attribute, which the kernel refuses
+/// through a read-only mount or bind mount.
 pub const SOCKET_XATTR_NAME: &str = "system.varve.socket";
+/// The most that one call reads or writes.
+pub(super) const MAX_DATA_BYTES: usize = 1 << 20;
+pub(super) const MAX_REQUEST_BYTES: usize = MAX_DATA_BYTES + 128;
 /// Holds the largest extended attribute with a saved request's credentials.
-pub(super) const MAX_REQUEST_BYTES: usize = 80 << 10;
+const MAX_METADATA_REQUEST_BYTES: usize = 80 << 10;
 pub(super) const MAX_WALK_NAME_COUNT: usize = 16;
 
 /// Shows that this connection has received a handle.
@@ -38,6 +45,7 @@ pub(super) struct ClusterDescription {
     pub(super) root_squash: bool,
     /// What the kernel reported for the connection.
     pub(super) credentials: Credentials,
+    pub(super) connection_id: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +62,9 @@ pub(super) enum LocalRequest<Call = LocalCall> {
         tag: u64,
     },
     CloseListing(ListingId),
+    DropFile {
+        number: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,15 +89,70 @@ pub(crate) enum LocalCall {
     Prepare(Change),
     Submit(Request),
     Acknowledge(Request),
+    /// The caller chooses `number`.
+    Open {
+        number: u64,
+        file: FileHandle,
+        options: OpenOptions,
+    },
+    Create {
+        number: u64,
+        parent: DirectoryHandle,
+        name: Name,
+        mode: u16,
+        options: OpenOptions,
+    },
+    File {
+        number: u64,
+        call: FileCall,
+    },
+    GetDataServerStatuses,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum FileCall {
+    Read { offset: u64, length: usize },
+    Write { offset: u64, data: Bytes },
+    Append(Bytes),
+    Truncate(u64),
+    Sync,
+    Flush,
+    Close,
+}
+
+impl FileCall {
+    pub(super) fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Read { length, .. } => *length,
+            Self::Write { data, .. } | Self::Append(data) => data.len(),
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LocalOutput {
-    Changed { output: ChangeOutput, participant_count: u8 },
+    Changed {
+        output: ChangeOutput,
+        participant_count: u8,
+    },
     Query(QueryOutput),
     Directories(Vec<DirectoryHandle>),
     Prepared(Request),
     Acknowledged,
+    /// Only a new file has `attributes`.
+    Opened {
+        handle: FileHandle,
+        size: u64,
+        attributes: Option<Attributes>,
+    },
+    /// `offset` is that of an append, and `data` that of a read.
+    File {
+        size: u64,
+        offset: u64,
+        data: Bytes,
+    },
+    DataServerStatuses(Vec<Result<DataServerStatus, Error>>),
 }
 
 pub(super) fn append_message(message: &impl Serialize, output: &mut Vec<u8>) {
@@ -94,6 +160,26 @@ pub(super) fn append_message(message: &impl Serialize, output: &mut Vec<u8>) {
 }
 
 impl LocalCall {
+    /// Returns whether the call can change the file system, or gives the means to.
+    pub(super) fn is_change(&self) -> bool {
+        match self {
+            Self::Change(_) | Self::Prepare(_) | Self::Submit(_) | Self::Create { .. } => true,
+            Self::Open { options, .. } => options.write || options.truncate,
+            Self::File { call, .. } => {
+                matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_))
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) fn get_max_request_bytes(&self) -> usize {
+        if matches!(self, Self::File { .. }) {
+            MAX_REQUEST_BYTES
+        } else {
+            MAX_METADATA_REQUEST_BYTES
+        }
+    }
+
     /// Returns the server that the call waits for first.
     pub(super) fn get_server(&self) -> ServerId {
         match self {
@@ -101,6 +187,9 @@ impl LocalCall {
             Self::Submit(request) | Self::Acknowledge(request) => request.change.get_coordinator(),
             Self::Query(query) => query.get_servers().get_first().unwrap_or_default(),
             Self::Probe(server) => *server,
+            Self::Open { file, .. } => file.inode.get_home(),
+            Self::Create { parent, name, .. } => parent.get_entry_server(name),
+            Self::File { .. } | Self::GetDataServerStatuses => ServerId(0),
             Self::Walk { directory, names } => {
                 names.first().map(|name| directory.get_entry_server(name)).unwrap_or_default()
             }
@@ -116,6 +205,12 @@ impl LocalCall {
             Self::Walk { directory, names } => {
                 (names.len() <= MAX_WALK_NAME_COUNT).then(|| smallvec![Node::Directory(*directory)])
             }
+            Self::Open { file, .. } => Some(smallvec![Node::File(*file)]),
+            Self::Create { parent, .. } => Some(smallvec![Node::Directory(*parent)]),
+            Self::File { call, .. } => {
+                (call.get_byte_count() <= MAX_DATA_BYTES).then(NodeList::new)
+            }
+            Self::GetDataServerStatuses => Some(NodeList::new()),
             // A saved request's signature covers its handles.
             Self::Probe(_) | Self::Submit(_) | Self::Acknowledge(_) => Some(NodeList::new()),
         }
@@ -180,6 +275,7 @@ impl LocalOutput {
             Self::Query(QueryOutput::Page { entries, .. }) => {
                 entries.iter().map(|entry| entry.node).collect()
             }
+            Self::Opened { handle, .. } => smallvec![Node::File(*handle)],
             Self::Directories(directories) => {
                 directories.iter().copied().map(Node::Directory).collect()
             }

@@ -1,4 +1,4 @@
-//! The metadata calls of a client, through a mount's process on a Unix socket.
+//! The calls of a client, through a mount's process on a Unix socket.
 //!
 //! Whoever holds a node's credentials can act as any user, so users do not get them. The mount runs
 //! their calls on its own client, as the user and groups that the kernel reports for the socket.
@@ -7,15 +7,18 @@ mod authority;
 mod connection;
 mod connector;
 mod executor;
+mod file;
+mod file_table;
 mod message;
 mod server;
 mod user_limits;
 
 pub(crate) use connection::LocalConnection;
 pub use connector::MountConnector;
+pub(crate) use file::LocalFile;
 pub use message::SOCKET_XATTR_NAME;
-pub(crate) use message::{LocalCall, LocalOutput};
-pub use server::LocalServer;
+pub(crate) use message::{FileCall, LocalCall, LocalOutput};
+pub use server::{LocalServer, WriteListener};
 use varve_proto::{ChangeReply, MonotonicTime};
 
 use crate::engine::{CallRequest, CallResponse};
@@ -28,13 +31,16 @@ impl Client {
         self.shared.local_connection.get().is_some()
     }
 
+    fn get_local_connection(&self) -> &LocalConnection {
+        self.shared.local_connection.get().expect("the client is local")
+    }
+
     pub(crate) async fn run_local_call(
         &self,
         call: LocalCall,
         deadline: MonotonicTime,
     ) -> Result<LocalOutput, Error> {
-        let connection = self.shared.local_connection.get().expect("the client is local");
-        connection.run_call(call, &self.credentials, deadline).await
+        self.get_local_connection().run_call(call, &self.credentials, deadline).await
     }
 
     /// Sends `request` to the mount instead of the engine.

@@ -3,11 +3,13 @@
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use ring::rand::SystemRandom;
 use rustc_hash::FxHashMap;
@@ -16,7 +18,7 @@ use tokio::net::{UnixListener, UnixStream};
 use varve_net::{FrameDecoder, Role};
 use varve_proto::codec::decode_value;
 use varve_proto::limits::MAX_GROUP_COUNT;
-use varve_proto::{Credentials, WIRE_VERSION};
+use varve_proto::{Credentials, Errno, InodeId, WIRE_VERSION};
 
 use super::authority::RequestAuthority;
 use super::executor::Executor;
@@ -31,12 +33,19 @@ const MAX_OUTPUT_BYTES: usize = 64 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const USER_CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Serves a client's metadata calls to the other processes of this machine.
+/// Receives each file whose contents a call has changed, so that the mount drops its cached pages.
+pub type WriteListener = Box<dyn Fn(InodeId) + Send + Sync>;
+
+/// Serves a client's calls to the other processes of this machine.
 pub struct LocalServer {
     client: Client,
-    connector: Connector,
-    request_authority: RequestAuthority,
+    pub(super) connector: Connector,
+    pub(super) request_authority: RequestAuthority,
+    pub(super) write_listener: WriteListener,
+    socket_name: String,
     token: String,
+    /// Whether each connection may make changes, by its ID.
+    write_flags: Mutex<FxHashMap<String, Arc<AtomicBool>>>,
 }
 
 fn generate_name() -> String {
@@ -45,19 +54,42 @@ fn generate_name() -> String {
 }
 
 impl LocalServer {
-    /// Starts to serve `client`, which `connector` created, on the current runtime. Returns the value
-    /// of [`super::SOCKET_XATTR_NAME`]. Whoever knows it can make calls as their own user.
-    pub fn start(client: Client, connector: Connector) -> io::Result<String> {
+    /// Starts to serve `client`, which `connector` created, on the current runtime.
+    pub fn start(
+        client: Client,
+        connector: Connector,
+        write_listener: WriteListener,
+    ) -> io::Result<Arc<Self>> {
         let secret =
             std::fs::read(connector.get_cluster_config().get_credentials_path(Role::Client))?;
         let socket_name = format!("varve-{}", generate_name());
         let listener = UnixListener::bind(format!("\0{socket_name}"))?;
         let request_authority = RequestAuthority::new(&secret);
-        let server =
-            Arc::new(Self { client, connector, request_authority, token: generate_name() });
-        let address = format!("{WIRE_VERSION} {socket_name} {}", server.token);
-        tokio::spawn(server.accept_connections(listener));
-        Ok(address)
+        let server = Arc::new(Self {
+            client,
+            connector,
+            request_authority,
+            write_listener,
+            socket_name,
+            token: generate_name(),
+            write_flags: Mutex::default(),
+        });
+        tokio::spawn(server.clone().accept_connections(listener));
+        Ok(server)
+    }
+
+    /// Returns the value of [`super::SOCKET_XATTR_NAME`]. Whoever knows it can read as their own user.
+    pub fn get_address(&self) -> String {
+        format!("{WIRE_VERSION} {} {}", self.socket_name, self.token)
+    }
+
+    /// Serves a write of `connection_id` to [`super::SOCKET_XATTR_NAME`].
+    pub fn allow_changes(&self, connection_id: &[u8]) -> Result<(), Errno> {
+        let write_flags = self.write_flags.lock();
+        let is_writable =
+            write_flags.get(&*String::from_utf8_lossy(connection_id)).ok_or(Errno::EINVAL)?;
+        is_writable.store(true, Ordering::Release);
+        Ok(())
     }
 
     async fn accept_connections(self: Arc<Self>, listener: UnixListener) {
@@ -100,16 +132,22 @@ impl LocalServer {
                 Err(io::Error::other(format!("this user has {MAX_CONNECTION_COUNT} connections")))
             }
         };
-        let mut output = Vec::new();
-        let reply = credentials
-            .as_ref()
-            .map(|peer| self.describe_cluster(peer.clone()))
-            .map_err(ToString::to_string);
-        append_message(&reply, &mut output);
-        stream.write_all(&output).await?;
-        let client = self.client.with_credentials(credentials?);
-        let executor = Executor::new(client, &self.connector, &self.request_authority, limits);
-        serve_calls(stream, decoder, &executor, limits).await
+        let connection_id = generate_name();
+        let is_writable = self.write_flags.lock().entry(connection_id.clone()).or_default().clone();
+        let result = async {
+            let reply = credentials
+                .as_ref()
+                .map(|peer| self.describe_cluster(peer.clone(), connection_id.clone()));
+            let mut output = Vec::new();
+            append_message(&reply.map_err(ToString::to_string), &mut output);
+            stream.write_all(&output).await?;
+            let client = self.client.with_credentials(credentials?);
+            serve_calls(stream, decoder, &Executor::new(client, self, is_writable, limits), limits)
+                .await
+        };
+        let result = result.await;
+        self.write_flags.lock().remove(&connection_id);
+        result
     }
 
     async fn authenticate_peer(
@@ -138,7 +176,11 @@ impl LocalServer {
         })
     }
 
-    fn describe_cluster(&self, credentials: Credentials) -> ClusterDescription {
+    fn describe_cluster(
+        &self,
+        credentials: Credentials,
+        connection_id: String,
+    ) -> ClusterDescription {
         let config = self.client.get_engine().get_config();
         ClusterDescription {
             cluster_id: config.cluster_id,
@@ -146,6 +188,7 @@ impl LocalServer {
             server_count: self.client.get_server_count(),
             root_squash: config.root_squash,
             credentials,
+            connection_id,
         }
     }
 }
@@ -202,13 +245,12 @@ async fn serve_calls(
     let mut abort_handles = std::collections::HashMap::<u64, futures::future::AbortHandle>::new();
     loop {
         while let Some(frame) = decoder.pop_frame()? {
-            match decode_value(frame).map_err(io::Error::other)? {
+            match decode_value::<LocalRequest>(frame).map_err(io::Error::other)? {
                 LocalRequest::Call { call, proofs, .. }
-                    if !executor.handle_authority.is_authorized(&call, &proofs) =>
+                    if frame.len() > call.get_max_request_bytes()
+                        || !executor.handle_authority.is_authorized(&call, &proofs) =>
                 {
-                    return Err(io::Error::other(
-                        "a call is not permitted, or has a forged handle",
-                    ));
+                    return Err(io::Error::other("a call is too large or not authorized"));
                 }
                 LocalRequest::Call { tag, timeout, call, .. } => {
                     let Some(permit) = limits.admit_call(&call, frame.len()) else {
@@ -226,6 +268,7 @@ async fn serve_calls(
                     abort_handles.remove(&tag).inspect(|handle| handle.abort());
                 }
                 LocalRequest::CloseListing(listing) => executor.close_listing(listing),
+                LocalRequest::DropFile { number } => executor.files.remove_file(number),
             }
         }
         let has_space = output.len() < MAX_OUTPUT_BYTES;

@@ -12,7 +12,11 @@ use varve_proto::{Change, Credentials, Query, RequestId, ServerId};
 use super::message::LocalCall;
 use crate::{Client, ClientOptions, Connector, Error, Request};
 
-pub(super) const MAX_CONNECTION_COUNT: usize = 1024;
+pub(super) const MAX_CONNECTION_COUNT: usize = 512;
+const MAX_FILE_COUNT: usize = 1 << 16;
+/// Bytes of reads and writes in progress. A call counts as at least `MIN_FILE_CALL_BYTES`.
+const MAX_TRANSFER_BYTES: usize = 256 << 20;
+const MIN_FILE_CALL_BYTES: usize = 16 << 10;
 /// Calls in progress per server, so that a dead server blocks no call to another.
 const MAX_CALL_COUNT: usize = 1024;
 /// A call whose request or reply can exceed `SMALL_CALL_BYTES` counts as this many.
@@ -28,6 +32,8 @@ const SESSION_DURATION: Duration = Duration::from_secs(600);
 pub(super) struct UserLimits {
     pub(super) connection_permits: Semaphore,
     pub(super) snapshot_permits: Semaphore,
+    pub(super) file_permits: Semaphore,
+    transfer_permits: Semaphore,
     /// Indexed by server.
     call_permits: [Semaphore; MAX_SERVER_COUNT],
     sessions: Mutex<Option<Arc<RequestSessions>>>,
@@ -46,6 +52,8 @@ impl Default for UserLimits {
         Self {
             connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
             snapshot_permits: Semaphore::new(MAX_SNAPSHOT_COUNT),
+            file_permits: Semaphore::new(MAX_FILE_COUNT),
+            transfer_permits: Semaphore::new(MAX_TRANSFER_BYTES),
             call_permits: std::array::from_fn(|_| Semaphore::new(MAX_CALL_COUNT)),
             sessions: Mutex::default(),
         }
@@ -60,6 +68,10 @@ impl UserLimits {
         request_bytes: usize,
     ) -> Option<SemaphorePermit<'_>> {
         use Query::{GetXattr, ListXattrs, OpenListing, ReadListing};
+        if let LocalCall::File { call, .. } = call {
+            let byte_count = call.get_byte_count().max(MIN_FILE_CALL_BYTES);
+            return self.transfer_permits.try_acquire_many(byte_count as u32).ok();
+        }
         let has_large_reply = matches!(
             call,
             LocalCall::Query(

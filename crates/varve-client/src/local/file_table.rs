@@ -1,0 +1,88 @@
+//! The files that the mount has open for one connection.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use varve_proto::{Attributes, Errno, InodeId};
+
+use super::WriteListener;
+use super::message::{FileCall, LocalOutput};
+use crate::{Error, File};
+
+pub(super) struct FileTable<'a> {
+    /// The user's share of open files.
+    permits: &'a Semaphore,
+    write_listener: &'a WriteListener,
+    /// The peer chooses the keys, so the hasher must resist collisions.
+    files: Mutex<HashMap<u64, (Arc<File>, SemaphorePermit<'a>)>>,
+}
+
+/// Reports a write when it ends, also by an error or a cancellation, which may follow its effect.
+pub(super) struct WriteGuard<'a> {
+    listener: &'a WriteListener,
+    inode: InodeId,
+}
+
+impl Drop for WriteGuard<'_> {
+    fn drop(&mut self) {
+        (self.listener)(self.inode);
+    }
+}
+
+impl<'a> FileTable<'a> {
+    pub(super) fn new(permits: &'a Semaphore, write_listener: &'a WriteListener) -> Self {
+        Self { permits, write_listener, files: Mutex::default() }
+    }
+
+    pub(super) fn begin_write(&self, inode: InodeId) -> WriteGuard<'a> {
+        WriteGuard { listener: self.write_listener, inode }
+    }
+
+    /// Runs `open` if the user may have another file, and stores its result as `number`.
+    pub(super) async fn insert_file(
+        &self,
+        number: u64,
+        open: impl Future<Output = Result<(File, Option<Attributes>), Error>>,
+    ) -> Result<LocalOutput, Error> {
+        let permit = self.permits.try_acquire().map_err(|_| Errno(libc::EMFILE as u8))?;
+        let (file, attributes) = open.await?;
+        let output =
+            LocalOutput::Opened { handle: file.get_handle(), size: file.get_size(), attributes };
+        self.files.lock().insert(number, (Arc::new(file), permit));
+        Ok(output)
+    }
+
+    pub(super) fn remove_file(&self, number: u64) {
+        self.files.lock().remove(&number);
+    }
+
+    pub(super) async fn run_call(&self, number: u64, call: FileCall) -> Result<LocalOutput, Error> {
+        let file = self.files.lock().get(&number).ok_or(Errno::EBADF)?.0.clone();
+        let is_write =
+            matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_));
+        let _write_guard = is_write.then(|| self.begin_write(file.get_handle().inode));
+        let mut append_offset = 0;
+        let mut read_data = Bytes::new();
+        match call {
+            FileCall::Read { offset, length } => read_data = file.read_at(offset, length).await?,
+            FileCall::Write { offset, data } => file.write_at(offset, &data).await?,
+            FileCall::Append(data) => append_offset = file.append(&data).await?,
+            FileCall::Truncate(size) => file.truncate(size).await?,
+            FileCall::Sync => file.sync().await?,
+            FileCall::Flush => file.flush().await?,
+            FileCall::Close => {
+                self.remove_file(number);
+                match Arc::try_unwrap(file) {
+                    Ok(file) => file.close().await?,
+                    // A cancelled call has not been dropped yet.
+                    Err(file) => file.flush().await?,
+                }
+                return Ok(LocalOutput::File { size: 0, offset: 0, data: read_data });
+            }
+        }
+        Ok(LocalOutput::File { size: file.get_size(), offset: append_offset, data: read_data })
+    }
+}
