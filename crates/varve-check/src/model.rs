@@ -123,6 +123,8 @@ impl Model {
                 let (source, target) = ((source_parent, source_name), (target_parent, target_name));
                 self.plan_rename(caller, source, target, *no_replace)
             }
+            Change::Exchange { source_parent, source_name, target_parent, target_name } => self
+                .plan_exchange(caller, (source_parent, source_name), (target_parent, target_name)),
             Change::SetAttributes { node, changes } => self.plan_attributes(caller, node, changes),
             Change::ChangeXattr { node, name, change } => {
                 self.plan_xattr(caller, node, name, change)

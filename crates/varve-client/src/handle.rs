@@ -175,6 +175,16 @@ impl Client {
         self.change(change).await
     }
 
+    /// Atomically swaps what two existing entries name.
+    pub async fn exchange_at(
+        &self,
+        (source_parent, source_name): (DirectoryHandle, Name),
+        (target_parent, target_name): (DirectoryHandle, Name),
+    ) -> Result<Changed, Error> {
+        self.change(Change::Exchange { source_parent, source_name, target_parent, target_name })
+            .await
+    }
+
     pub async fn set_attributes_of(
         &self,
         node: Node,

@@ -149,6 +149,16 @@ impl Client {
         self.change_path(PathChange::Rename { source, target, no_replace: true }).await
     }
 
+    /// Atomically swaps what two existing paths name, as `RENAME_EXCHANGE` does.
+    pub async fn exchange(
+        &self,
+        source: impl AsRef<[u8]>,
+        target: impl AsRef<[u8]>,
+    ) -> Result<Changed, Error> {
+        self.change_path(PathChange::Exchange { source: source.as_ref(), target: target.as_ref() })
+            .await
+    }
+
     pub async fn chmod(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<Changed, Error> {
         let changes = AttributeChanges { mode: Some(mode), ..AttributeChanges::default() };
         self.set_attributes(path, changes).await

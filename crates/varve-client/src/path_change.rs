@@ -38,6 +38,10 @@ pub enum PathChange<'a> {
         target: &'a [u8],
         no_replace: bool,
     },
+    Exchange {
+        source: &'a [u8],
+        target: &'a [u8],
+    },
     SetAttributes {
         path: &'a [u8],
         symlinks: Symlinks,
@@ -182,6 +186,9 @@ impl<'a> Resolver<'a> {
             PathChange::Rename { source, target, no_replace } => {
                 self.resolve_rename(source, target, no_replace).await?
             }
+            PathChange::Exchange { source, target } => {
+                self.resolve_exchange(source, target).await?
+            }
             PathChange::SetAttributes { path, symlinks, changes } => {
                 Change::SetAttributes { node: self.resolve_node(path, symlinks).await?, changes }
             }
@@ -272,6 +279,25 @@ impl<'a> Resolver<'a> {
             self.require_directory(source_parent, source_name.clone()).await?;
         }
         Ok(Change::Rename { source_parent, source_name, target_parent, target_name, no_replace })
+    }
+
+    async fn resolve_exchange(&mut self, source: &[u8], target: &[u8]) -> Result<Change, Error> {
+        let source = self.resolve_location(source).await?;
+        let target = self.resolve_location(target).await?;
+        let LastComponent::Name(source_name) = source.last else { return Err(Errno::EBUSY.into()) };
+        let LastComponent::Name(target_name) = target.last else { return Err(Errno::EBUSY.into()) };
+        if source.has_trailing_slash {
+            self.require_directory(source.parent, source_name.clone()).await?;
+        }
+        if target.has_trailing_slash {
+            self.require_directory(target.parent, target_name.clone()).await?;
+        }
+        Ok(Change::Exchange {
+            source_parent: source.parent,
+            source_name,
+            target_parent: target.parent,
+            target_name,
+        })
     }
 
     async fn require_directory(

@@ -116,7 +116,8 @@ fn get_change_directory(change: &Change) -> Option<InodeId> {
         | Change::LinkEntry { target_parent: parent, .. }
         | Change::Unlink { parent, .. }
         | Change::Rmdir { parent, .. }
-        | Change::Rename { source_parent: parent, .. } => Some(parent.inode),
+        | Change::Rename { source_parent: parent, .. }
+        | Change::Exchange { source_parent: parent, .. } => Some(parent.inode),
         Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => {
             get_node_directory(node)
         }

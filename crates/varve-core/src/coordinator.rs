@@ -322,7 +322,7 @@ impl Coordinator {
                 caller: &task.body.credentials,
                 is_full: context.membership.is_full(context.id),
             },
-            facts: &task.hints,
+            hints: &task.hints,
             placement: &mut Placer {
                 server: context.id,
                 membership: &context.membership,
@@ -350,8 +350,8 @@ impl Coordinator {
             Err(PlanError::Unavailable(server)) => {
                 return self.refuse_change(context, &task, server);
             }
-            Err(PlanError::RankTooLow { moved, rank }) => {
-                return RankUpdateTask::start_update(context, self, task, moved, rank);
+            Err(PlanError::RankTooLow { moved, parent, rank }) => {
+                return RankUpdateTask::start_update(context, self, task, moved, parent, rank);
             }
         };
         let participants =
@@ -459,9 +459,10 @@ impl Coordinator {
         }
         record_mark("replanned_after_precondition_failure");
         match (failure, &record.steps[step_index].action) {
-            (PreconditionFailure::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
-                RankUpdateTask::start_update(context, self, task, directory.inode, rank)
-            }
+            (
+                PreconditionFailure::RankTooLow { rank },
+                Action::MoveDirectory { directory, parent, .. },
+            ) => RankUpdateTask::start_update(context, self, task, directory.inode, *parent, rank),
             _ => self.replan_change(context, task, peer),
         }
     }

@@ -56,7 +56,7 @@ impl RequestTimer {
             Change::Link { .. } | Change::LinkEntry { .. } => Operation::Link,
             Change::Unlink { .. } => Operation::Unlink,
             Change::Rmdir { .. } => Operation::Rmdir,
-            Change::Rename { .. } => Operation::Rename,
+            Change::Rename { .. } | Change::Exchange { .. } => Operation::Rename,
             Change::SetAttributes { .. } => Operation::SetAttributes,
             _ => Operation::OtherChange,
         };

@@ -1,7 +1,7 @@
 //! Messages between metadata servers. All kinds share one frame per peer.
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{ParentLink, PreconditionFailure, RankRequest};
+use varve_namespace::{PreconditionFailure, RankRequest, RankResponse};
 use varve_proto::{
     Attributes, ClientId, DirectoryHandle, Errno, InodeId, LeaseRequest, LeaseUpdate, ListingId,
     Node, ServerId,
@@ -89,9 +89,7 @@ pub enum PeerMessage {
     },
     RankResponse {
         tag: u64,
-        position: Option<ParentLink>,
-        /// `position` is `None` because the directory does not exist, and so never will.
-        is_removed: bool,
+        response: RankResponse,
     },
     /// The sender has started its checkpoint for the cluster snapshot `id`.
     SnapshotMarker {

@@ -1,9 +1,10 @@
 //! Runs a rename's `RankRepair` over the network: the coordinator's side, and each called home's.
 
 use varve_namespace::{
-    ParentLink, RankProgress, RankRepair, RankRequest, ReadError, get_inode_lock, get_position_lock,
+    Action, RankProgress, RankRepair, RankRequest, RankResponse, ReadError, get_inode_lock,
+    get_position_lock,
 };
-use varve_proto::{Change, Errno, InodeId, MonotonicTime, ServerId};
+use varve_proto::{Change, Credentials, Errno, InodeId, MonotonicTime, ServerId};
 use varve_txn::{LockMode, LockSet, SendPolicy};
 
 use crate::PeerMessage;
@@ -17,27 +18,34 @@ use crate::watch::Watch;
 pub(crate) struct RankUpdateTask {
     change: Box<ChangeTask>,
     walk: RankRepair,
+    is_target_moved: bool,
     /// On the source entry: a cycle is an error only while that entry names the moved directory.
     watch: Watch,
     pub(crate) callee: ServerId,
 }
 
 impl RankUpdateTask {
-    /// Starts the update for a rename whose source entry is unlocked and names `moved`.
+    /// Starts the update for a change that moves `moved` to `parent`. Its source entry is unlocked,
+    /// and names `moved` unless that is the target of an exchange.
     pub(crate) fn start_update(
         context: &mut Context,
         coordinator: &mut Coordinator,
         change: Box<ChangeTask>,
         moved: InodeId,
+        parent: InodeId,
         moved_rank: i64,
     ) {
-        let Change::Rename { source_parent, source_name, target_parent, .. } = &change.body.change
+        let (Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+        | Change::Exchange { source_parent, source_name, target_parent, target_name }) =
+            &change.body.change
         else {
-            unreachable!("only a rename moves a directory");
+            unreachable!("only a rename or an exchange moves a directory");
         };
         let watch = context.database.start_watch(get_lookup_locks(source_parent, source_name));
-        let (walk, progress) = RankRepair::start(moved, moved_rank, target_parent.inode);
-        let task = Self { change, walk, watch, callee: context.id };
+        let is_target_moved = parent == source_parent.inode;
+        let target_entry = is_target_moved.then(|| (*target_parent, target_name.clone()));
+        let (walk, progress) = RankRepair::start(moved, moved_rank, parent, target_entry);
+        let task = Self { change, walk, is_target_moved, watch, callee: context.id };
         task.advance_update(context, coordinator, progress);
     }
 
@@ -48,7 +56,7 @@ impl RankUpdateTask {
         progress: RankProgress,
     ) {
         if let RankProgress::Call(request) = progress {
-            let callee = request.get_directory().get_home();
+            let callee = request.get_server();
             self.callee = callee;
             if !context.membership.is_reachable(callee) {
                 return self.cancel_update(context, coordinator);
@@ -59,11 +67,17 @@ impl RankUpdateTask {
             let message = PeerMessage::RankRequest { tag, request };
             return context.outbox.send_to_peers(callee, &message, SendPolicy::Immediate);
         }
-        let Self { mut change, watch, callee, .. } = self;
+        let Self { mut change, watch, callee, is_target_moved, .. } = self;
         let is_source_stable = context.database.end_watch(&watch);
         match progress {
             RankProgress::Cycle if is_source_stable => {
                 return coordinator.fail_change(context, &change, Errno::EINVAL);
+            }
+            RankProgress::ParentRemoved => {
+                return coordinator.fail_change(context, &change, Errno::ENOENT);
+            }
+            RankProgress::Retry { parent_rank: Some(rank) } if is_target_moved => {
+                change.hints.source_parent_rank = Some(rank)
             }
             RankProgress::Retry { parent_rank: Some(rank) } => {
                 change.hints.target_parent_rank = Some(rank)
@@ -83,20 +97,14 @@ impl RankUpdateTask {
         mut self,
         context: &mut Context,
         coordinator: &mut Coordinator,
-        position: Option<ParentLink>,
-        is_removed: bool,
+        response: RankResponse,
     ) {
-        // Planning again would start the same update, because the target's parent is remote.
-        if is_removed && self.walk.is_reading_new_parent() {
-            context.database.end_watch(&self.watch);
-            return coordinator.fail_change(context, &self.change, Errno::ENOENT);
-        }
-        let progress = self.walk.handle_position(position);
+        let progress = self.walk.handle_response(response);
         self.advance_update(context, coordinator, progress);
     }
 }
 
-/// A `RankRequest` on the directory's home.
+/// A `RankRequest` on the server that answers it.
 pub(crate) struct RankCall {
     caller: ServerId,
     tag: u64,
@@ -111,44 +119,65 @@ impl RankCall {
     }
 
     pub(crate) fn run_call(self, context: &mut Context) {
-        let directory = self.request.get_directory();
-        let action = self.request.to_action();
-        let mut locks = LockSet::from([
-            (get_inode_lock(directory), LockMode::Read),
-            (get_position_lock(directory), LockMode::Read),
-        ]);
-        if let Some(action) = &action {
-            action.add_locks(&mut locks);
-        }
-        let database = &mut context.database;
-        let conflict = database.locks.find_conflict(&locks, context.now.monotonic);
-        let mut is_removed = false;
-        let position = match (conflict, database.namespace.get_position(directory)) {
-            (Some(conflict), _) if context.now.monotonic < self.deadline => {
+        let locks = self.collect_locks();
+        let now = context.now.monotonic;
+        let response = match context.database.locks.find_conflict(&locks, now) {
+            Some(conflict) if now < self.deadline => {
                 let deadline = self.deadline;
                 return context.wait_for_lock(Task::RankCall(Box::new(self)), &conflict, deadline);
             }
-            (Some(_), _) => None,
-            (None, Err(ReadError::Miss(key))) => {
-                return context.wait_for_load(Task::RankCall(Box::new(self)), key);
-            }
-            (None, Err(ReadError::Errno(_))) => {
-                is_removed = true;
-                None
-            }
-            (None, Ok(position)) => match (self.request, action) {
-                (RankRequest::Lower { parent, .. }, _) if parent != position.parent => None,
-                (_, Some(action)) => {
-                    let record = database.create_internal_record(action, context.now.wall);
-                    database.commit_local(&record, &locks, &mut context.outbox);
-                    database.namespace.get_position(directory).ok()
+            Some(_) => RankResponse::Retry,
+            None => match self.execute_request(context, &locks) {
+                Ok(response) => response,
+                Err(ReadError::Errno(_)) => RankResponse::Removed,
+                Err(ReadError::Miss(key)) => {
+                    return context.wait_for_load(Task::RankCall(Box::new(self)), key);
                 }
-                (_, None) => Some(position),
             },
         };
-        // The caller uses the rank as an upper bound, which a crash must not be able to undo.
+        // The caller uses a rank as an upper bound, which a crash must not be able to undo.
         let policy = context.get_read_policy(&locks);
-        let response = PeerMessage::RankResponse { tag: self.tag, position, is_removed };
-        context.outbox.send_to_peers(self.caller, &response, policy);
+        let message = PeerMessage::RankResponse { tag: self.tag, response };
+        context.outbox.send_to_peers(self.caller, &message, policy);
+    }
+
+    fn collect_locks(&self) -> LockSet {
+        let (directory, stripe_mode, position_mode) = match &self.request {
+            RankRequest::Read { directory } => (*directory, LockMode::Read, LockMode::Read),
+            RankRequest::Lower { directory, .. } => {
+                (*directory, LockMode::Commute, LockMode::Exclusive)
+            }
+            RankRequest::CheckEntry { parent, name, .. } => return get_lookup_locks(parent, name),
+        };
+        [(get_inode_lock(directory), stripe_mode), (get_position_lock(directory), position_mode)]
+            .into()
+    }
+
+    fn execute_request(
+        &self,
+        context: &mut Context,
+        locks: &LockSet,
+    ) -> Result<RankResponse, ReadError> {
+        let database = &mut context.database;
+        match self.request {
+            RankRequest::Read { directory } => {
+                database.namespace.get_position(directory).map(RankResponse::Position)
+            }
+            RankRequest::Lower { directory, parent, parent_rank, target_rank } => {
+                if database.namespace.get_position(directory)?.parent != parent {
+                    return Ok(RankResponse::Retry);
+                }
+                let action = Action::LowerRank { directory, parent, parent_rank, target_rank };
+                let record = database.create_internal_record(action, context.now.wall);
+                database.commit_local(&record, locks, &mut context.outbox);
+                database.namespace.get_position(directory).map(RankResponse::Position)
+            }
+            RankRequest::CheckEntry { ref parent, ref name, directory } => {
+                let (node, _) =
+                    database.namespace.find_entry(&Credentials::default(), parent, name)?;
+                let is_confirmed = node.is_some_and(|node| node.get_inode() == directory);
+                Ok(if is_confirmed { RankResponse::EntryConfirmed } else { RankResponse::Retry })
+            }
+        }
     }
 }

@@ -451,12 +451,12 @@ impl Server {
             PeerMessage::RankRequest { tag, request } => {
                 RankCall::new(context, peer, tag, request).run_call(context)
             }
-            PeerMessage::RankResponse { tag, position, is_removed } => {
+            PeerMessage::RankResponse { tag, response } => {
                 let is_expected = |task: &Task| matches!(task, Task::RankUpdate(_));
                 if let Some(Task::RankUpdate(task)) =
                     context.tasks.take_task(WaiterId(tag), is_expected)
                 {
-                    task.handle_response(context, &mut self.coordinator, position, is_removed);
+                    task.handle_response(context, &mut self.coordinator, response);
                 }
             }
         }

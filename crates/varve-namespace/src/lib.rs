@@ -30,7 +30,7 @@ pub use key::StoreKey;
 pub use listing::StripeSnapshot;
 pub use namespace::{InodeCounts, Namespace, ReadError};
 pub use planner::{Placement, Plan, PlanContext, PlanError, RemoteStateHints, plan_change};
-pub use rank::{RankProgress, RankRepair, RankRequest};
+pub use rank::{RankProgress, RankRepair, RankRequest, RankResponse};
 pub use repair::{Repair, StripeCounts};
 pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};
 pub use store::{ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_queue};

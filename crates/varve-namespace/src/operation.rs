@@ -3,6 +3,7 @@
 mod change_data;
 mod change_xattr;
 mod create;
+mod exchange;
 mod link;
 mod mkdir;
 mod remove;
@@ -44,6 +45,9 @@ impl<'a> Planner<'a> {
                 (target_parent, target_name),
                 *no_replace,
             ),
+            Change::Exchange { source_parent, source_name, target_parent, target_name } => {
+                self.plan_exchange((source_parent, source_name), (target_parent, target_name))
+            }
             Change::Data { inode, change } => self.plan_change_data(*inode, change),
             Change::SetAttributes { node, changes } => self.plan_set_attributes(node, changes),
             Change::ChangeXattr { node, name, change } => {

@@ -31,7 +31,7 @@ pub struct PlanContext<'a> {
     pub id: TransactionId,
     pub time: Timestamp,
     pub validation: ValidationContext<'a>,
-    pub facts: &'a RemoteStateHints,
+    pub hints: &'a RemoteStateHints,
     pub placement: &'a mut dyn Placement,
 }
 
@@ -42,7 +42,7 @@ pub(crate) struct EntryState {
     pub(crate) is_owner_required: bool,
 }
 
-/// What earlier attempts at a change have learned. Each fact but the rank is validated again.
+/// What earlier attempts at a change have learned. Each hint but the ranks is validated again.
 #[derive(Debug, Clone, Default)]
 pub struct RemoteStateHints {
     target: EntryState,
@@ -50,6 +50,8 @@ pub struct RemoteStateHints {
     failure: Option<Box<(ServerId, Action, Errno)>>,
     /// An upper bound on the rank of the target's parent.
     pub target_parent_rank: Option<i64>,
+    /// The same for the source's parent, to which an exchange moves the target.
+    pub source_parent_rank: Option<i64>,
 }
 
 impl RemoteStateHints {
@@ -95,9 +97,10 @@ pub enum PlanError {
     Miss(StoreKey),
     /// The change needs this server, which is unreachable.
     Unavailable(ServerId),
-    /// The rename of `moved`, whose home is the coordinator, needs a `RankRepair`.
+    /// Moving `moved`, whose home is the coordinator, to `parent` needs a `RankRepair`.
     RankTooLow {
         moved: InodeId,
+        parent: InodeId,
         rank: i64,
     },
 }
@@ -200,7 +203,7 @@ impl<'a> Planner<'a> {
         if target_servers.contains(self.get_server()) {
             return Ok(self.read_entry(target_parent, target_name)?.0);
         }
-        let target = self.context.facts.target;
+        let target = self.context.hints.target;
         self.entry_checks = Some([
             (self.get_server().into(), *source_parent, source_name, Some(source_node)),
             (target_servers, *target_parent, target_name, target.node),
@@ -278,7 +281,7 @@ impl<'a> Planner<'a> {
                 Some(failure) => return Err(convert_precondition_failure(failure, &step.action)),
             }
         }
-        if let Some((server, action, errno)) = self.context.facts.failure.as_deref()
+        if let Some((server, action, errno)) = self.context.hints.failure.as_deref()
             && *action == step.action
         {
             return self.fail_step(*server, step.action, *errno);
@@ -321,9 +324,10 @@ impl<'a> Planner<'a> {
 
 fn convert_precondition_failure(failure: PreconditionFailure, action: &Action) -> PlanError {
     match (failure, action) {
-        (PreconditionFailure::RankTooLow { rank }, Action::MoveDirectory { directory, .. }) => {
-            PlanError::RankTooLow { moved: directory.inode, rank }
-        }
+        (
+            PreconditionFailure::RankTooLow { rank },
+            Action::MoveDirectory { directory, parent, .. },
+        ) => PlanError::RankTooLow { moved: directory.inode, parent: *parent, rank },
         _ => unreachable!("{action:?} was planned from local state, but has {failure:?}"),
     }
 }

@@ -2,38 +2,51 @@
 //! from the new parent, and then either proves a cycle or lowers the ranks on that chain.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::InodeId;
+use varve_proto::{DirectoryHandle, InodeId, Name, ServerId};
 use varve_txn::coverage::record_mark;
 
-use crate::{Action, ParentLink};
+use crate::ParentLink;
 
 /// Concurrent renames can lead a walk in circles, so it restarts after this many directories.
 const MAX_CHAIN_LENGTH: usize = 1 << 16;
 
-/// A call to a directory's home, which returns its durable `ParentLink` or nothing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RankRequest {
+    /// Returns `Position`.
     Read { directory: InodeId },
+    /// Returns `Position`.
     Lower { directory: InodeId, parent: InodeId, parent_rank: i64, target_rank: i64 },
+    /// Returns `EntryConfirmed` if the entry names `directory`.
+    CheckEntry { parent: DirectoryHandle, name: Name, directory: InodeId },
 }
 
 impl RankRequest {
-    pub fn get_directory(&self) -> InodeId {
-        let (Self::Read { directory } | Self::Lower { directory, .. }) = self;
-        *directory
-    }
-
-    pub fn to_action(self) -> Option<Action> {
-        let Self::Lower { directory, parent, parent_rank, target_rank } = self else { return None };
-        Some(Action::LowerRank { directory, parent, parent_rank, target_rank })
+    pub fn get_server(&self) -> ServerId {
+        match self {
+            Self::Read { directory } | Self::Lower { directory, .. } => directory.get_home(),
+            Self::CheckEntry { parent, name, .. } => parent.get_entry_server(name),
+        }
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// It shows only durable state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RankResponse {
+    Position(ParentLink),
+    EntryConfirmed,
+    /// The directory does not exist, and so never will.
+    Removed,
+    /// A key stayed locked, or is not as the request assumes.
+    Retry,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum RankProgress {
     Call(RankRequest),
     /// At one instant during the repair, the new parent was the moved directory or below it.
     Cycle,
+    /// The new parent does not exist.
+    ParentRemoved,
     /// Plan the rename again, with this upper bound on the new parent's rank if there is one.
     Retry {
         parent_rank: Option<i64>,
@@ -44,6 +57,8 @@ pub enum RankProgress {
 enum Phase {
     /// Reading this directory's position.
     Walk(InodeId),
+    /// Checking `RankRepair::entry`.
+    CheckEntry,
     /// Rereading this element of the chain.
     Confirm(usize),
     /// Lowering the last element of the chain.
@@ -54,26 +69,39 @@ enum Phase {
 pub struct RankRepair {
     moved: InodeId,
     moved_rank: i64,
+    /// The entry that must name `moved` at the instant of a cycle, unless the caller watches it.
+    entry: Option<(DirectoryHandle, Name)>,
     /// The new parent and its ancestors.
     chain: Vec<(InodeId, ParentLink)>,
     phase: Phase,
 }
 
 impl RankRepair {
-    pub fn start(moved: InodeId, moved_rank: i64, parent: InodeId) -> (Self, RankProgress) {
-        let mut repair = Self { moved, moved_rank, chain: Vec::new(), phase: Phase::Walk(parent) };
+    pub fn start(
+        moved: InodeId,
+        moved_rank: i64,
+        parent: InodeId,
+        entry: Option<(DirectoryHandle, Name)>,
+    ) -> (Self, RankProgress) {
+        let mut repair =
+            Self { moved, moved_rank, entry, chain: Vec::new(), phase: Phase::Walk(parent) };
         let progress = repair.visit_directory(parent);
         (repair, progress)
     }
 
-    /// Returns whether the last call was the first, which reads the new parent itself.
-    pub fn is_reading_new_parent(&self) -> bool {
-        matches!(self.phase, Phase::Walk(_)) && self.chain.is_empty()
+    /// Takes the response to the last call.
+    pub fn handle_response(&mut self, response: RankResponse) -> RankProgress {
+        match (response, &self.phase) {
+            (RankResponse::Position(position), _) => self.handle_position(position),
+            (RankResponse::EntryConfirmed, Phase::CheckEntry) => self.confirm_element(0),
+            (RankResponse::Removed, Phase::Walk(_)) if self.chain.is_empty() => {
+                RankProgress::ParentRemoved
+            }
+            _ => restart_rename(),
+        }
     }
 
-    /// Takes the response to the last call.
-    pub fn handle_position(&mut self, position: Option<ParentLink>) -> RankProgress {
-        let Some(position) = position else { return restart_rename() };
+    fn handle_position(&mut self, position: ParentLink) -> RankProgress {
         match self.phase {
             // This ancestor ranks below the moved directory, so the latter is not above it.
             Phase::Walk(_) if position.rank <= self.get_target_rank(self.chain.len()) => {
@@ -87,7 +115,7 @@ impl RankRepair {
             Phase::Confirm(index) if position.move_count == self.chain[index].1.move_count => {
                 self.confirm_element(index + 1)
             }
-            Phase::Confirm(_) => restart_rename(),
+            Phase::Confirm(_) | Phase::CheckEntry => restart_rename(),
             Phase::Lower => {
                 self.chain.pop();
                 self.lower_next(position.rank)
@@ -101,7 +129,9 @@ impl RankRepair {
 
     fn visit_directory(&mut self, directory: InodeId) -> RankProgress {
         if directory == self.moved {
-            self.confirm_element(0)
+            let Some((parent, name)) = self.entry.take() else { return self.confirm_element(0) };
+            self.phase = Phase::CheckEntry;
+            RankProgress::Call(RankRequest::CheckEntry { parent, name, directory })
         } else if directory == InodeId::ROOT {
             self.lower_next(i64::MIN)
         } else {

@@ -152,6 +152,13 @@ pub enum Change {
         target_parent: DirectoryHandle,
         target_name: Name,
     },
+    /// Swaps what two existing entries name, as `RENAME_EXCHANGE` does.
+    Exchange {
+        source_parent: DirectoryHandle,
+        source_name: Name,
+        target_parent: DirectoryHandle,
+        target_name: Name,
+    },
 }
 
 impl Change {
@@ -164,6 +171,7 @@ impl Change {
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
             | Self::Rename { source_parent: parent, source_name: name, .. }
+            | Self::Exchange { source_parent: parent, source_name: name, .. }
             | Self::LinkEntry { source_parent: parent, source_name: name, .. } => {
                 parent.get_entry_server(name)
             }

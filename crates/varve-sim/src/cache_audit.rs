@@ -40,6 +40,7 @@ fn list_entries(change: &Change) -> Vec<Entry> {
         | Change::Unlink { parent, name }
         | Change::Rmdir { parent, name } => vec![(parent, name)],
         Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+        | Change::Exchange { source_parent, source_name, target_parent, target_name }
         | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
             vec![(source_parent, source_name), (target_parent, target_name)]
         }

@@ -49,6 +49,10 @@ pub(super) fn describe_change(change: &Change) -> String {
             let (source, target) = (source_parent.inode, target_parent.inode);
             format!("rename {source}/{source_name} {target}/{target_name}{flag}")
         }
+        Change::Exchange { source_parent, source_name, target_parent, target_name } => format!(
+            "exchange {}/{source_name} {}/{target_name}",
+            source_parent.inode, target_parent.inode
+        ),
         Change::Data { inode, change } => format!("data {inode} {change:?}"),
         Change::SetAttributes { node, changes } => {
             format!("setattr {} {changes:?}", node.get_inode())

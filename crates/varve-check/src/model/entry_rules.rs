@@ -286,4 +286,37 @@ impl Model {
         }
         Ok(updates)
     }
+
+    pub(super) fn plan_exchange(
+        &self,
+        caller: &Credentials,
+        source: Location<'_>,
+        target: Location<'_>,
+    ) -> Plan {
+        let mut errnos = ErrnoSet::default();
+        let slots = [source, target].map(|location| self.find_slot(caller, location, &mut errnos));
+        let [Some(first), Some(second)] = &slots else { return Err(errnos) };
+        if let (Some((first_key, _)), Some((second_key, _))) = (first.child, second.child)
+            && first_key == second_key
+        {
+            return errnos.into_result().map(|()| Vec::new());
+        }
+        let mut updates = Vec::new();
+        for (origin, destination) in [(first, second), (second, first)] {
+            let Some((key, moved)) = errnos.require_present(origin.child) else { continue };
+            origin.check_write_access(caller, &mut errnos);
+            destination.set_child(Some(key), &mut updates);
+            let mut moved = moved.clone();
+            if origin.directory_key != destination.directory_key
+                && let Contents::Directory { parent, .. } = &mut moved.contents
+            {
+                *parent = destination.directory_key;
+                errnos.insert_if(!moved.permits(caller, WRITE), Errno::EACCES);
+                let mut ancestors = self.list_ancestors(destination.directory_key);
+                errnos.insert_if(ancestors.any(|ancestor| ancestor == key), Errno::EINVAL);
+                updates.push(Update::set_inode(key, moved));
+            }
+        }
+        errnos.into_result().map(|()| updates)
+    }
 }

@@ -81,7 +81,8 @@ impl Model {
             Change::Unlink { parent, name } | Change::Rmdir { parent, name } => {
                 footprint.add_entry(self, parent, name, access);
             }
-            Change::Rename { source_parent, source_name, target_parent, target_name, .. } => {
+            Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+            | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
                 for (parent, name) in [(source_parent, source_name), (target_parent, target_name)] {
                     footprint.add_entry(self, parent, name, access);
                     if source_parent != target_parent {

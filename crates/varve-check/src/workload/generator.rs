@@ -215,6 +215,10 @@ impl Generator {
 
     fn generate_rename(&mut self, filter: fn(&Node) -> bool) -> Change {
         let (source_parent, source_name) = self.choose_entry(filter);
+        if self.is_chosen(15) {
+            let (target_parent, target_name) = self.choose_entry(|_| true);
+            return Change::Exchange { source_parent, source_name, target_parent, target_name };
+        }
         let (target_parent, target_name) =
             if self.is_chosen(25) { self.choose_entry(filter) } else { self.choose_location() };
         let no_replace = self.is_chosen(20);
@@ -363,6 +367,15 @@ impl Generator {
             ) => {
                 let node = self.entries.remove(&(*source_parent, source_name.clone()));
                 self.set_entry(target_parent, target_name, node);
+            }
+            (
+                Change::Exchange { source_parent, source_name, target_parent, target_name },
+                Ok(_),
+            ) => {
+                let source_node = self.entries.get(&(*source_parent, source_name.clone())).copied();
+                let target_node = self.entries.get(&(*target_parent, target_name.clone())).copied();
+                self.set_entry(source_parent, source_name, target_node);
+                self.set_entry(target_parent, target_name, source_node);
             }
             _ => {}
         }

@@ -276,6 +276,20 @@ impl LinuxDirectory {
                     fs::renameat_with(source, source_name, target, target_name, flags)
                 })
             }
+            Change::Exchange { source_parent, source_name, target_parent, target_name } => {
+                let source = get_parent(source_parent)?;
+                let target = get_parent(target_parent)?;
+                let flags = RenameFlags::EXCHANGE;
+                run_as(caller, || {
+                    fs::renameat_with(
+                        source,
+                        source_name.as_bytes(),
+                        target,
+                        target_name.as_bytes(),
+                        flags,
+                    )
+                })
+            }
             Change::SetAttributes { node, changes } => self.set_attributes(caller, node, changes),
             Change::ChangeXattr { node, name, change } => {
                 let (path, name) = (get_path(self.get_descriptor(node.get_inode())?), &name[..]);

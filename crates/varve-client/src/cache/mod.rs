@@ -68,7 +68,8 @@ fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHand
         | Change::LinkEntry { target_parent: parent, target_name: name, .. }
         | Change::Unlink { parent, name }
         | Change::Rmdir { parent, name } => [Some((parent, name)), None],
-        Change::Rename { source_parent, source_name, target_parent, target_name, .. } => {
+        Change::Rename { source_parent, source_name, target_parent, target_name, .. }
+        | Change::Exchange { source_parent, source_name, target_parent, target_name } => {
             [Some((source_parent, source_name)), Some((target_parent, target_name))]
         }
         _ => [None, None],
@@ -322,6 +323,7 @@ impl Cache {
             Change::Link { file, .. } => Some(Node::File(*file)),
             Change::LinkEntry { source_parent: parent, source_name: name, .. }
             | Change::Rename { target_parent: parent, target_name: name, .. }
+            | Change::Exchange { target_parent: parent, target_name: name, .. }
             | Change::Unlink { parent, name }
             | Change::Rmdir { parent, name } => self.guess_node(parent, name),
             Change::SetAttributes { node, .. } | Change::ChangeXattr { node, .. } => Some(*node),

@@ -4,8 +4,8 @@ use varve_proto::{ChangeOutput, DirectoryHandle, Errno, Name, Node};
 
 use super::PlanResult;
 use super::remove::check_type;
-use crate::Action;
 use crate::planner::Planner;
+use crate::{Action, PlanError};
 
 impl<'a> Planner<'a> {
     pub(super) fn plan_rename(
@@ -34,20 +34,23 @@ impl<'a> Planner<'a> {
             check_type(&replaced, node.is_directory())?;
             self.release_node(replaced)?;
         }
-        if let Node::Directory(directory) = node
-            && source_parent.inode != target_parent.inode
-        {
-            // The target's step checks the handle, and with it this bound.
-            let initial_rank = target_parent.initial_rank;
-            let parent_rank_bound = self
-                .context
-                .facts
-                .target_parent_rank
-                .map_or(initial_rank, |rank| rank.min(initial_rank));
-            let action =
-                Action::MoveDirectory { directory, parent: target_parent.inode, parent_rank_bound };
-            self.add_step(node.get_home_servers(), action)?;
+        if source_parent.inode != target_parent.inode {
+            self.move_node(node, target_parent, self.context.hints.target_parent_rank)?;
         }
         Ok(ChangeOutput::Done)
+    }
+
+    /// Adds the step for an inode that moves to `parent`, whose rank is at most `parent_rank`.
+    pub(super) fn move_node(
+        &mut self,
+        node: Node,
+        parent: &DirectoryHandle,
+        parent_rank: Option<i64>,
+    ) -> Result<(), PlanError> {
+        let Node::Directory(directory) = node else { return Ok(()) };
+        // The step of the entry in `parent` checks the handle, and with it this bound.
+        let parent_rank_bound = parent_rank.unwrap_or(i64::MAX).min(parent.initial_rank);
+        let action = Action::MoveDirectory { directory, parent: parent.inode, parent_rank_bound };
+        self.add_step(node.get_home_servers(), action)
     }
 }

@@ -135,7 +135,7 @@ impl Shard {
                 id: self.get_next_id(),
                 time: self.get_time(),
                 validation: ValidationContext { caller: &self.caller, is_full: false },
-                facts: &self.hints,
+                hints: &self.hints,
                 placement: &mut LocalPlacement,
             };
             match plan_change(&mut self.namespace, context, change) {

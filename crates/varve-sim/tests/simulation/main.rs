@@ -3,6 +3,7 @@
 mod contention;
 mod crash_points;
 mod disks;
+mod exchange;
 mod files;
 mod fuzzing;
 mod isolation;
