@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_namespace::{
     Action, Plan, PlanContext, PlanError, PreconditionFailure, RemoteStateHints, Step,
@@ -14,7 +13,7 @@ use varve_proto::{
     TransactionId,
 };
 use varve_txn::coverage::record_mark;
-use varve_txn::{Decision, Header, LockSet, Outcome, SendPolicy};
+use varve_txn::{Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, SlabMap};
 
 use crate::context::Context;
 use crate::database::Prepared;
@@ -93,7 +92,7 @@ struct RunningRequest {
 /// Executes each request at most once: its ID is in `running_requests` until `sessions` has its reply.
 pub(crate) struct Coordinator {
     pub(crate) sessions: Sessions,
-    running_requests: FxHashMap<RequestId, RunningRequest>,
+    running_requests: SlabMap<RequestId, RunningRequest>,
     /// For placement and backoff.
     random: fastrand::Rng,
 }
@@ -111,9 +110,15 @@ impl Coordinator {
     pub(crate) fn new(sessions: Sessions, seed: u64) -> Self {
         Self {
             sessions,
-            running_requests: FxHashMap::default(),
+            running_requests: SlabMap::default(),
             random: fastrand::Rng::with_seed(seed),
         }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_request(&self, id: RequestId, stage: PrefetchStage) {
+        self.running_requests.prefetch_key(&id, stage);
+        self.sessions.prefetch_slot(id, stage);
     }
 
     pub(crate) fn get_running_count(&self) -> usize {
@@ -129,7 +134,7 @@ impl Coordinator {
             reply_targets: SmallVec::new(),
             timer: None,
         };
-        self.running_requests.insert(request.id, running);
+        self.running_requests.insert_new(request.id, running);
     }
 
     #[inline]
@@ -167,7 +172,7 @@ impl Coordinator {
             return;
         }
         let timer = Some(RequestTimer::from_change(&body.change, context.now.monotonic));
-        self.running_requests.insert(
+        self.running_requests.insert_new(
             id,
             RunningRequest {
                 is_expired: false,

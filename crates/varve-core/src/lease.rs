@@ -20,7 +20,7 @@ use varve_proto::{
     ServerId, ServerMessage,
 };
 use varve_txn::coverage::record_mark;
-use varve_txn::{SendPolicy, WaiterId};
+use varve_txn::{PrefetchStage, SendPolicy, WaiterId};
 
 use self::contention::{Contention, MIN_BACKOFF, PendingRevocation};
 pub(crate) use self::grant::GrantBuilder;
@@ -121,6 +121,11 @@ impl Leases {
 
     pub(crate) fn get_revocation_count(&self) -> u64 {
         self.revocation_count
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_key(&self, key: LeaseKey, stage: PrefetchStage) {
+        self.table.prefetch_key(key, stage);
     }
 
     pub(crate) fn get_key_count(&self) -> usize {

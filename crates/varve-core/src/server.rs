@@ -1,6 +1,7 @@
 //! The driver's calls, and the dispatch of each event to the part that handles it.
 
 mod administration;
+mod prefetch;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use varve_proto::{
 };
 use varve_txn::{Outcome, SendPolicy, Topology, WaiterId};
 
+use self::prefetch::{PeerBatch, Prefetcher, decode_peer_batch};
 use crate::activity::ActivitySampler;
 use crate::caller::CallerPolicy;
 use crate::checkpoint::Checkpointer;
@@ -78,6 +80,9 @@ pub struct Server {
     cluster_snapshots: ClusterSnapshots,
     callers: CallerPolicy,
     activity: ActivitySampler,
+    prefetcher: Prefetcher,
+    /// Empty between frames. It keeps its allocation.
+    peer_batch: PeerBatch,
     start_time: MonotonicTime,
     fatal_error: Option<FatalError>,
     last_connection: u64,
@@ -103,6 +108,8 @@ impl Server {
         }
         context.membership.start_incarnation(incarnation, now, &mut context.outbox);
         Self {
+            prefetcher: Prefetcher::new(context.id),
+            peer_batch: PeerBatch::new(),
             callers: CallerPolicy::new(context.settings.root_squash),
             context,
             coordinator,
@@ -206,16 +213,13 @@ impl Server {
     ) -> Result<(), ProtocolError> {
         let context = &mut self.context;
         context.counters.client_request_count += 1;
-        if let ClientMessage::Change { lease: Some(lease), .. }
-        | ClientMessage::Query { lease: Some(lease), .. } = &message
-        {
-            context.leases.release_grants(&lease.released_grants);
-        }
         match message {
             ClientMessage::Change { tag, id, body, lease } => {
                 self.receive_change(connection, tag, id, body, lease)?
             }
             ClientMessage::Query { tag, credentials, query, lease } => {
+                self.prefetcher.keys.add_query(&query);
+                self.start_request(lease.as_ref());
                 let scope = lease.map(|lease| lease.scope);
                 self.receive_query(
                     connection,
@@ -263,6 +267,17 @@ impl Server {
         Ok(())
     }
 
+    /// Prefetches the request's state, and forgets the grants that it releases.
+    #[inline]
+    fn start_request(&mut self, lease: Option<&LeaseRequest>) {
+        let grants = lease.map_or(&[][..], |lease| &lease.released_grants);
+        self.prefetcher.lease_keys.extend(
+            grants.iter().filter(|grant| grant.shard == self.context.id).map(|grant| grant.key),
+        );
+        self.prefetcher.prefetch_state(&self.context, &self.coordinator);
+        self.context.leases.release_grants(grants);
+    }
+
     #[inline]
     fn receive_change(
         &mut self,
@@ -273,6 +288,9 @@ impl Server {
         lease: Option<LeaseRequest>,
     ) -> Result<(), ProtocolError> {
         let mut body: ChangeBody = decode_value(encoded_body)?;
+        self.prefetcher.keys.add_change(&body.change);
+        self.prefetcher.requests.push(id);
+        self.start_request(lease.as_ref());
         check_request_id(id)?;
         self.activity.count_change(&body.credentials, &body.change);
         self.callers.admit_caller(connection, &mut body.credentials)?;
@@ -369,23 +387,34 @@ impl Server {
         if !self.context.membership.is_reachable(peer) {
             self.update_reachability(peer.into());
         }
+        let mut batch = std::mem::take(&mut self.peer_batch);
         while !frame.is_empty() {
-            self.handle_peer_message(peer, &mut frame)?;
-            self.run_ready_work();
+            let mut encoded = frame;
+            let result = decode_peer_batch(&mut frame, &mut batch);
+            for (message, _) in &batch {
+                self.prefetcher.add_peer_message(self.context.id, message);
+            }
+            self.prefetcher.prefetch_state(&self.context, &self.coordinator);
+            for (message, byte_count) in batch.drain(..) {
+                self.handle_peer_message(peer, message, &encoded[..byte_count])?;
+                encoded = &encoded[byte_count..];
+                self.run_ready_work();
+            }
+            result?;
         }
+        self.peer_batch = batch;
         Ok(())
     }
 
-    /// Handles the first message of `frame` and advances past it.
     #[inline]
     fn handle_peer_message(
         &mut self,
         peer: ServerId,
-        frame: &mut &[u8],
+        message: PeerMessage,
+        encoded_message: &[u8],
     ) -> Result<(), ProtocolError> {
-        let start = *frame;
         let context = &mut self.context;
-        match decode_next(frame)? {
+        match message {
             PeerMessage::Heartbeat(heartbeat) => {
                 let now = context.now.monotonic;
                 let Context { membership, outbox, .. } = context;
@@ -403,10 +432,9 @@ impl Server {
             PeerMessage::Engine(_) | PeerMessage::Refusal { .. }
                 if self.is_withholding_outcomes => {}
             PeerMessage::Prepare(record) => {
-                let encoded_record = &start[..start.len() - frame.len()];
                 let lease = self.lease_requests.take_request(record.header.id);
                 let task = PrepareTask::new(context, peer, record, lease)?;
-                task.attempt_prepare(context, &self.checkpointer, Some(encoded_record));
+                task.attempt_prepare(context, &self.checkpointer, Some(encoded_message));
             }
             PeerMessage::Engine(message) => {
                 context.database.engine.handle_message(peer, message, &mut context.outbox);
@@ -497,7 +525,9 @@ impl Server {
     #[inline(never)]
     fn handle_loopback(&mut self, mut frame: &[u8]) {
         while !frame.is_empty() {
-            self.handle_peer_message(self.context.id, &mut frame)
+            let start = frame;
+            let message = decode_next(&mut frame).expect("the server's own messages decode");
+            self.handle_peer_message(self.context.id, message, &start[..start.len() - frame.len()])
                 .expect("the server's own messages are valid");
             self.apply_decisions();
         }

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{StoreKey, StoreReader, create_decode_error};
 use varve_proto::codec::decode_value;
 use varve_proto::limits::MAX_SLOT_COUNT;
 use varve_proto::{ChangeReply, MonotonicTime, Refusal, RequestId, SessionId};
 use varve_txn::coverage::record_mark;
+use varve_txn::{PrefetchStage, SlabMap, prefetch_value};
 
 use crate::context::Context;
 use crate::outbox::Outbox;
@@ -23,8 +23,17 @@ pub(crate) struct Slot {
     stored: Option<(u64, ChangeReply)>,
 }
 
-/// By slot index. A map, so that memory follows the slots in use and not the highest index.
-pub(crate) type Slots = FxHashMap<u32, Slot>;
+/// The slots in use, sorted by index.
+pub(crate) type Slots = Vec<(u32, Slot)>;
+
+/// Like `binary_search`. A client uses the lowest indexes, so a slot is usually at its own index.
+#[inline]
+fn find_slot(slots: &Slots, index: u32) -> Result<usize, usize> {
+    match slots.get(index as usize) {
+        Some(slot) if slot.0 == index => Ok(index as usize),
+        _ => slots.binary_search_by_key(&index, |slot| slot.0),
+    }
+}
 
 #[derive(Debug, Default)]
 struct Session {
@@ -41,7 +50,7 @@ pub(crate) type SessionChanges = Vec<(SessionId, Option<Slots>)>;
 #[derive(Debug, Default)]
 pub(crate) struct Sessions {
     last_id: u64,
-    sessions: FxHashMap<SessionId, Session>,
+    sessions: SlabMap<SessionId, Session>,
     /// The sessions that were opened, changed or closed since the last checkpoint, each once.
     dirty_ids: Vec<SessionId>,
 }
@@ -61,7 +70,7 @@ impl Sessions {
                 result = Err(create_decode_error(key, "not a session"));
                 return ControlFlow::Break(());
             };
-            table.sessions.insert(id, Session { slots, ..Session::default() });
+            table.sessions.insert_new(id, Session { slots, ..Session::default() });
             ControlFlow::Continue(())
         })?;
         result?;
@@ -72,8 +81,8 @@ impl Sessions {
         self.last_id
     }
 
-    pub(crate) fn list_sorted_slots(&self) -> BTreeMap<SessionId, BTreeMap<&u32, &Slot>> {
-        self.sessions.iter().map(|(&id, session)| (id, session.slots.iter().collect())).collect()
+    pub(crate) fn list_sorted_slots(&self) -> BTreeMap<SessionId, &Slots> {
+        self.sessions.iter().map(|(&id, session)| (id, &session.slots)).collect()
     }
 
     pub(crate) fn take_changes(&mut self) -> SessionChanges {
@@ -86,6 +95,15 @@ impl Sessions {
             (id, slots)
         });
         changes.collect()
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_slot(&self, id: RequestId, stage: PrefetchStage) {
+        if let Some(session) = self.sessions.prefetch_key(&id.session, stage)
+            && let Some(slot) = session.slots.get(id.slot as usize)
+        {
+            prefetch_value(slot);
+        }
     }
 
     pub(crate) fn get_count(&self) -> usize {
@@ -104,7 +122,10 @@ impl Sessions {
             return Some(Err(Refusal::Expired));
         };
         session.last_use = now;
-        let slot = session.slots.get(&id.slot).filter(|slot| slot.sequence >= id.sequence)?;
+        let slot = &session.slots[find_slot(&session.slots, id.slot).ok()?].1;
+        if slot.sequence < id.sequence {
+            return None;
+        }
         Some(match slot.stored.filter(|_| slot.sequence == id.sequence) {
             Some((stored_digest, reply)) if stored_digest == digest => Ok(reply),
             Some(_) => Err(Refusal::ArgumentMismatch),
@@ -116,7 +137,11 @@ impl Sessions {
     #[inline]
     pub(crate) fn store_reply(&mut self, id: RequestId, stored: Option<(u64, ChangeReply)>) {
         let Some(session) = self.sessions.get_mut(&id.session) else { return };
-        let slot = session.slots.entry(id.slot).or_default();
+        let position = find_slot(&session.slots, id.slot).unwrap_or_else(|position| {
+            session.slots.insert(position, (id.slot, Slot::default()));
+            position
+        });
+        let slot = &mut session.slots[position].1;
         if id.sequence > slot.sequence || (id.sequence == slot.sequence && stored.is_none()) {
             *slot = Slot { sequence: id.sequence, stored };
             if !std::mem::replace(&mut session.is_dirty, true) {
@@ -131,8 +156,10 @@ impl Sessions {
     }
 
     /// Adds a session that has no key in the store yet.
-    pub(crate) fn insert_unwritten(&mut self, id: SessionId, slots: Slots, now: MonotonicTime) {
-        let replaced = self.sessions.insert(id, Session { slots, last_use: now, is_dirty: true });
+    pub(crate) fn insert_unwritten(&mut self, id: SessionId, mut slots: Slots, now: MonotonicTime) {
+        slots.sort_unstable_by_key(|slot| slot.0);
+        let replaced = self.sessions.remove(&id);
+        self.sessions.insert_new(id, Session { slots, last_use: now, is_dirty: true });
         if replaced.is_none_or(|session| !session.is_dirty) {
             self.dirty_ids.push(id);
         }

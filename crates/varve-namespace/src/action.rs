@@ -130,7 +130,12 @@ pub fn get_position_lock(directory: InodeId) -> LockKey {
 
 #[inline]
 pub fn get_entry_lock(directory: InodeId, name: &Name) -> LockKey {
-    LockKey(mix_bits(directory.0) ^ name.get_hash())
+    get_name_hash_lock(directory, name.get_hash())
+}
+
+#[inline]
+pub fn get_name_hash_lock(directory: InodeId, name_hash: u64) -> LockKey {
+    LockKey(mix_bits(directory.0) ^ name_hash)
 }
 
 impl Action {

@@ -6,20 +6,20 @@
 //! that is created and removed within one generation never reaches the store.
 
 use std::collections::VecDeque;
+use std::hash::Hash;
 use std::io;
 use std::sync::Arc;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use varve_proto::codec::decode_value;
 use varve_proto::{FileLock, InodeId, LockOwner, Name, Node, QueueReason};
+use varve_txn::{PrefetchStage, SlabMap};
 
 use crate::{Inode, StoreKey, Stripe, WriteBatch, create_decode_error};
 
 /// Estimated memory of a slot, with its share of the hash table and its name.
 const SLOT_BYTES: usize = 160;
-/// A directory with this many slots gets its table in the next generation in advance.
-const LARGE_TABLE_SLOT_COUNT: usize = 4096;
 
 #[derive(Debug, Clone, Copy)]
 pub struct CacheLimits {
@@ -46,13 +46,13 @@ impl<V> Slot<V> {
 /// The keys that were read or written between two checkpoints.
 #[derive(Default)]
 pub struct Generation {
-    entries: FxHashMap<InodeId, FxHashMap<Name, Slot<Node>>>,
-    inodes: FxHashMap<InodeId, Slot<Inode>>,
+    entries: SlabMap<(InodeId, Name), Slot<Node>>,
+    inodes: SlabMap<InodeId, Slot<Inode>>,
     /// Written only: `FileLockTable` has all locks.
-    file_locks: FxHashMap<(InodeId, LockOwner), Slot<Vec<FileLock>>>,
+    file_locks: SlabMap<(InodeId, LockOwner), Slot<Vec<FileLock>>>,
     /// Written only: the reclaim worker reads the store.
-    queue: FxHashMap<InodeId, Slot<QueueReason>>,
-    stripes: FxHashMap<InodeId, Slot<Arc<Stripe>>>,
+    queue: SlabMap<InodeId, Slot<QueueReason>>,
+    stripes: SlabMap<InodeId, Slot<Arc<Stripe>>>,
     byte_count: usize,
 }
 
@@ -60,7 +60,7 @@ impl Generation {
     /// Adds the dirty slots to `batch`.
     pub fn encode_writes(&self, batch: &mut WriteBatch) {
         fn encode_table<K: Ord, V: Serialize>(
-            table: &FxHashMap<K, Slot<V>>,
+            table: &SlabMap<K, Slot<V>>,
             create_key: impl Fn(&K) -> StoreKey,
             batch: &mut WriteBatch,
         ) {
@@ -70,11 +70,11 @@ impl Generation {
                 batch.push_write(&create_key(key), slot.value.as_ref());
             }
         }
-        let mut directories: Vec<_> = self.entries.iter().collect();
-        directories.sort_unstable_by_key(|&(directory, _)| *directory);
-        for (&directory, entries) in directories {
-            encode_table(entries, |name| StoreKey::Entry(directory, name.clone()), batch);
-        }
+        encode_table(
+            &self.entries,
+            |(directory, name)| StoreKey::Entry(*directory, name.clone()),
+            batch,
+        );
         encode_table(&self.inodes, |&inode| StoreKey::Inode(inode), batch);
         encode_table(&self.file_locks, |&key| StoreKey::FileLocks(key), batch);
         encode_table(&self.queue, |&inode| StoreKey::Queue(inode), batch);
@@ -84,73 +84,118 @@ impl Generation {
     /// Returns an empty generation with the capacity for a quarter more keys than this one has.
     /// Growing a large table would stall the server for milliseconds.
     fn create_successor(&self) -> Self {
-        fn create_table<K, V>(table: &FxHashMap<K, V>) -> FxHashMap<K, V> {
-            FxHashMap::with_capacity_and_hasher(table.len() + table.len() / 4, FxBuildHasher)
+        fn create_table<K, V>(table: &SlabMap<K, V>) -> SlabMap<K, V> {
+            SlabMap::with_capacity(table.len() + table.len() / 4)
         }
-        let mut entries = create_table(&self.entries);
-        let large_tables =
-            self.entries.iter().filter(|(_, table)| table.len() >= LARGE_TABLE_SLOT_COUNT);
-        entries.extend(large_tables.map(|(&directory, table)| (directory, create_table(table))));
-        let (inodes, stripes) = (create_table(&self.inodes), create_table(&self.stripes));
-        Self { entries, inodes, stripes, ..Self::default() }
-    }
-
-    fn iterate_dirty_entries(
-        &self,
-        directory: InodeId,
-    ) -> impl Iterator<Item = (Name, Option<Node>)> {
-        let slots = self.entries.get(&directory).into_iter().flatten();
-        slots.filter(|(_, slot)| slot.is_dirty).map(|(name, slot)| (name.clone(), slot.value))
+        Self {
+            entries: create_table(&self.entries),
+            inodes: create_table(&self.inodes),
+            stripes: create_table(&self.stripes),
+            ..Self::default()
+        }
     }
 }
 
-/// A key of one of a generation's tables.
-pub(crate) trait CacheKey: Copy {
-    type Value: Clone;
+/// Finds the dirty slots of one directory in `Generation::entries`. An index may be repeated, or
+/// may have been reused for another key.
+#[derive(Default)]
+struct DirtyEntries {
+    /// Only a listing needs the grouping, so a change just appends here.
+    ungrouped: Vec<(InodeId, u32)>,
+    by_directory: FxHashMap<InodeId, Vec<u32>>,
+}
+
+impl DirtyEntries {
+    fn copy_entries(
+        &mut self,
+        generation: &Generation,
+        directory: InodeId,
+        output: &mut Vec<(Name, Option<Node>)>,
+    ) {
+        for (directory, index) in self.ungrouped.drain(..) {
+            self.by_directory.entry(directory).or_default().push(index);
+        }
+        let Some(indexes) = self.by_directory.get_mut(&directory) else { return };
+        indexes.sort();
+        indexes.dedup();
+        for &index in &*indexes {
+            if let Some(((parent, name), slot)) = generation.entries.get_by_index(index as usize)
+                && *parent == directory
+                && slot.is_dirty
+            {
+                output.push((name.clone(), slot.value));
+            }
+        }
+    }
+}
+
+type Table<K> = SlabMap<<K as CacheKey>::Owned, Slot<<K as CacheKey>::Value>>;
+
+/// A key of one of a generation's tables. It hashes like `Owned`.
+pub(crate) trait CacheKey: Copy + Hash {
+    type Owned: Hash + Eq + 'static;
+    type Value: Clone + 'static;
 
     fn to_store_key(self) -> StoreKey;
-    fn get_slot(self, generation: &Generation) -> Option<&Slot<Self::Value>>;
-    fn get_slot_mut(self, generation: &mut Generation) -> Option<&mut Slot<Self::Value>>;
-    fn insert_slot(self, generation: &mut Generation, slot: Slot<Self::Value>);
-    fn remove_slot(self, generation: &mut Generation);
+    fn to_owned_key(self) -> Self::Owned;
+    fn is_equal(self, other: &Self::Owned) -> bool;
+    fn get_table(generation: &Generation) -> &Table<Self>;
+    fn get_table_mut(generation: &mut Generation) -> &mut Table<Self>;
+
+    /// Returns the directory whose listing shows the key.
+    fn get_parent(self) -> Option<InodeId> {
+        None
+    }
+
+    #[inline]
+    fn find_index(self, generation: &Generation) -> Option<usize> {
+        Self::get_table(generation).find_index_by(&self, |key| self.is_equal(key))
+    }
+
+    #[inline]
+    fn get_slot(self, generation: &Generation) -> Option<&Slot<Self::Value>> {
+        Some(&Self::get_table(generation)[self.find_index(generation)?])
+    }
+
     /// Estimates the heap memory of `value`.
     fn get_heap_bytes(value: &Self::Value) -> usize;
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub(crate) struct InodeKey(pub(crate) InodeId);
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub(crate) struct FileLocksKey(pub(crate) (InodeId, LockOwner));
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub(crate) struct QueueKey(pub(crate) InodeId);
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub(crate) struct StripeKey(pub(crate) InodeId);
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub(crate) struct EntryKey<'a>(pub(crate) InodeId, pub(crate) &'a Name);
 
-macro_rules! implement_inode_key {
-    ($key:ty, $variant:ident, $table:ident, $value:ty, $get_heap_bytes:expr) => {
+macro_rules! implement_cache_key {
+    ($key:ty, $owned:ty, $variant:ident, $table:ident, $value:ty, $get_heap_bytes:expr) => {
         impl CacheKey for $key {
+            type Owned = $owned;
             type Value = $value;
 
             fn to_store_key(self) -> StoreKey {
                 StoreKey::$variant(self.0)
             }
 
-            fn get_slot(self, generation: &Generation) -> Option<&Slot<$value>> {
-                generation.$table.get(&self.0)
+            fn to_owned_key(self) -> $owned {
+                self.0
             }
 
-            fn get_slot_mut(self, generation: &mut Generation) -> Option<&mut Slot<$value>> {
-                generation.$table.get_mut(&self.0)
+            fn is_equal(self, other: &$owned) -> bool {
+                self.0 == *other
             }
 
-            fn insert_slot(self, generation: &mut Generation, slot: Slot<$value>) {
-                generation.$table.insert(self.0, slot);
+            fn get_table(generation: &Generation) -> &Table<Self> {
+                &generation.$table
             }
 
-            fn remove_slot(self, generation: &mut Generation) {
-                generation.$table.remove(&self.0);
+            fn get_table_mut(generation: &mut Generation) -> &mut Table<Self> {
+                &mut generation.$table
             }
 
             fn get_heap_bytes(value: &$value) -> usize {
@@ -160,7 +205,7 @@ macro_rules! implement_inode_key {
     };
 }
 
-implement_inode_key!(InodeKey, Inode, inodes, Inode, |inode: &Inode| {
+implement_cache_key!(InodeKey, InodeId, Inode, inodes, Inode, |inode: &Inode| {
     let extension = inode.extension.as_ref();
     extension.map_or(0, |extension| {
         size_of_val(&**extension)
@@ -169,39 +214,47 @@ implement_inode_key!(InodeKey, Inode, inodes, Inode, |inode: &Inode| {
             + extension.xattrs.get_byte_count()
     })
 });
-implement_inode_key!(FileLocksKey, FileLocks, file_locks, Vec<FileLock>, size_of_val::<[FileLock]>);
-implement_inode_key!(QueueKey, Queue, queue, QueueReason, |_| 0);
-implement_inode_key!(StripeKey, Stripe, stripes, Arc<Stripe>, |stripe: &Stripe| {
+implement_cache_key!(
+    FileLocksKey,
+    (InodeId, LockOwner),
+    FileLocks,
+    file_locks,
+    Vec<FileLock>,
+    size_of_val::<[FileLock]>
+);
+implement_cache_key!(QueueKey, InodeId, Queue, queue, QueueReason, |_| 0);
+implement_cache_key!(StripeKey, InodeId, Stripe, stripes, Arc<Stripe>, |stripe: &Stripe| {
     let entry_count = stripe.inline_entries.as_ref().map_or(0, Vec::len);
     size_of::<Stripe>() + entry_count * SLOT_BYTES + stripe.xattrs.get_byte_count()
 });
 
 impl CacheKey for EntryKey<'_> {
+    type Owned = (InodeId, Name);
     type Value = Node;
 
     fn to_store_key(self) -> StoreKey {
         StoreKey::Entry(self.0, self.1.clone())
     }
 
-    fn get_slot(self, generation: &Generation) -> Option<&Slot<Node>> {
-        generation.entries.get(&self.0)?.get(self.1)
+    fn to_owned_key(self) -> (InodeId, Name) {
+        (self.0, self.1.clone())
     }
 
-    fn get_slot_mut(self, generation: &mut Generation) -> Option<&mut Slot<Node>> {
-        generation.entries.get_mut(&self.0)?.get_mut(self.1)
+    #[inline]
+    fn is_equal(self, (directory, name): &(InodeId, Name)) -> bool {
+        self.0 == *directory && self.1 == name
     }
 
-    fn insert_slot(self, generation: &mut Generation, slot: Slot<Node>) {
-        generation.entries.entry(self.0).or_default().insert(self.1.clone(), slot);
+    fn get_table(generation: &Generation) -> &Table<Self> {
+        &generation.entries
     }
 
-    fn remove_slot(self, generation: &mut Generation) {
-        if let Some(entries) = generation.entries.get_mut(&self.0) {
-            entries.remove(self.1);
-            if entries.is_empty() {
-                generation.entries.remove(&self.0);
-            }
-        }
+    fn get_table_mut(generation: &mut Generation) -> &mut Table<Self> {
+        &mut generation.entries
+    }
+
+    fn get_parent(self) -> Option<InodeId> {
+        Some(self.0)
     }
 
     fn get_heap_bytes(_: &Node) -> usize {
@@ -248,6 +301,9 @@ pub(crate) struct Cache {
     frozen: VecDeque<Arc<Generation>>,
     /// The store may not hold the dirty slots of the newest frozen generation yet.
     has_unwritten_generation: bool,
+    active_dirty_entries: DirtyEntries,
+    /// Of the newest frozen generation.
+    frozen_dirty_entries: DirtyEntries,
     /// Number of the active generation.
     generation_number: u64,
 }
@@ -261,20 +317,36 @@ impl Cache {
         self.active.byte_count
     }
 
-    fn insert_active<K: CacheKey>(&mut self, key: K, slot: Slot<K::Value>) {
+    /// See `SlabMap::prefetch_key`.
+    #[inline]
+    pub(crate) fn prefetch_key<K: CacheKey>(
+        &self,
+        key: &impl Hash,
+        stage: PrefetchStage,
+    ) -> Option<&K::Value> {
+        K::get_table(&self.active).prefetch_key(key, stage)?.value.as_ref()
+    }
+
+    fn insert_active<K: CacheKey>(&mut self, key: K, slot: Slot<K::Value>) -> usize {
         self.active.byte_count += SLOT_BYTES + slot.value.as_ref().map_or(0, K::get_heap_bytes);
-        key.insert_slot(&mut self.active, slot);
+        K::get_table_mut(&mut self.active).insert_new(key.to_owned_key(), slot)
     }
 
     /// Returns the slot of `key` in the active generation, or the key to load from the store.
     #[inline]
     fn get_active_slot<K: CacheKey>(&mut self, key: K) -> Result<&mut Slot<K::Value>, StoreKey> {
-        if key.get_slot(&self.active).is_none() {
-            let frozen_slot = self.frozen.iter().find_map(|generation| key.get_slot(generation));
-            let value = frozen_slot.ok_or_else(|| key.to_store_key())?.value.clone();
-            self.insert_active(key, Slot::create_clean(value));
-        }
-        Ok(key.get_slot_mut(&mut self.active).expect("the slot was found or inserted"))
+        let index = match key.find_index(&self.active) {
+            Some(index) => index,
+            None => self.copy_frozen_slot(key)?,
+        };
+        Ok(&mut K::get_table_mut(&mut self.active)[index])
+    }
+
+    #[inline(never)]
+    fn copy_frozen_slot<K: CacheKey>(&mut self, key: K) -> Result<usize, StoreKey> {
+        let frozen_slot = self.frozen.iter().find_map(|generation| key.get_slot(generation));
+        let value = frozen_slot.ok_or_else(|| key.to_store_key())?.value.clone();
+        Ok(self.insert_active(key, Slot::create_clean(value)))
     }
 
     #[inline]
@@ -298,13 +370,19 @@ impl Cache {
         value: Option<K::Value>,
         is_present: bool,
     ) {
-        let Some(slot) = key.get_slot_mut(&mut self.active) else {
-            return self
-                .insert_active(key, Slot { value, is_dirty: true, was_present: is_present });
-        };
+        let index = key.find_index(&self.active).unwrap_or_else(|| {
+            self.insert_active(key, Slot { value: None, is_dirty: false, was_present: is_present })
+        });
+        let table = K::get_table_mut(&mut self.active);
+        let slot = &mut table[index];
+        if !slot.is_dirty
+            && let Some(directory) = key.get_parent()
+        {
+            self.active_dirty_entries.ungrouped.push((directory, index as u32));
+        }
         let old_bytes = slot.value.as_ref().map_or(0, K::get_heap_bytes);
         let new_bytes = if value.is_none() && !slot.was_present {
-            key.remove_slot(&mut self.active);
+            table.remove_by_index(index);
             0
         } else {
             slot.value = value;
@@ -354,10 +432,16 @@ impl Cache {
     }
 
     /// Returns the entries of `directory` that the store may lack, oldest first.
-    pub(crate) fn copy_unwritten_entries(&self, directory: InodeId) -> Vec<(Name, Option<Node>)> {
-        let unwritten = self.frozen.front().filter(|_| self.has_unwritten_generation);
-        let generations = unwritten.map(Arc::as_ref).into_iter().chain([&self.active]);
-        generations.flat_map(|generation| generation.iterate_dirty_entries(directory)).collect()
+    pub(crate) fn copy_unwritten_entries(
+        &mut self,
+        directory: InodeId,
+    ) -> Vec<(Name, Option<Node>)> {
+        let mut entries = Vec::new();
+        if let Some(unwritten) = self.frozen.front().filter(|_| self.has_unwritten_generation) {
+            self.frozen_dirty_entries.copy_entries(unwritten, directory, &mut entries);
+        }
+        self.active_dirty_entries.copy_entries(&self.active, directory, &mut entries);
+        entries
     }
 
     /// Freezes the active generation, and returns it with the evicted ones.
@@ -370,6 +454,7 @@ impl Cache {
         let generation = Arc::new(std::mem::replace(&mut self.active, next));
         self.frozen.push_front(generation.clone());
         self.has_unwritten_generation = true;
+        self.frozen_dirty_entries = std::mem::take(&mut self.active_dirty_entries);
         self.generation_number += 1;
 
         let mut byte_count = 0;

@@ -13,6 +13,7 @@ mod listing;
 mod namespace;
 mod operation;
 mod planner;
+mod prefetch;
 mod rank;
 mod repair;
 mod schema;
@@ -20,7 +21,8 @@ mod store;
 mod validate;
 
 pub use action::{
-    Action, DirectoryChanges, NewDirectory, Step, get_entry_lock, get_inode_lock, get_position_lock,
+    Action, DirectoryChanges, NewDirectory, Step, get_entry_lock, get_inode_lock,
+    get_name_hash_lock, get_position_lock,
 };
 pub use apply::ApplyError;
 pub use cache::{CacheLimits, Generation, LoadedValue};
@@ -30,6 +32,7 @@ pub use key::StoreKey;
 pub use listing::StripeSnapshot;
 pub use namespace::{InodeCounts, Namespace, ReadError};
 pub use planner::{Placement, Plan, PlanContext, PlanError, RemoteStateHints, plan_change};
+pub use prefetch::{PrefetchKey, PrefetchKeys};
 pub use rank::{RankProgress, RankRepair, RankRequest, RankResponse};
 pub use repair::{Repair, StripeCounts};
 pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};

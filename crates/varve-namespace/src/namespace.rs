@@ -134,7 +134,7 @@ impl Namespace {
     }
 
     /// Captures a stripe that is not inline. The caller takes a store snapshot in the same step.
-    pub fn create_stripe_snapshot(&self, directory: InodeId) -> StripeSnapshot {
+    pub fn create_stripe_snapshot(&mut self, directory: InodeId) -> StripeSnapshot {
         StripeSnapshot::new(directory, self.cache.copy_unwritten_entries(directory))
     }
 

@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::proposer::Proposer;
 use crate::settlement::{SettlementPublisher, Watermark};
-use crate::{Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, Topology};
+use crate::{
+    Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, PrefetchStage, SendPolicy,
+    SlabMap, Topology,
+};
 
 /// Timeouts and bounds. They affect progress, never correctness.
 #[derive(Debug, Clone)]
@@ -101,7 +103,7 @@ impl<P> Transaction<P> {
 
 /// What this server knows of one coordinator's transactions.
 pub(crate) struct CoordinatorTable<P> {
-    pub(crate) transactions: FxHashMap<u64, Transaction<P>>,
+    pub(crate) transactions: SlabMap<u64, Transaction<P>>,
     pub(crate) watermark: Watermark,
 }
 
@@ -135,7 +137,7 @@ pub struct Engine<P> {
 impl<P> Engine<P> {
     pub fn new(server: ServerId, settings: EngineSettings) -> Self {
         let create_table = |_| CoordinatorTable {
-            transactions: FxHashMap::default(),
+            transactions: SlabMap::default(),
             watermark: Watermark::default(),
         };
         Self {
@@ -201,7 +203,7 @@ impl<P> Engine<P> {
 
     pub(crate) fn get_or_create_transaction(&mut self, id: TransactionId) -> &mut Transaction<P> {
         let transactions = &mut self.tables[id.coordinator.to_index()].transactions;
-        transactions.entry(id.sequence).or_insert_with(|| Transaction::new(Phase::Unprepared))
+        transactions.get_or_insert_with(id.sequence, || Transaction::new(Phase::Unprepared))
     }
 
     /// Returns whether `id` is settled and forgotten, which must never be read as "never seen".
@@ -234,6 +236,20 @@ impl<P> Engine<P> {
     pub fn get_prepared(&mut self, id: TransactionId) -> Option<&mut P> {
         match &mut self.get_transaction(id)?.phase {
             Phase::Prepared { payload, .. } => Some(payload),
+            _ => None,
+        }
+    }
+
+    /// See [`SlabMap::prefetch_key`]. Returns the payload only if one more message may decide `id`.
+    #[inline]
+    pub fn prefetch_transaction(&self, id: TransactionId, stage: PrefetchStage) -> Option<&P> {
+        let transaction = self
+            .tables
+            .get(id.coordinator.to_index())?
+            .transactions
+            .prefetch_key(&id.sequence, stage)?;
+        match &transaction.phase {
+            Phase::Prepared { payload, .. } if transaction.awaited.len() <= 1 => Some(payload),
             _ => None,
         }
     }
@@ -458,7 +474,8 @@ impl<P> Engine<P> {
     /// Returns a number above every sequence number of `coordinator` that this server has seen.
     pub fn get_sequence_bound(&self, coordinator: ServerId) -> u64 {
         let Some(table) = self.tables.get(coordinator.to_index()) else { return 0 };
-        let last_sequence = table.transactions.keys().copied().max().unwrap_or(0);
+        let last_sequence =
+            table.transactions.iter().map(|(&sequence, _)| sequence).max().unwrap_or(0);
         table.watermark.get_end().max(last_sequence + 1)
     }
 

@@ -11,6 +11,7 @@ mod lock;
 mod message;
 mod proposer;
 mod settlement;
+mod slab_map;
 mod topology;
 
 pub use engine::{Decision, Engine, EngineSettings, EngineStatus};
@@ -18,4 +19,5 @@ pub use lock::{Conflict, LockHolder, LockKey, LockMode, LockSet, LockTable, Wait
 pub use message::{
     Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, SendPolicy, SettledRange,
 };
+pub use slab_map::{PrefetchStage, SlabMap, prefetch_value};
 pub use topology::Topology;

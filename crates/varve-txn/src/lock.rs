@@ -2,12 +2,12 @@
 //! holds one of them. Waiters are not granted anything: they are woken, in order, to try again.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::mem::discriminant;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_proto::{MonotonicTime, Timestamp, TransactionId};
+
+use crate::{PrefetchStage, SlabMap};
 
 /// A hash of what is locked. A collision only causes a needless wait.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -88,6 +88,12 @@ pub struct Conflict {
 struct Lock {
     mode: LockMode,
     first_holder: LockHolder,
+    /// Separate, so that an uncontended lock fits in one cache line.
+    contention: Option<Box<Contention>>,
+}
+
+#[derive(Default)]
+struct Contention {
     /// In the order of acquisition. A busy directory has thousands, which leave near the front.
     later_holders: VecDeque<LockHolder>,
     waiters: Vec<WaiterId>,
@@ -100,7 +106,7 @@ impl Lock {
     fn conflicts_with(&self, requested_mode: LockMode) -> bool {
         match (self.mode, requested_mode) {
             (LockMode::Escrow { .. }, LockMode::Escrow { max_holder_count }) => {
-                self.later_holders.len() + 1 >= max_holder_count as usize
+                self.count_holders() >= max_holder_count as usize
             }
             (LockMode::Escrow { .. } | LockMode::Exclusive, _) => true,
             _ => requested_mode != LockMode::Read && requested_mode != self.mode,
@@ -115,13 +121,35 @@ impl Lock {
             self.first_holder.id,
             self.mode
         );
-        self.later_holders.push_back(holder);
+        self.contention.get_or_insert_default().later_holders.push_back(holder);
+    }
+
+    /// Returns whether `id` was the only holder.
+    #[inline]
+    fn remove_holder(&mut self, id: TransactionId) -> bool {
+        let Some(contention) = &mut self.contention else {
+            assert_eq!(self.first_holder.id, id, "a lock is released by its holder");
+            return true;
+        };
+        let later_holders = &mut contention.later_holders;
+        if self.first_holder.id != id {
+            let index = later_holders.iter().position(|holder| holder.id == id);
+            later_holders.remove(index.expect("a lock is released by one of its holders"));
+            return false;
+        }
+        let Some(next_holder) = later_holders.pop_front() else { return true };
+        self.first_holder = next_holder;
+        false
+    }
+
+    fn count_holders(&self) -> usize {
+        1 + self.contention.as_ref().map_or(0, |contention| contention.later_holders.len())
     }
 }
 
 #[derive(Default)]
 pub struct LockTable {
-    locks: FxHashMap<LockKey, Lock>,
+    locks: SlabMap<LockKey, Lock>,
 }
 
 impl LockTable {
@@ -130,17 +158,24 @@ impl LockTable {
     }
 
     #[inline]
+    pub fn prefetch_lock(&self, key: LockKey, stage: PrefetchStage) {
+        self.locks.prefetch_key(&key, stage);
+    }
+
+    #[inline]
     pub fn find_conflict(&self, locks: &LockSet, now: MonotonicTime) -> Option<Conflict> {
         locks.iter().find_map(|(key, requested_mode)| {
             let lock = self.locks.get(&key)?;
             let is_held = lock.conflicts_with(requested_mode);
-            let is_reserved = requested_mode != LockMode::Read && now < lock.reserved_until;
+            let reserved_until =
+                lock.contention.as_ref().map(|contention| contention.reserved_until);
+            let is_reserved = requested_mode != LockMode::Read && Some(now) < reserved_until;
             (is_held || is_reserved).then(|| Conflict {
                 key,
                 requested_mode,
                 held_mode: lock.mode,
                 first_holder: lock.first_holder,
-                reserved_until: (!is_held).then_some(lock.reserved_until),
+                reserved_until: reserved_until.filter(|_| !is_held),
             })
         })
     }
@@ -154,7 +189,12 @@ impl LockTable {
     pub fn is_older_than_holders(&self, key: LockKey, priority: Timestamp) -> bool {
         let is_older = |holder: &LockHolder| priority < holder.priority;
         self.locks.get(&key).is_none_or(|lock| {
-            is_older(&lock.first_holder) && lock.later_holders.iter().all(is_older)
+            is_older(&lock.first_holder)
+                && lock
+                    .contention
+                    .iter()
+                    .flat_map(|contention| &contention.later_holders)
+                    .all(is_older)
         })
     }
 
@@ -162,15 +202,11 @@ impl LockTable {
     #[inline]
     pub fn acquire_locks(&mut self, locks: &LockSet, holder: LockHolder) {
         for (key, mode) in locks.iterate_held() {
-            self.locks.entry(key).and_modify(|lock| lock.add_holder(mode, holder)).or_insert_with(
-                || Lock {
-                    mode,
-                    first_holder: holder,
-                    later_holders: VecDeque::new(),
-                    waiters: Vec::new(),
-                    reserved_until: MonotonicTime::default(),
-                },
-            );
+            if let Some(lock) = self.locks.get_mut(&key) {
+                lock.add_holder(mode, holder);
+            } else {
+                self.locks.insert_new(key, Lock { mode, first_holder: holder, contention: None });
+            }
         }
     }
 
@@ -183,17 +219,13 @@ impl LockTable {
         woken: &mut VecDeque<WaiterId>,
     ) {
         for (key, _) in locks.iterate_held() {
-            let Entry::Occupied(mut entry) = self.locks.entry(key) else {
+            let Some(lock) = self.locks.get_mut(&key) else {
                 panic!("transaction {id} releases {key:?}, which is not locked");
             };
-            let lock = entry.get_mut();
-            if lock.first_holder.id != id {
-                let index = lock.later_holders.iter().position(|holder| holder.id == id);
-                lock.later_holders.remove(index.expect("a lock is released by one of its holders"));
-            } else if let Some(next_holder) = lock.later_holders.pop_front() {
-                lock.first_holder = next_holder;
-            } else {
-                woken.extend(entry.remove().waiters);
+            if lock.remove_holder(id)
+                && let Some(Lock { contention: Some(contention), .. }) = self.locks.remove(&key)
+            {
+                woken.extend(contention.waiters);
             }
         }
     }
@@ -201,15 +233,17 @@ impl LockTable {
     /// Queues `waiter` on the locked `key`, and keeps new holders out until `reserved_until`.
     pub fn add_waiter(&mut self, key: LockKey, waiter: WaiterId, reserved_until: MonotonicTime) {
         let lock = self.locks.get_mut(&key).expect("only a locked key has waiters");
-        lock.waiters.push(waiter);
-        lock.reserved_until = lock.reserved_until.max(reserved_until);
+        let contention = lock.contention.get_or_insert_default();
+        contention.waiters.push(waiter);
+        contention.reserved_until = contention.reserved_until.max(reserved_until);
     }
 
     pub fn remove_waiter(&mut self, key: LockKey, waiter: WaiterId) {
         if let Some(lock) = self.locks.get_mut(&key)
-            && let Ok(index) = lock.waiters.binary_search(&waiter)
+            && let Some(contention) = &mut lock.contention
+            && let Ok(index) = contention.waiters.binary_search(&waiter)
         {
-            lock.waiters.remove(index);
+            contention.waiters.remove(index);
         }
     }
 }

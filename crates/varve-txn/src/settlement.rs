@@ -78,7 +78,7 @@ impl<P> Engine<P> {
         let Some((lowest, highest)) = announcer.range else { return };
         let table = &self.tables[self.server.to_index()];
         let start = lowest.min(table.watermark.end);
-        let unsettled = table.transactions.keys().copied();
+        let unsettled = table.transactions.iter().map(|(&sequence, _)| sequence);
         let recent_start = announcer.overdue_end.max(table.watermark.end);
         let first_recent = unsettled.clone().filter(|&sequence| sequence >= recent_start).min();
         let end = first_recent.unwrap_or(self.next_sequence);
@@ -133,17 +133,16 @@ impl<P> Engine<P> {
     pub(crate) fn forget_settled(&mut self, coordinator: ServerId, announcement: &SettledRange) {
         let table = &mut self.tables[coordinator.to_index()];
         table.watermark.merge(announcement);
-        let settled = table.transactions.extract_if(|&sequence, transaction| {
+        let settled = table.transactions.iter().filter(|&(&sequence, transaction)| {
             table.watermark.covers(sequence) && !matches!(transaction.phase, Phase::Prepared { .. })
         });
-        for (_, transaction) in settled {
+        for sequence in Vec::from_iter(settled.map(|(&sequence, _)| sequence)) {
+            let transaction = table.transactions.remove(&sequence).expect("it was just listed");
             // Confirmations are not logged, so replay finds them missing.
             transaction.awaited.iter().for_each(|peer| self.window_usage[peer.to_index()] -= 1);
         }
         // Each tick scans the table, so it must not keep the size of an earlier burst.
-        if table.transactions.capacity() > 256 + 16 * table.transactions.len() {
-            table.transactions.shrink_to(4 * table.transactions.len());
-        }
+        table.transactions.shrink_if_sparse();
     }
 }
 

@@ -5,10 +5,8 @@
 
 use std::collections::VecDeque;
 
-use indexmap::IndexMap;
-use indexmap::map::Entry;
-use rustc_hash::FxBuildHasher;
 use varve_proto::{LeaseKey, MonotonicTime};
+use varve_txn::{PrefetchStage, SlabMap};
 
 use super::holder::{HolderIndex, HolderSet};
 
@@ -25,7 +23,7 @@ pub(super) struct GrantedKey {
 }
 
 pub(super) struct GrantTable {
-    keys: IndexMap<LeaseKey, GrantedKey, FxBuildHasher>,
+    keys: SlabMap<LeaseKey, GrantedKey>,
     capacity: usize,
     clock_hand: usize,
     /// Each evicted key with its `last_sequence` at that time, oldest first.
@@ -38,7 +36,7 @@ pub(super) struct GrantTable {
 impl GrantTable {
     pub(super) fn new(capacity: usize) -> Self {
         Self {
-            keys: IndexMap::default(),
+            keys: SlabMap::default(),
             capacity,
             clock_hand: 0,
             evicted_keys: VecDeque::new(),
@@ -56,11 +54,16 @@ impl GrantTable {
     }
 
     #[inline]
+    pub(super) fn prefetch_key(&self, key: LeaseKey, stage: PrefetchStage) {
+        self.keys.prefetch_key(&key, stage);
+    }
+
+    #[inline]
     pub(super) fn add_grant(&mut self, key: LeaseKey, holder: HolderIndex, sequence: u64) {
         /// The shard sees no hits. A key that is granted again and again without a change in
         /// between, as software and input data are, is the one to keep.
         const MAX_CREDIT: u8 = 15;
-        let granted = self.keys.entry(key).or_insert_with(|| GrantedKey {
+        let granted = self.keys.get_or_insert_with(key, || GrantedKey {
             holders: HolderSet::default(),
             last_sequence: sequence,
             last_holder: holder,
@@ -76,20 +79,19 @@ impl GrantTable {
     /// may have received another, which the table does not record.
     #[inline]
     pub(super) fn release_grant(&mut self, key: LeaseKey, sequence: u64) {
-        let Entry::Occupied(mut entry) = self.keys.entry(key) else { return };
-        let granted = entry.get_mut();
+        let Some(granted) = self.keys.get_mut(&key) else { return };
         if granted.last_sequence != sequence {
             return;
         }
         granted.holders.remove(granted.last_holder);
         if granted.holders.is_empty() {
-            entry.swap_remove();
+            self.keys.remove(&key);
         }
     }
 
     #[inline]
     pub(super) fn remove_key(&mut self, key: LeaseKey) -> Option<GrantedKey> {
-        self.keys.swap_remove(&key)
+        self.keys.remove(&key)
     }
 
     /// Passes keys to `evict` while the table is over its capacity, for a bounded count of steps.
@@ -99,9 +101,9 @@ impl GrantTable {
             if self.keys.len() <= self.capacity + self.evicted_keys.len() {
                 return;
             }
-            self.clock_hand = (self.clock_hand + 1) % self.keys.len();
-            let (&key, granted) =
-                self.keys.get_index_mut(self.clock_hand).expect("the hand is below the length");
+            self.clock_hand = (self.clock_hand + 1) % self.keys.get_index_bound();
+            let Some((&key, _)) = self.keys.get_by_index(self.clock_hand) else { continue };
+            let granted = &mut self.keys[self.clock_hand];
             if granted.credit == Some(0) {
                 self.evicted_keys.push_back((key, granted.last_sequence));
                 self.unrevoked_count += 1;
@@ -126,10 +128,8 @@ impl GrantTable {
         *key_count -= removed_count;
         self.revoked_batches.pop_front_if(|(key_count, _)| *key_count == 0);
         for (key, sequence) in self.evicted_keys.drain(..removed_count) {
-            if let Entry::Occupied(entry) = self.keys.entry(key)
-                && entry.get().last_sequence == sequence
-            {
-                entry.swap_remove();
+            if self.keys.get(&key).is_some_and(|granted| granted.last_sequence == sequence) {
+                self.keys.remove(&key);
             }
         }
     }

@@ -1,0 +1,138 @@
+//! Decodes a frame in batches, and loads the state of each batch into the CPU's cache before it is
+//! executed. This changes no result.
+
+use varve_namespace::{PrefetchKey, PrefetchKeys, get_inode_lock, get_name_hash_lock};
+use varve_proto::codec::{DecodeError, decode_next};
+use varve_proto::{LeaseKey, RequestId, ServerId, TransactionId};
+use varve_txn::{EngineMessage, PrefetchStage, prefetch_value};
+
+use crate::PeerMessage;
+use crate::context::Context;
+use crate::coordinator::Coordinator;
+
+/// Enough to hide the memory latency, and few enough to stay in the L1 cache.
+const BATCH_MESSAGE_COUNT: usize = 16;
+
+/// Decoded messages, each with the count of its encoded bytes.
+pub(super) type PeerBatch = Vec<(PeerMessage, usize)>;
+
+/// On an error, `batch` holds the messages before the malformed one.
+#[inline]
+pub(super) fn decode_peer_batch(
+    frame: &mut &[u8],
+    batch: &mut PeerBatch,
+) -> Result<(), DecodeError> {
+    while !frame.is_empty() && batch.len() < BATCH_MESSAGE_COUNT {
+        let byte_count = frame.len();
+        batch.push((decode_next(frame)?, byte_count - frame.len()));
+    }
+    Ok(())
+}
+
+/// What the next messages touch.
+pub(super) struct Prefetcher {
+    pub(super) keys: PrefetchKeys,
+    pub(super) lease_keys: Vec<LeaseKey>,
+    pub(super) requests: Vec<RequestId>,
+    transactions: Vec<TransactionId>,
+}
+
+impl Prefetcher {
+    pub(super) fn new(server: ServerId) -> Self {
+        Self {
+            keys: PrefetchKeys::new(server),
+            lease_keys: Vec::new(),
+            requests: Vec::new(),
+            transactions: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn add_peer_message(&mut self, server: ServerId, message: &PeerMessage) {
+        match *message {
+            PeerMessage::Prepare(ref record) => {
+                self.transactions.push(record.header.id);
+                for (_, step) in record.iterate_steps(server) {
+                    self.keys.add_action(&step.action);
+                }
+            }
+            PeerMessage::Engine(
+                EngineMessage::Prepared { sequence } | EngineMessage::OutcomeLogged { sequence },
+            ) => self.transactions.push(TransactionId { coordinator: server, sequence }),
+            PeerMessage::Engine(EngineMessage::Outcome { id, .. }) => self.transactions.push(id),
+            PeerMessage::LeaseRequest(ref lease) => {
+                self.lease_keys.extend(lease.request.released_grants.iter().map(|grant| grant.key))
+            }
+            PeerMessage::AttributesRequest { ref node, .. } => self.keys.add_node(node),
+            _ => {}
+        }
+    }
+
+    /// Prefetches and forgets what was added.
+    pub(super) fn prefetch_state(&mut self, context: &Context, coordinator: &Coordinator) {
+        if !self.transactions.is_empty() {
+            self.prefetch_transactions(context);
+        }
+        let Context { database, leases, .. } = context;
+        for stage in PrefetchStage::ALL {
+            for &id in &self.requests {
+                coordinator.prefetch_request(id, stage);
+            }
+            for &key in self.keys.as_slice() {
+                database.namespace.prefetch_key(key, stage);
+            }
+            if stage > PrefetchStage::Entry {
+                continue;
+            }
+            for &key in &self.lease_keys {
+                leases.prefetch_key(key, stage);
+            }
+            for &key in self.keys.as_slice() {
+                let (lock, lease) = match key {
+                    PrefetchKey::Entry { directory, name_hash } => (
+                        get_name_hash_lock(directory, name_hash),
+                        LeaseKey::Entry { directory, name_hash },
+                    ),
+                    PrefetchKey::File(inode) => (get_inode_lock(inode), LeaseKey::Inode(inode)),
+                    PrefetchKey::Stripe(inode) => (get_inode_lock(inode), LeaseKey::Stripe(inode)),
+                };
+                database.locks.prefetch_lock(lock, stage);
+                leases.prefetch_key(lease, stage);
+            }
+        }
+        self.keys.clear();
+        self.lease_keys.clear();
+        self.requests.clear();
+    }
+
+    /// Prefetches the prepared transactions, and adds what their commits touch.
+    fn prefetch_transactions(&mut self, context: &Context) {
+        let engine = &context.database.engine;
+        for stage in PrefetchStage::ALL {
+            for &id in &self.transactions {
+                let Some(prepared) = engine.prefetch_transaction(id, stage) else { continue };
+                if stage == PrefetchStage::Contents {
+                    prefetch_value(&**prepared);
+                    continue;
+                }
+                prefetch_value(&prepared.record.steps[..]);
+                if let Some(task) = &prepared.task {
+                    prefetch_value(&**task);
+                }
+            }
+        }
+        for id in self.transactions.drain(..) {
+            let Some(prepared) = engine.prefetch_transaction(id, PrefetchStage::Contents) else {
+                continue;
+            };
+            for action in prepared.record.iterate_updates(context.id) {
+                self.keys.add_action(action);
+            }
+            if id.coordinator == context.id
+                && let Some(request) = &prepared.record.request
+            {
+                self.requests.push(request.id);
+            }
+        }
+    }
+}
