@@ -30,7 +30,7 @@ pub enum StoreRequest {
 pub struct StoreResult(pub(crate) Completion);
 
 pub(crate) enum Completion {
-    Read { key: StoreKey, generation_number: u64, value: LoadedValue },
+    Read { key: Box<StoreKey>, generation_number: u64, value: LoadedValue },
     Page { connection: ConnectionId, timer: RequestTimer, message: Vec<u8> },
     Checkpoint,
     DamagedKey(StoreKey),
@@ -62,7 +62,7 @@ impl KeyRead {
     pub fn complete(self, value: Option<&[u8]>) -> io::Result<StoreResult> {
         let value = LoadedValue::decode(&self.key, value)?;
         Ok(StoreResult(Completion::Read {
-            key: self.key,
+            key: Box::new(self.key),
             generation_number: self.generation_number,
             value,
         }))

@@ -12,10 +12,47 @@ use crate::limits::{MAX_NAME_BYTES, MAX_PATH_BYTES};
 /// A valid entry name: 1 to 255 bytes without `/` or NUL, and neither `.` nor `..`.
 ///
 /// Names are ordered by hash and then by bytes, which is the order of listings.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Name {
     hash: u64,
-    bytes: Arc<[u8]>,
+    bytes: NameBytes,
+}
+
+/// Nearly all names are this short, and so need no allocation. It makes a `Name` 72 bytes.
+const MAX_INLINE_BYTES: usize = 62;
+
+#[derive(Clone, PartialEq, Eq)]
+enum NameBytes {
+    /// The bytes after `length` are 0.
+    Inline {
+        length: u8,
+        bytes: [u8; MAX_INLINE_BYTES],
+    },
+    Shared(Arc<[u8]>),
+}
+
+impl NameBytes {
+    #[inline]
+    fn new(name: &[u8]) -> Self {
+        let mut bytes = [0; MAX_INLINE_BYTES];
+        let Some(prefix) = bytes.get_mut(..name.len()) else { return Self::Shared(name.into()) };
+        prefix.copy_from_slice(name);
+        Self::Inline { length: name.len() as u8, bytes }
+    }
+}
+
+impl Ord for Name {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.hash.cmp(&other.hash).then_with(|| self.as_bytes().cmp(other.as_bytes()))
+    }
+}
+
+impl PartialOrd for Name {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Name {
@@ -32,12 +69,15 @@ impl Name {
         if has_separator || matches!(bytes, b"" | b"." | b"..") {
             return Err(Errno::EINVAL);
         }
-        Ok(Self { hash: hash_name(bytes), bytes: bytes.into() })
+        Ok(Self { hash: hash_name(bytes), bytes: NameBytes::new(bytes) })
     }
 
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes
+        match &self.bytes {
+            NameBytes::Inline { length, bytes } => &bytes[..usize::from(*length)],
+            NameBytes::Shared(bytes) => bytes,
+        }
     }
 
     /// Returns [`hash_name`] of the bytes.
@@ -73,7 +113,7 @@ impl Hash for Name {
 
 impl fmt::Display for Name {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.bytes.escape_ascii().fmt(formatter)
+        self.as_bytes().escape_ascii().fmt(formatter)
     }
 }
 
@@ -86,7 +126,7 @@ impl fmt::Debug for Name {
 impl Serialize for Name {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.bytes)
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 
