@@ -8,9 +8,8 @@ use varve_namespace::{
     ValidationContext, plan_change,
 };
 use varve_proto::{
-    ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseScope, LeaseUpdate,
-    MonotonicTime, Refusal, RequestId, ServerId, ServerMessage, ServerSet, Timestamp,
-    TransactionId,
+    ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseScope, MonotonicTime, Refusal,
+    RequestId, ServerId, ServerMessage, ServerSet, Timestamp, TransactionId,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, SlabMap};
@@ -18,7 +17,7 @@ use varve_txn::{Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, S
 use crate::context::Context;
 use crate::database::Prepared;
 use crate::latency::RequestTimer;
-use crate::lease::GrantBuilder;
+use crate::lease::{EncodedLeaseUpdate, GrantBuilder};
 use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::placement::Placer;
 use crate::rank_update::RankUpdateTask;
@@ -42,7 +41,7 @@ pub(crate) struct ChangeTask {
     /// The participant that aborted the last attempt, and its reason.
     abort_vote: Option<(ServerId, AbortReason)>,
     /// What the participants of the current attempt have granted.
-    lease_updates: Vec<LeaseUpdate>,
+    lease_updates: Vec<EncodedLeaseUpdate>,
 }
 
 impl ChangeTask {
@@ -246,8 +245,11 @@ impl Coordinator {
             policy = builder.send_before_reply(tag);
             for update in prepared.task.iter_mut().flat_map(|task| task.lease_updates.drain(..)) {
                 record_mark("lease_update_relayed");
-                let message = ServerMessage::Leased { tag: Some(tag), update };
-                context.outbox.send_to_client(connection, &message, policy);
+                context.outbox.write_to_client(
+                    connection,
+                    |output| update.append_message(tag, output),
+                    policy,
+                );
             }
         }
         context.database.apply_commit(&prepared);
@@ -507,7 +509,11 @@ impl Coordinator {
 
 /// Keeps a participant's `update` until the outcome of transaction `id`.
 #[inline]
-pub(crate) fn handle_lease_update(context: &mut Context, id: TransactionId, update: LeaseUpdate) {
+pub(crate) fn handle_lease_update(
+    context: &mut Context,
+    id: TransactionId,
+    update: EncodedLeaseUpdate,
+) {
     let prepared = context.database.engine.get_prepared(id);
     if let Some(task) = prepared.and_then(|prepared| prepared.task.as_mut()) {
         task.lease_updates.push(update);

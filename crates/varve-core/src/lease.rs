@@ -8,6 +8,7 @@ mod contention;
 mod grant;
 mod holder;
 mod registry;
+mod relay;
 mod table;
 
 use std::collections::VecDeque;
@@ -26,6 +27,7 @@ use self::contention::{Contention, MIN_BACKOFF, PendingRevocation};
 pub(crate) use self::grant::GrantBuilder;
 use self::holder::{Holder, HolderIndex, Holders};
 use self::registry::HolderRegistry;
+pub(crate) use self::relay::EncodedLeaseUpdate;
 use self::table::GrantTable;
 use crate::outbox::Outbox;
 use crate::{ConnectionId, ProtocolError, TransactionRecord};

@@ -3,12 +3,12 @@
 use serde::{Deserialize, Serialize};
 use varve_namespace::{PreconditionFailure, RankRequest, RankResponse};
 use varve_proto::{
-    Attributes, ClientId, DirectoryHandle, Errno, InodeId, LeaseRequest, LeaseUpdate, ListingId,
-    Node, ServerId,
+    Attributes, ClientId, DirectoryHandle, Errno, InodeId, LeaseRequest, ListingId, Node, ServerId,
 };
 use varve_txn::EngineMessage;
 
 use crate::TransactionRecord;
+use crate::lease::EncodedLeaseUpdate;
 use crate::membership::Heartbeat;
 use crate::stripe_read::{StripeRequest, StripeResponse};
 
@@ -100,7 +100,7 @@ pub enum PeerMessage {
     /// Precedes the *prepared* vote. The coordinator relays it only if the transaction commits.
     LeaseUpdate {
         sequence: u64,
-        update: LeaseUpdate,
+        update: EncodedLeaseUpdate,
     },
     /// `clients` are reading the directory, and ask for the receiver's stripe.
     GrantStripe {

@@ -265,8 +265,29 @@ impl Outbox {
         message: &impl Serialize,
         policy: SendPolicy,
     ) {
+        self.write_message(recipients, |output| append_encoded(message, output), policy);
+    }
+
+    /// Like `send_to_client`, for the message that `encode` appends.
+    #[inline]
+    pub(crate) fn write_to_client(
+        &mut self,
+        connection: ConnectionId,
+        encode: impl FnOnce(&mut Vec<u8>),
+        policy: SendPolicy,
+    ) {
+        self.write_message(Recipients::Client(connection), encode, policy);
+    }
+
+    #[inline]
+    fn write_message(
+        &mut self,
+        recipients: Recipients,
+        encode: impl FnOnce(&mut Vec<u8>),
+        policy: SendPolicy,
+    ) {
         let start = self.held_bytes.len();
-        append_encoded(message, &mut self.held_bytes);
+        encode(&mut self.held_bytes);
         if policy == SendPolicy::Immediate || self.durable == self.get_end_position() {
             self.queues.push_bytes(recipients, &self.held_bytes[start..]);
             self.held_bytes.truncate(start);

@@ -8,7 +8,7 @@ use varve_txn::{Conflict, LockMode, LockSet, SendPolicy};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
-use crate::lease::{GrantBuilder, RevocationWait};
+use crate::lease::{EncodedLeaseUpdate, GrantBuilder, RevocationWait};
 use crate::message::{AbortReason, ForwardedLeaseRequest};
 use crate::task::Task;
 use crate::{PeerMessage, ProtocolError, TransactionRecord};
@@ -142,6 +142,7 @@ impl PrepareTask {
         };
         builder.add_record(&self.record, &request.released_grants);
         if let Some(update) = builder.take_update() {
+            let update = EncodedLeaseUpdate::new(&update);
             let message = PeerMessage::LeaseUpdate { sequence: *sequence, update };
             let coordinator = self.record.header.id.coordinator;
             context.outbox.send_to_peers(coordinator, &message, SendPolicy::AfterSync);

@@ -67,3 +67,39 @@ pub fn decode_value<'a, T: Deserialize<'a>>(mut input: &'a [u8]) -> Result<T, De
 fn create_error<T>(cause: postcard::Error) -> DecodeError {
     DecodeError { type_name: std::any::type_name::<T>(), cause }
 }
+
+/// For `#[serde(with)]`: the encoding of `postcard::fixint::le`, in one copy instead of eight.
+pub(crate) mod fixed_i64 {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    #[inline]
+    pub(crate) fn serialize<S: Serializer>(value: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return postcard::fixint::le::serialize(value, serializer);
+        }
+        // Postcard writes a float's bits unchanged, in little-endian order.
+        serializer.serialize_f64(f64::from_bits(value.cast_unsigned()))
+    }
+
+    #[inline]
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+        if deserializer.is_human_readable() {
+            return postcard::fixint::le::deserialize(deserializer);
+        }
+        Ok(f64::deserialize(deserializer)?.to_bits().cast_signed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Timestamp;
+
+    #[test]
+    fn timestamp_is_little_endian_also_with_the_bits_of_a_nan() {
+        for value in [0, -1, i64::MIN, i64::MAX, 0x7ff0_0000_0000_0001, 0x0102_0304_0506_0708] {
+            assert_eq!(encode_value(&Timestamp(value)), value.to_le_bytes());
+            assert_eq!(decode_value(&value.to_le_bytes()), Ok(Timestamp(value)));
+        }
+    }
+}

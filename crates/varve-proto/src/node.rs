@@ -41,7 +41,7 @@ pub struct DirectoryHandle {
     /// The servers that hold a stripe or a replica. The inode's home is one of them.
     pub servers: ServerSet,
     /// The rank at creation. Ranks only decrease, so it is an upper bound on the current one.
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed_i64")]
     pub initial_rank: i64,
 }
 

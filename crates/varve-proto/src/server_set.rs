@@ -38,7 +38,7 @@ impl ServerSet {
 
     #[inline]
     pub fn contains(self, server: ServerId) -> bool {
-        !(self & server.into()).is_empty()
+        self.0.get(server.to_index() / 64).is_some_and(|word| word >> (server.0 % 64) & 1 != 0)
     }
 
     #[inline]
@@ -73,13 +73,26 @@ impl ServerSet {
 
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = ServerId> + Clone {
-        let mut bits = self.to_bits();
+        let [mut low, mut high] = self.0;
         std::iter::from_fn(move || {
-            let server = (bits != 0).then(|| ServerId(bits.trailing_zeros() as u8));
-            bits &= bits.wrapping_sub(1);
-            server
+            let index = if low != 0 {
+                take_lowest_bit(&mut low)
+            } else if high != 0 {
+                64 + take_lowest_bit(&mut high)
+            } else {
+                return None;
+            };
+            Some(ServerId(index))
         })
     }
+}
+
+/// Clears the lowest set bit of `word`, and returns its index.
+#[inline]
+fn take_lowest_bit(word: &mut u64) -> u8 {
+    let index = word.trailing_zeros() as u8;
+    *word &= word.wrapping_sub(1);
+    index
 }
 
 impl From<ServerId> for ServerSet {
@@ -91,6 +104,7 @@ impl From<ServerId> for ServerSet {
 }
 
 impl FromIterator<ServerId> for ServerSet {
+    #[inline]
     fn from_iter<I: IntoIterator<Item = ServerId>>(servers: I) -> Self {
         servers.into_iter().fold(Self::EMPTY, |set, server| set | server.into())
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Timestamp(#[serde(with = "postcard::fixint::le")] pub i64);
+pub struct Timestamp(#[serde(with = "crate::codec::fixed_i64")] pub i64);
 
 /// Nanoseconds on one machine's `CLOCK_BOOTTIME`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
