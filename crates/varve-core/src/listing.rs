@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use varve_namespace::{ReadError, StripeSnapshot};
+use varve_namespace::{FilterScan, ReadError, StripeSnapshot};
 use varve_proto::{
     ACCESS_READ, Errno, InodeId, ListingCursor, ListingId, MonotonicTime, Permissions,
 };
@@ -11,6 +11,7 @@ use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
 use crate::query::{Origin, QueryTask};
+use crate::store::{ListingPage, Scan};
 use crate::{PageRead, SnapshotId, StoreRequest};
 
 /// What a page that is being read counts toward the unsent bytes of its connection.
@@ -41,6 +42,20 @@ fn get_key(listing: &ListingId) -> (InodeId, u64) {
 }
 
 impl Listings {
+    fn open_snapshot(&mut self, context: &mut Context) -> SnapshotId {
+        self.last_snapshot += 1;
+        let snapshot = SnapshotId(self.last_snapshot);
+        context.store_requests.push_back(StoreRequest::OpenSnapshot(snapshot));
+        snapshot
+    }
+
+    pub(crate) fn start_filter_scan(&mut self, context: &mut Context, scan: FilterScan) {
+        let snapshot = self.open_snapshot(context);
+        let read = PageRead { snapshot, scan: Box::new(Scan::NameFilter(scan)) };
+        context.store_requests.push_back(StoreRequest::ReadPage(read));
+        context.store_requests.push_back(StoreRequest::CloseSnapshot(snapshot));
+    }
+
     /// Opens the current version of a stripe for `reader_count` more readers.
     pub(crate) fn open_listing(
         &mut self,
@@ -65,12 +80,10 @@ impl Listings {
             record_mark("listing_evicted");
             self.remove_listing(context, key);
         }
-        self.last_snapshot += 1;
-        let snapshot = SnapshotId(self.last_snapshot);
+        let snapshot = self.open_snapshot(context);
         let stripe =
             Arc::new(context.database.namespace.create_stripe_snapshot(listing.directory.inode));
         self.overlay_count += stripe.get_overlay_count();
-        context.store_requests.push_back(StoreRequest::OpenSnapshot(snapshot));
         let open = OpenListing {
             snapshot,
             stripe,
@@ -157,15 +170,16 @@ impl Listings {
         open.permissions.check_access(&task.caller, ACCESS_READ)?;
         open.last_use = context.now.monotonic;
         context.outbox.reserve_client_bytes(connection, PAGE_RESERVATION_BYTES);
-        context.store_requests.push_back(StoreRequest::ReadPage(PageRead {
+        let scan = Box::new(Scan::Listing(ListingPage {
             connection,
             tag,
             timer,
-            snapshot: open.snapshot,
             stripe: open.stripe.clone(),
             cursor: cursor.clone(),
             entry_count: context.settings.page_entry_count,
         }));
+        let read = PageRead { snapshot: open.snapshot, scan };
+        context.store_requests.push_back(StoreRequest::ReadPage(read));
         Ok(())
     }
 }

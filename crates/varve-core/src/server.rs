@@ -5,7 +5,7 @@ mod prefetch;
 
 use std::time::Duration;
 
-use varve_namespace::OpenFileLeases;
+use varve_namespace::{LoadedValue, OpenFileLeases};
 use varve_proto::codec::{decode_next, decode_value, encode_value};
 use varve_proto::{
     ChangeBody, ClientMessage, Credentials, Errno, HostId, LeaseRequest, LeaseScope, LogPosition,
@@ -627,6 +627,11 @@ impl Server {
         let context = &mut self.context;
         match result.0 {
             Completion::Read { key, generation_number, value } => {
+                if let LoadedValue::Entry(directory, _, None) = value
+                    && let Some(scan) = context.database.namespace.count_empty_read(directory)
+                {
+                    self.reads.listings.start_filter_scan(context, scan);
+                }
                 context.database.namespace.insert_loaded(value, generation_number);
                 context.tasks.finish_load(&key);
                 self.run_ready_work();
@@ -651,6 +656,7 @@ impl Server {
                 let reply = encode_value(&ServerMessage::Answered { tag, result: Err(Errno::EIO) });
                 context.outbox.send_reserved_to_client(connection, PAGE_RESERVATION_BYTES, &reply);
             }
+            Completion::NameFilter(filter) => context.database.namespace.finish_filter_scan(filter),
             Completion::Checkpoint => {
                 self.checkpointer.finish_checkpoint(context);
                 self.advance_checkpoint();

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use varve_namespace::{LoadedValue, StoreKey, StoreReader, StripeSnapshot};
+use varve_namespace::{FilterScan, LoadedValue, NameFilter, StoreKey, StoreReader, StripeSnapshot};
 use varve_proto::codec::encode_value;
 use varve_proto::{ListingCursor, QueryOutput, ServerMessage};
 
@@ -30,11 +30,24 @@ pub enum StoreRequest {
 pub struct StoreResult(pub(crate) Completion);
 
 pub(crate) enum Completion {
-    Read { key: Box<StoreKey>, generation_number: u64, value: LoadedValue },
-    Page { connection: ConnectionId, timer: RequestTimer, message: Vec<u8> },
+    Read {
+        key: Box<StoreKey>,
+        generation_number: u64,
+        value: LoadedValue,
+    },
+    Page {
+        connection: ConnectionId,
+        timer: RequestTimer,
+        message: Vec<u8>,
+    },
+    /// `None` if the stripe is damaged.
+    NameFilter(Option<NameFilter>),
     Checkpoint,
     DamagedKey(StoreKey),
-    DamagedPage { connection: ConnectionId, tag: u64 },
+    DamagedPage {
+        connection: ConnectionId,
+        tag: u64,
+    },
 }
 
 /// A read of one key from the store's current state.
@@ -69,12 +82,21 @@ impl KeyRead {
     }
 }
 
-/// A read of one page of a listing.
+/// A read of a stripe's entries from a snapshot.
 pub struct PageRead {
+    pub(crate) snapshot: SnapshotId,
+    pub(crate) scan: Box<Scan>,
+}
+
+pub(crate) enum Scan {
+    Listing(ListingPage),
+    NameFilter(FilterScan),
+}
+
+pub(crate) struct ListingPage {
     pub(crate) connection: ConnectionId,
     pub(crate) tag: u64,
     pub(crate) timer: RequestTimer,
-    pub(crate) snapshot: SnapshotId,
     pub(crate) stripe: Arc<StripeSnapshot>,
     pub(crate) cursor: ListingCursor,
     pub(crate) entry_count: usize,
@@ -87,10 +109,26 @@ impl PageRead {
 
     /// Returns the result that fails the listing.
     pub fn create_failure(&self) -> StoreResult {
-        StoreResult(Completion::DamagedPage { connection: self.connection, tag: self.tag })
+        StoreResult(match *self.scan {
+            Scan::Listing(ListingPage { connection, tag, .. }) => {
+                Completion::DamagedPage { connection, tag }
+            }
+            Scan::NameFilter(_) => Completion::NameFilter(None),
+        })
     }
 
     pub fn execute(self, snapshot: &dyn StoreReader) -> io::Result<StoreResult> {
+        match *self.scan {
+            Scan::Listing(page) => page.read_entries(snapshot),
+            Scan::NameFilter(scan) => {
+                Ok(StoreResult(Completion::NameFilter(Some(scan.build_filter(snapshot)?))))
+            }
+        }
+    }
+}
+
+impl ListingPage {
+    fn read_entries(self, snapshot: &dyn StoreReader) -> io::Result<StoreResult> {
         let (entries, is_last) = self.stripe.read_page(snapshot, &self.cursor, self.entry_count)?;
         let message = ServerMessage::Answered {
             tag: self.tag,

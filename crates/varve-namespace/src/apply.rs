@@ -147,6 +147,9 @@ impl Namespace {
         let Some(entries) = &mut stripe.inline_entries else {
             if stripe.entry_count == 0 {
                 stripe.inline_entries = Some(Vec::new());
+                self.name_filters.remove_filter(directory);
+            } else if old.is_none() {
+                self.name_filters.insert_name(directory, name);
             }
             return self.cache.put_value(EntryKey(directory, name), new, old.is_some());
         };
@@ -163,7 +166,9 @@ impl Namespace {
             }
         }
         if entries.len() > MAX_INLINE_ENTRY_COUNT {
+            self.name_filters.add_empty_filter(directory);
             for entry in stripe.inline_entries.take().into_iter().flatten() {
+                self.name_filters.insert_name(directory, &entry.name);
                 self.cache.put_value(EntryKey(directory, &entry.name), Some(entry.node), false);
             }
         }

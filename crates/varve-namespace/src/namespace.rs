@@ -11,6 +11,7 @@ use varve_proto::{
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
 use crate::file_locks::{FileLockTable, LockWaits};
 use crate::file_usage::FileUsage;
+use crate::name_filter::NameFilters;
 use crate::{
     Action, CacheLimits, Generation, Inode, LoadedValue, OpenFileLeases, ParentLink, StoreKey,
     Stripe, StripeSnapshot, Xattrs,
@@ -46,6 +47,7 @@ pub struct InodeCounts {
 pub struct Namespace {
     pub(crate) server: ServerId,
     pub(crate) cache: Cache,
+    pub(crate) name_filters: NameFilters,
     pub(crate) counts: InodeCounts,
     /// Read by planning only, so replay does not depend on it.
     pub holds: OpenFileLeases,
@@ -59,6 +61,7 @@ impl Namespace {
         Self {
             server,
             cache: Cache::default(),
+            name_filters: NameFilters::default(),
             counts,
             holds: OpenFileLeases::default(),
             file_usage: FileUsage::default(),
@@ -128,7 +131,10 @@ impl Namespace {
                 .binary_search_by(|entry| entry.name.cmp(name))
                 .ok()
                 .map(|index| entries[index].node),
-            None => self.cache.get_value(EntryKey(parent.inode, name))?.copied(),
+            None => match self.cache.get_value(EntryKey(parent.inode, name)) {
+                Err(_) if self.name_filters.is_absent(parent.inode, name) => None,
+                result => result?.copied(),
+            },
         };
         Ok((node, permissions))
     }

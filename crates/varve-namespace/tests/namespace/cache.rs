@@ -113,3 +113,33 @@ fn removing_every_entry_leaves_only_the_stripe_in_the_store() {
         [StoreKey::Stripe(parent.inode).encode()]
     );
 }
+
+#[test]
+fn new_names_need_no_store_read_and_names_added_during_a_scan_are_found() {
+    let mut shard = Shard::new();
+    let parent = shard.root;
+    let mut count_reads = |indexes: std::ops::Range<u32>| {
+        shard.store_read_count = 0;
+        for index in indexes {
+            shard.create_file(parent, index);
+        }
+        shard.store_read_count
+    };
+    assert!(count_reads(0..300) < 10);
+    // The first filter overflows.
+    assert!(count_reads(300..5000) > 4000);
+    shard.write_checkpoint();
+    shard.create_file(parent, 5000);
+    let scan = (0..1000).find_map(|_| shard.namespace.count_empty_read(parent.inode)).unwrap();
+    let snapshot = shard.store.clone();
+    shard.create_file(parent, 5001);
+    shard.write_checkpoint();
+    shard.write_checkpoint();
+    shard.namespace.finish_filter_scan(Some(scan.build_filter(&snapshot).unwrap()));
+
+    shard.store_read_count = 0;
+    for index in 0..10_000 {
+        assert_eq!(shard.find_entry(parent, &create_name(index)).is_some(), index <= 5001);
+    }
+    assert!((5002..5050).contains(&shard.store_read_count), "{}", shard.store_read_count);
+}
