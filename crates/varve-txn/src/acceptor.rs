@@ -22,6 +22,7 @@ impl<P> Engine<P> {
             record_mark("aborted_on_query");
             self.log_refusal(id, effects);
         }
+        self.schedule_tick();
         let reply = self.check_ballot(id, ballot).unwrap_or_else(|| {
             if self.get_promised_ballot(id) < ballot {
                 record_mark(if is_witness { "witness_promised" } else { "participant_promised" });
@@ -51,6 +52,7 @@ impl<P> Engine<P> {
         if self.is_forgotten(id) {
             return record_mark("covered_accept");
         }
+        self.schedule_tick();
         let reply = self.check_ballot(id, ballot).unwrap_or_else(|| {
             self.log_record(EngineRecord::Accepted { id, ballot, outcome }, effects);
             EngineMessage::Accepted { id, ballot }

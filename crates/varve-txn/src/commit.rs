@@ -81,6 +81,7 @@ impl<P> Engine<P> {
         if is_coordinator {
             self.consume_id(header.id);
             self.occupy_windows(header.get_voters());
+            self.announcer.mark_participants(header.get_voters(), header.id.sequence);
         } else {
             // The coordinator goes first, because only it can abort without a silent participant.
             deadline = deadline + self.settings.retry_interval * (2 + u32::from(self.server.0 % 4));

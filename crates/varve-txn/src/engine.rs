@@ -167,6 +167,8 @@ impl<P> Engine<P> {
         // A checkpoint omits settled transactions, whether they were announced or not.
         if self.next_sequence > 1 {
             self.announcer.mark_settled(0);
+            let all_servers = ServerSet::from_count(MAX_SERVER_COUNT);
+            self.announcer.mark_participants(all_servers, self.next_sequence - 1);
             self.announcer.mark_settled(self.next_sequence - 1);
         }
     }
@@ -269,6 +271,7 @@ impl<P> Engine<P> {
             EngineMessage::Settled(announcement) => {
                 self.handle_announcement(sender, announcement, effects)
             }
+            EngineMessage::SettlementRequest => self.send_unsent_range(sender, effects),
             EngineMessage::Query { id, ballot, is_witness } => {
                 self.handle_query(sender, id, ballot, is_witness, effects);
             }
@@ -365,6 +368,7 @@ impl<P> Engine<P> {
             return;
         }
         self.announce_settled(effects);
+        self.request_settlements(effects);
         self.next_tick = MonotonicTime::NEVER;
         if self.iterate_transactions().next().is_some() || self.announcer.has_work() {
             self.schedule_tick();

@@ -100,6 +100,8 @@ pub enum EngineMessage {
         id: TransactionId,
         promised: Ballot,
     },
+    /// From a witness that holds Paxos state. Answered by `Settled`, if the witness lacks any.
+    SettlementRequest,
 }
 
 /// A log record of the protocol, other than the transaction record itself.

@@ -1,7 +1,11 @@
 //! Forgetting. A transaction is settled when its outcome is durable on every participant.
+//!
+//! The coordinator announces that to the participants. A witness holds state only after a recovery,
+//! which the coordinator may not know of, so it asks.
 
 use std::collections::{BTreeSet, VecDeque};
 
+use varve_proto::limits::MAX_SERVER_COUNT;
 use varve_proto::{MonotonicTime, ServerId, ServerSet};
 
 use crate::coverage::record_mark;
@@ -42,16 +46,47 @@ impl Watermark {
 }
 
 /// What the coordinator has settled and not yet announced.
-#[derive(Default)]
 pub(crate) struct SettlementPublisher {
     /// The lowest and the highest such sequence number.
     range: Option<(u64, u64)>,
     /// The next sequence number at recent ticks. It tells which transactions are overdue.
     history: VecDeque<(MonotonicTime, u64)>,
     overdue_end: u64,
+    /// By server index.
+    peers: Vec<PeerSettlement>,
+    /// The earliest time of this server's next `SettlementRequest`.
+    next_request_time: MonotonicTime,
+}
+
+#[derive(Clone, Copy, Default)]
+struct PeerSettlement {
+    /// Above the sequence number of every transaction in which the peer took part.
+    participation_end: u64,
+    /// The lowest `SettledRange::start` of the announcements that the peer was not sent.
+    unsent_start: Option<u64>,
+}
+
+impl Default for SettlementPublisher {
+    fn default() -> Self {
+        Self {
+            range: None,
+            history: VecDeque::new(),
+            overdue_end: 0,
+            peers: vec![PeerSettlement::default(); MAX_SERVER_COUNT],
+            next_request_time: MonotonicTime::default(),
+        }
+    }
 }
 
 impl SettlementPublisher {
+    #[inline]
+    pub(crate) fn mark_participants(&mut self, peers: ServerSet, sequence: u64) {
+        for peer in peers.iter() {
+            let end = &mut self.peers[peer.to_index()].participation_end;
+            *end = sequence.saturating_add(1).max(*end);
+        }
+    }
+
     #[inline]
     pub(crate) fn mark_settled(&mut self, sequence: u64) {
         let (lowest, highest) = self.range.unwrap_or((sequence, sequence));
@@ -93,15 +128,41 @@ impl<P> Engine<P> {
             record_mark("watermark_with_exceptions");
         }
         let announcement = SettledRange { start, end, exceptions };
-        self.log_record(
-            EngineRecord::Settled { coordinator: self.server, announcement: announcement.clone() },
-            effects,
-        );
-        let peers = self.reachable - self.server.into();
+        self.log_record(EngineRecord::Settled { coordinator: self.server, announcement }, effects);
+        for peer in &mut self.announcer.peers {
+            peer.unsent_start = Some(peer.unsent_start.unwrap_or(start).min(start));
+        }
+        for peer in (self.reachable - self.server.into()).iter() {
+            if self.announcer.peers[peer.to_index()].participation_end > start {
+                self.send_unsent_range(peer, effects);
+            }
+        }
+    }
+
+    pub(crate) fn send_unsent_range(&mut self, peer: ServerId, effects: &mut impl Effects) {
+        let Some(start) = self.announcer.peers[peer.to_index()].unsent_start.take() else { return };
+        let watermark = &self.tables[self.server.to_index()].watermark;
+        let exceptions = watermark.exceptions.range(start..).copied().collect();
+        let message =
+            EngineMessage::Settled(SettledRange { start, end: watermark.end, exceptions });
+        effects.send_engine_message(peer.into(), message, SendPolicy::AfterLazySync);
+    }
+
+    /// Asks the coordinators of the transactions for which this server has only Paxos state.
+    pub(crate) fn request_settlements(&mut self, effects: &mut impl Effects) {
+        if self.now < self.announcer.next_request_time {
+            return;
+        }
+        self.announcer.next_request_time = self.now + self.settings.decision_timeout / 2;
+        let has_paxos_state = |coordinator: &ServerId| {
+            let mut transactions = self.tables[coordinator.to_index()].transactions.iter();
+            transactions.any(|(_, transaction)| matches!(transaction.phase, Phase::Unprepared))
+        };
+        let coordinators = self.reachable.iter().filter(has_paxos_state).collect();
         effects.send_engine_message(
-            peers,
-            EngineMessage::Settled(announcement),
-            SendPolicy::AfterLazySync,
+            coordinators,
+            EngineMessage::SettlementRequest,
+            SendPolicy::Immediate,
         );
     }
 
@@ -158,5 +219,44 @@ mod tests {
         watermark.merge(&SettledRange { start: 10, end: 13, exceptions: vec![11] });
         let uncovered: Vec<u64> = (0..15).filter(|&sequence| !watermark.covers(sequence)).collect();
         assert_eq!(uncovered, [7, 11, 13, 14]);
+    }
+
+    /// Each `Settled` message with its recipients.
+    struct Announcements(Vec<(ServerSet, SettledRange)>);
+
+    impl Effects for Announcements {
+        fn append_engine_record(&mut self, _: EngineRecord) {}
+
+        fn send_engine_message(
+            &mut self,
+            servers: ServerSet,
+            message: EngineMessage,
+            _: SendPolicy,
+        ) {
+            if let EngineMessage::Settled(range) = message {
+                self.0.push((servers, range));
+            }
+        }
+    }
+
+    #[test]
+    fn only_participants_and_requesters_are_told_and_without_a_gap() {
+        let mut engine = Engine::new(ServerId(0), Default::default());
+        engine.reachable = ServerSet::from_count(5);
+        let mut sent = Announcements(Vec::new());
+        for peer in [1, 2, 1].map(ServerId) {
+            let header = engine.create_header([ServerId(0), peer].into_iter().collect()).unwrap();
+            engine.add_prepared(header, (), &mut sent);
+            engine.handle_vote(peer, header.id.sequence, &mut sent);
+            engine.handle_confirmation(peer, header.id.sequence);
+            engine.announce_settled(&mut sent);
+        }
+        for _ in 0..2 {
+            engine.handle_message(ServerId(3), EngineMessage::SettlementRequest, &mut sent);
+        }
+        let expected = [(1, 0, 2), (2, 0, 3), (1, 2, 4), (3, 0, 4)].map(|(peer, start, end)| {
+            (ServerId(peer).into(), SettledRange { start, end, exceptions: Vec::new() })
+        });
+        assert_eq!(sent.0, expected);
     }
 }
