@@ -122,12 +122,26 @@ impl DataService {
                     file.inode.get_home() == server && file.state.lock().writer_count > 0
                 })
         };
-        while may_hold_lease() {
-            let query = Query::RenewOpenLeases { server, holder: self.holder, inodes: Vec::new() };
-            if !client.query(query).await.is_err_and(|error| is_transient(&error)) {
-                return;
-            }
-            self.engine.sleep(RETRY_DELAY).await;
+        if self.reconnections.lock().insert(server, true).is_some() {
+            return;
         }
+        while self.take_reconnection_request(server) {
+            let query = Query::RenewOpenLeases { server, holder: self.holder, inodes: Vec::new() };
+            while may_hold_lease()
+                && client.query(query.clone()).await.is_err_and(|error| is_transient(&error))
+            {
+                self.engine.sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Returns false, and unregisters the task, if no connection has ended since the last call.
+    fn take_reconnection_request(&self, server: ServerId) -> bool {
+        let mut reconnections = self.reconnections.lock();
+        let is_requested = reconnections.insert(server, false) == Some(true);
+        if !is_requested {
+            reconnections.remove(&server);
+        }
+        is_requested
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct DataService {
     pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
     pub(super) pending_creates: PendingCreates,
+    /// The servers that a task reconnects to, and whether it has to start another attempt.
+    pub(super) reconnections: Mutex<BTreeMap<ServerId, bool>>,
     last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
     maintenance_start: Once,
@@ -58,6 +60,7 @@ impl Client {
             buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
+            reconnections: Mutex::default(),
             last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
             maintenance_start: Once::new(),
