@@ -40,6 +40,37 @@ state names its generation or epoch.
 Deviations from the first design: the lease is taken at the first write, not at the open. A node that loses an exclusive
 lease without buffered writes, locks or mappings has lost nothing, so its next call succeeds.
 
+## The mount
+
+The first design was to drop stale pages and then answer the GETATTR before a read. That gives a false end of file: the
+notification makes the kernel discard the reply, and so its size. A concurrent local write does the same.
+
+| Need | Chosen | Tried or rejected |
+|---|---|---|
+| Raise the kernel's size | `NOTIFY_STORE` of the true last byte | An empty store: the kernel ignores it, and a test read 0 bytes at its first step |
+| Keep pages across own writes | Repeat the last modification time in the GETATTR before a read | The true time, at which the kernel drops all pages |
+| Refuse a second node's mapping | `FOPEN_DIRECT_IO`, without `FUSE_DIRECT_IO_ALLOW_MMAP` | Failing its write-back: SQLite never syncs its shared memory |
+| Write back only changed bytes | Copies of pages, 256 MiB in all | Failing without a copy, which loses the mapper's data to protect bytes that usually do not exist |
+| Small cached reads | A GETATTR for each: 33 µs against 3 µs before | An attribute timeout. It starts when the caller next runs and stops during a suspend, so no lease bounds it |
+
+## Speed
+
+5b4a1df against 4bbb88d, alternately on an idle 32-core machine with 3 metadata and 4 data servers on one disk. The second
+also has checksums, client leases and kernel permission checks, so the differences are not this protocol's alone.
+
+| Three runs | 5b4a1df | 4bbb88d |
+|---|---|---|
+| Library, write 4 GiB, MB/s | 2,617 to 2,950 | 2,100 to 2,187 |
+| Library, read it | 3,153 to 3,403 | 2,992 to 3,140 |
+| Mount, write, GB/s | 1.8 to 1.9 | 1.4 to 2.0 |
+| Mount, read | 1.7 to 2.2 | 1.2 |
+| Mount, read with `bs=4k` | 1.3 to 1.7 | 0.12 |
+| Mount, write 8 KiB files, per second | 507 to 536 | 361 to 375 |
+
+On a loaded machine, batches of 128 MiB instead of 64 raised the library's write from 1,288-1,914 to 1,775-2,337 MB/s in
+four alternating runs; 224 MiB added nothing. For shared writes, buffered I/O or an `fallocate` before each write on the
+data server made no difference beyond the noise.
+
 ## What went wrong
 
 - `handle_tick` asked the driver for a tick, so every client with a data connection used a whole core. The tests only

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-use varve_client::{Client, File, OpenOptions};
+use varve_client::{Client, Error, File, OpenOptions};
 use varve_cluster::testing::TestCluster;
 use varve_proto::{
     AttributeChanges, ContentState, Errno, LockClass, LockMode, LockRequest, Name, Node, Sharing,
@@ -268,4 +268,39 @@ async fn flush_reports_a_lost_write_and_each_sync_consumes_it_once() {
         file.sync().await.unwrap();
     }
     assert_eq!(client.stat("/file").await.unwrap().size, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn applied_truncation_that_cannot_finish_has_an_unknown_outcome() {
+    let cluster = start_cluster(2);
+    let [(first, first_file), (_, second_file)] = open_on_two_clients(&cluster).await;
+    start_sharing(&first, &first_file, &second_file).await;
+    cluster.kill_server(get_stripe_servers(&first, &first_file).await[1]).unwrap();
+    let result = first.with_timeout(SHORT_TIMEOUT).truncate_file(first_file.get_handle(), 1).await;
+    assert_eq!(result.unwrap_err().to_errno(), Errno::EIO);
+    cluster.start_all().unwrap();
+    assert_eq!(read_contents(&second_file).await.unwrap(), b"a");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_of_a_dead_data_server_fill_only_their_share_of_the_buffers() {
+    let cluster = start_cluster(2);
+    let client = connect_client(&cluster).await;
+    let paths = Vec::from_iter((0..300).map(|index| format!("/{index}")));
+    let creations = paths.iter().map(|path| write_file(&client, path, b""));
+    futures::future::try_join_all(creations).await.unwrap();
+    cluster.kill_server(get_data_server(0)).unwrap();
+    let contents = generate_bytes(1, 2 * MIB);
+    let mut buffered_count = 0;
+    for path in &paths {
+        let client = client.with_timeout(5 * SHORT_TIMEOUT);
+        match client.open(path, OpenOptions::WRITE).await.unwrap().write_at(0, &contents).await {
+            Err(Error::DataUnavailable { server: 0, .. }) => break,
+            result => result.unwrap(),
+        }
+        buffered_count += 1;
+    }
+    assert_eq!(buffered_count, 255, "512 MiB, with each buffer's overhead");
+    write_file(&client, "/new", &contents).await.unwrap();
+    assert_same_bytes(&read_file(&client, "/new").await.unwrap(), &contents, "new file");
 }

@@ -23,7 +23,7 @@ use crate::{Cause, Client, Error};
 /// A flush starts at this size.
 const MIN_BATCH_BYTES: usize = 8 << 20;
 /// Writers wait at this size, until the previous batch is committed.
-const MAX_BATCH_BYTES: usize = 64 << 20;
+const MAX_BATCH_BYTES: usize = 128 << 20;
 /// Above this total, a client buffers one stripe unit per file, and only while the file's servers
 /// are reachable. The files of a dead server therefore do not block the others.
 const SOFT_CLIENT_BUFFER_BYTES: usize = 512 << 20;
