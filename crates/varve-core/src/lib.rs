@@ -25,6 +25,7 @@ mod membership;
 mod message;
 mod outbox;
 mod participant;
+mod permission_fetch;
 mod placement;
 mod query;
 mod rank_update;

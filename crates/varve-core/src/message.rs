@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use varve_namespace::{PreconditionFailure, RankRequest, RankResponse};
 use varve_proto::{
-    Attributes, ClientId, DirectoryHandle, Errno, InodeId, LeaseRequest, ListingId, Node, ServerId,
+    Attributes, ClientId, DirectoryHandle, Errno, InodeId, LeaseRequest, LeaseUpdate, ListingId,
+    Node, ServerId,
 };
 use varve_txn::EngineMessage;
 
@@ -106,5 +107,15 @@ pub enum PeerMessage {
     GrantStripe {
         directory: DirectoryHandle,
         clients: Vec<ClientId>,
+    },
+    /// Asks for a grant of the directory's inode to `client`, which the sender relays.
+    PermissionRequest {
+        tag: u64,
+        directory: DirectoryHandle,
+        client: ClientId,
+    },
+    PermissionResponse {
+        tag: u64,
+        update: Option<LeaseUpdate>,
     },
 }

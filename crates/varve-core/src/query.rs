@@ -14,6 +14,7 @@ use crate::latency::RequestTimer;
 use crate::lease::GrantBuilder;
 use crate::listing::Listings;
 use crate::message::ReadFailure;
+use crate::permission_fetch::PermissionFetch;
 use crate::recall::Recalls;
 use crate::stripe_read::StripeReads;
 use crate::task::Task;
@@ -227,6 +228,12 @@ impl Reads {
             Ok(QueryStep::Done(QueryOutput::FileUse(file_use))) => {
                 let policy = context.get_read_policy(&locks);
                 return self.recalls.answer_query(context, task, file_use, policy);
+            }
+            Ok(QueryStep::Done(QueryOutput::Entry {
+                node: Node::Directory(directory), ..
+            })) => {
+                let policy = context.get_read_policy(&locks);
+                return PermissionFetch { task, directory, policy }.start_fetch(context);
             }
             Ok(QueryStep::Done(output)) => Ok(output),
             Ok(QueryStep::FetchAttributes(node)) => {

@@ -25,6 +25,7 @@ use crate::latency::RequestTimer;
 use crate::listing::PAGE_RESERVATION_BYTES;
 use crate::message::{AbortReason, ReadFailure};
 use crate::participant::{ForwardedLeaseRequests, PrepareTask};
+use crate::permission_fetch::{PermissionGrant, handle_permission_response};
 use crate::query::{Origin, Reads};
 use crate::rank_update::RankCall;
 use crate::session::check_request_id;
@@ -453,6 +454,12 @@ impl Server {
                 let id = TransactionId { coordinator: context.id, sequence };
                 handle_lease_update(context, id, update);
             }
+            PeerMessage::PermissionRequest { tag, directory, client } => {
+                PermissionGrant { peer, tag, directory, client }.send_grant(context)
+            }
+            PeerMessage::PermissionResponse { tag, update } => {
+                handle_permission_response(context, WaiterId(tag), update)
+            }
             PeerMessage::GrantStripe { directory, clients } => {
                 grant_stripe(context, &directory, &clients)
             }
@@ -542,6 +549,8 @@ impl Server {
             Task::Change(task) => coordinator.resume_change(context, task),
             Task::Prepare(task) => task.attempt_prepare(context, checkpointer, None),
             Task::Query(task) => reads.run_query(context, *task),
+            Task::PermissionFetch(fetch) => fetch.answer_lookup(context),
+            Task::PermissionGrant(grant) => grant.send_grant(context),
             Task::RemoteStat(task) => reads.finish_remote_stat(context, *task, None),
             Task::RankUpdate(task) => task.cancel_update(context, coordinator),
             Task::RankCall(call) => call.run_call(context),

@@ -14,6 +14,7 @@ use varve_txn::{LockKey, LockTable, WaiterId};
 
 use crate::coordinator::ChangeTask;
 use crate::participant::PrepareTask;
+use crate::permission_fetch::{PermissionFetch, PermissionGrant};
 use crate::query::{QueryTask, RemoteStat};
 use crate::rank_update::{RankCall, RankUpdateTask};
 use crate::stripe_read::StripeTask;
@@ -23,6 +24,8 @@ pub(crate) enum Task {
     Prepare(Box<PrepareTask>),
     Query(Box<QueryTask>),
     RemoteStat(Box<RemoteStat>),
+    PermissionFetch(Box<PermissionFetch>),
+    PermissionGrant(Box<PermissionGrant>),
     RankUpdate(Box<RankUpdateTask>),
     RankCall(Box<RankCall>),
     Stripe(Box<StripeTask>),

@@ -30,9 +30,15 @@ fn convert_result(result: Result<Changed, Error>) -> Outcome {
 /// Returns `None` if the snapshot was lost between two pages.
 async fn read_whole_answer(client: &Client, query: &Query) -> Result<Option<QueryOutput>, Error> {
     Ok(Some(match query.clone() {
-        // Unlike `Client::query`, this uses the cache.
-        Query::Lookup { parent, name, .. } => {
-            QueryOutput::Entry { node: client.lookup_at(parent, name).await?, lease: None }
+        Query::Lookup { parent, name, requests_lease, .. } => {
+            // Half of the names are looked up as a mount does it.
+            let stats_file = (name.get_hash() ^ parent.inode.0).is_multiple_of(2);
+            match client.query(Query::Lookup { parent, name, requests_lease, stats_file }).await? {
+                QueryOutput::Attributes(found) => {
+                    QueryOutput::Entry { node: found.node, lease: None }
+                }
+                output => output,
+            }
         }
         Query::OpenListing { directory } => {
             let reader = client.read_directory_of(directory).await?;

@@ -168,6 +168,11 @@ impl<'a> GrantBuilder<'a> {
         }
     }
 
+    /// Returns the grants with a renewal, and when they may be sent.
+    pub(crate) fn into_update(mut self) -> (LeaseUpdate, SendPolicy) {
+        self.create_update(LEASE_TERM)
+    }
+
     /// Returns the grants with a renewal, or a renewal alone if one is due. The caller sends it
     /// only when the log is durable.
     #[inline]

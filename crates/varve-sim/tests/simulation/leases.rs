@@ -523,3 +523,25 @@ fn page_of_an_earlier_snapshot_does_not_enter_the_cached_stripe() {
     });
     assert_eq!(look_up(&mut cluster, parent), Err(Errno::ENOENT.into()));
 }
+
+#[test]
+fn lookup_of_a_mount_grants_the_directorys_permissions_unless_its_server_is_unresponsive() {
+    for is_paused in [false, true] {
+        let mut cluster = start_cluster(4);
+        let parent = cluster.create_directory("/parent", &[2]);
+        let child = Node::Directory(cluster.create_directory("/parent/child", &[3]));
+        cluster.run_task(HOLDER, async |client| client.get_cluster_status().await);
+        cluster.run_for(LEASE_TERM * 2);
+        if is_paused {
+            cluster.apply_fault(Fault::PauseServer(ServerId(3)));
+        }
+        let start_time = cluster.get_time();
+        let mode = cluster.run_task(HOLDER, async move |client| {
+            let result = client.lookup_with_attributes_at(parent, create_name("child")).await;
+            assert_eq!(result, Ok((child, None)));
+            client.find_cached_permissions(child).map(|permissions| permissions.mode)
+        });
+        assert_eq!(mode, (!is_paused).then_some(0o755));
+        assert!(cluster.get_time() - start_time < MILLISECOND * 25);
+    }
+}

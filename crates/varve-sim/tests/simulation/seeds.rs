@@ -36,6 +36,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "recovery_postponed",
     "participant_ballot",
     "participant_promised",
+    "permissions_relayed",
     "quorum_without_choice",
     "rank_lowered",
     "rank_repair_restarted",
