@@ -6,9 +6,9 @@
 mod connection;
 mod connections;
 mod delay_queue;
+mod io_threads;
 mod shards;
 mod socket;
-mod writers;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -20,10 +20,10 @@ use varve_net::Faults;
 use varve_proto::{MonotonicTime, ServerStatus};
 
 use self::connections::Connections;
+use self::io_threads::IoThreads;
+pub(crate) use self::io_threads::SocketWrite;
 use self::shards::ShardRunners;
 pub(crate) use self::socket::TlsSocket;
-pub(crate) use self::writers::SocketWrite;
-use self::writers::Writers;
 use crate::inbox::{Event, Inbox};
 use crate::log_thread::{LogCommand, LogThread};
 use crate::metrics::Metrics;
@@ -72,9 +72,9 @@ impl EventLoop {
         store: StoreWorkers,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
-        let writers = Writers::start(options.core_count, options.pins_event_loop, &inbox)?;
+        let io_threads = IoThreads::start(options.core_count, options.pins_event_loop, &inbox)?;
         Ok(Self {
-            connections: Connections::new(poll.registry().try_clone()?, writers),
+            connections: Connections::new(poll.registry().try_clone()?, io_threads),
             host,
             shards: ShardRunners::new(options.core_count, inbox.clone())?,
             poll,

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `event-loop` | The host, all established peer and client sockets, and shards with little input |
 //! | `shard-N` | The state machine of one shard, while the server leads several |
-//! | `write` | Encryption and sending of replies, while many clients have one |
+//! | `socket` | Reads and writes of clients' sockets, while many are ready |
 //! | `log` | Group commit of the update log; `log-prepare` pre-writes its segments |
 //! | `checkpoint`, `follow` | Checkpoints of the shards that the server leads, and follows |
 //! | `read`, `page` | Point reads and directory scans |

@@ -14,7 +14,7 @@ use super::delay_queue::DelayQueue;
 const WRITE_BYTES: usize = 256 << 10;
 
 pub(super) struct Connection {
-    /// `None` while a writer thread has it. The connection is then in no input queue, so nothing
+    /// `None` while an I/O thread has it. The connection is then in no input queue, so nothing
     /// reads or closes it.
     pub(super) socket: Option<Box<TlsSocket>>,
     pub(super) endpoint: Endpoint,
@@ -24,7 +24,7 @@ pub(super) struct Connection {
     pub(super) is_hung_up: bool,
     pub(super) is_input_queued: bool,
     pub(super) is_output_blocked: bool,
-    /// Frames wait for the socket to return from a writer thread.
+    /// Frames wait for the socket to return from an I/O thread.
     pub(super) has_deferred_output: bool,
     /// Why the connection is closed once its socket has returned.
     pub(super) deferred_error: Option<io::Error>,
@@ -55,7 +55,7 @@ impl Connection {
     }
 
     pub(super) fn get_socket(&mut self) -> &mut TlsSocket {
-        self.socket.as_mut().expect("no writer thread has the socket")
+        self.socket.as_mut().expect("no I/O thread has the socket")
     }
 
     pub(super) fn apply_faults(&mut self, faults: &Faults) {

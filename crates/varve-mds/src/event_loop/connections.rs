@@ -17,16 +17,15 @@ use varve_proto::{HostId, MonotonicTime, ServerId};
 use super::TlsSocket;
 use super::connection::{Connection, take_frames};
 use super::delay_queue::DelayQueue;
-use super::writers::{SocketWrite, Writers};
+use super::io_threads::{CLIENT_READ_BYTES, IoThreads, SocketRead, SocketWrite};
 
-/// Bytes read per connection and iteration. They bound how long one sender can delay the others.
-const CLIENT_READ_BYTES: usize = 64 << 10;
+/// Bytes read per peer and iteration. They bound how long one sender can delay the others.
 const PEER_READ_BYTES: usize = 512 << 10;
 
 /// The queues hold keys of `slots`. A key may be stale, which at worst costs a needless check.
 pub(super) struct Connections {
     registry: Registry,
-    writers: Writers,
+    io_threads: IoThreads,
     slots: Slab<Connection>,
     keys: FxHashMap<Endpoint, usize>,
     peer_count: usize,
@@ -43,10 +42,10 @@ pub(super) struct Connections {
 }
 
 impl Connections {
-    pub(super) fn new(registry: Registry, writers: Writers) -> Self {
+    pub(super) fn new(registry: Registry, io_threads: IoThreads) -> Self {
         Self {
             registry,
-            writers,
+            io_threads,
             slots: Slab::new(),
             keys: FxHashMap::default(),
             peer_count: 0,
@@ -216,26 +215,31 @@ impl Connections {
     /// Reads each queued socket once.
     pub(super) fn read_sockets(&mut self, host: &mut Host, is_accepting_clients: bool) {
         let client_count = if is_accepting_clients { self.client_input_queue.len() } else { 0 };
-        let mut failures = Vec::new();
-        for &key in
-            self.peer_input_queue.iter().chain(self.client_input_queue.range(..client_count))
-        {
+        let mut start_read = |&key: &usize| {
             let connection = &mut self.slots[key];
-            if !connection.is_readable || connection.has_frame() {
-                continue;
-            }
+            let is_due = connection.is_readable && !connection.has_frame();
+            Some(SocketRead { key, socket: connection.socket.take_if(|_| is_due)?, result: Ok(0) })
+        };
+        let mut reads = Vec::from_iter(
+            self.client_input_queue.range(..client_count).filter_map(&mut start_read),
+        );
+        self.io_threads.read_sockets(&mut reads, &mut self.read_buffer);
+        for mut read in self.peer_input_queue.iter().filter_map(start_read) {
+            read.result = read.socket.read_once(&mut self.read_buffer);
+            reads.push(read);
+        }
+        self.system_call_count += reads.len() as u32;
+        for SocketRead { key, socket, result } in reads {
+            let connection = &mut self.slots[key];
+            connection.socket = Some(socket);
             let limit = if connection.is_peer() { PEER_READ_BYTES } else { CLIENT_READ_BYTES };
-            self.system_call_count += 1;
-            match connection.get_socket().read_once(&mut self.read_buffer[..limit]) {
+            match result {
                 Ok(byte_count) => {
                     connection.is_readable =
                         byte_count == limit || byte_count > 0 && connection.is_hung_up;
                 }
-                Err(error) => failures.push((key, error)),
+                Err(error) => self.close_connection(host, key, &error),
             }
-        }
-        for (key, error) in failures {
-            self.close_connection(host, key, &error);
         }
     }
 
@@ -285,7 +289,7 @@ impl Connections {
                 return;
             }
             let client_count = self.output_queue.len().saturating_sub(peer_count);
-            let batch_size = self.writers.choose_batch_size(client_count);
+            let batch_size = self.io_threads.choose_batch_size(client_count);
             for index in 0..self.output_queue.len() {
                 let key = self.output_queue[index];
                 match self.write_socket(host, key, batch_size, now) {
@@ -295,11 +299,11 @@ impl Connections {
                 }
             }
             self.output_queue.clear();
-            self.writers.submit_batch();
+            self.io_threads.submit_batch();
         }
     }
 
-    /// Takes a client's socket back from a writer thread.
+    /// Takes a client's socket back from an I/O thread.
     pub(super) fn finish_write(&mut self, host: &mut Host, write: SocketWrite) {
         let SocketWrite { key, socket, result, .. } = write;
         let connection = &mut self.slots[key];
@@ -317,7 +321,7 @@ impl Connections {
         }
     }
 
-    /// With a `batch_size`, a writer thread takes the write if the connection has no other work.
+    /// With a `batch_size`, an I/O thread takes the write if the connection has no other work.
     fn write_socket(
         &mut self,
         host: &mut Host,
@@ -335,7 +339,7 @@ impl Connections {
             connection.has_deferred_output = take_frames(host, connection.endpoint, frames);
             if let Some(socket) = connection.socket.take_if(|_| !frames.is_empty()) {
                 self.system_call_count += 1;
-                self.writers.add_write((key, socket), frames, batch_size);
+                self.io_threads.add_write((key, socket), frames, batch_size);
             }
         } else {
             self.system_call_count += connection.write_frames(host, frames, now)?;
