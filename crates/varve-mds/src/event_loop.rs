@@ -185,13 +185,18 @@ impl EventLoop {
         }
         let period_end = start_time + self.pacer.get_period();
         let mut wait_time = self.run_shards(now, period_end)?;
+        let mut is_first_round = true;
         let log_deadline = start_time + self.pacer.get_log_timeout();
-        while self.log_buffer.is_none()
-            && let now = read_monotonic_time()
-            && now + LOG_POLL_INTERVAL <= log_deadline
-        {
-            std::thread::sleep(LOG_POLL_INTERVAL);
-            wait_time += read_monotonic_time() - now;
+        while self.log_buffer.is_none() {
+            let now = read_monotonic_time();
+            // What waits for an fsync that ends during this iteration joins its packets.
+            if !(std::mem::take(&mut is_first_round) && self.inbox.has_durable_batch()) {
+                if now + LOG_POLL_INTERVAL > log_deadline {
+                    break;
+                }
+                std::thread::sleep(LOG_POLL_INTERVAL);
+                wait_time += read_monotonic_time() - now;
+            }
             self.inbox.take_events(&mut self.events);
             self.handle_events(|_| true)?;
             wait_time += self.run_shards(now, period_end)?;
@@ -204,6 +209,8 @@ impl EventLoop {
     /// packets. Returns the time spent waiting.
     fn run_shards(&mut self, now: MonotonicTime, deadline: MonotonicTime) -> Result<Duration> {
         self.host.start_due_work();
+        // The followed shards' batches are synced while the led shards run.
+        self.submit_disk_work();
         self.shards.start_iterations(&mut self.host, now);
         let wait_time = self.shards.collect_output(&mut self.host, deadline);
         if let Some(error) = self.host.get_fatal_error() {

@@ -119,6 +119,10 @@ impl Inbox {
         queue.is_receiver_waiting
     }
 
+    pub(crate) fn has_durable_batch(&self) -> bool {
+        self.queue.lock().events.iter().any(|event| matches!(event, Event::LogDurable { .. }))
+    }
+
     /// Swaps the queued events into the empty `events`.
     pub(crate) fn take_events(&self, events: &mut Vec<Event>) {
         let mut queue = self.queue.lock();
