@@ -30,7 +30,8 @@ pub struct HostSettings {
     pub chunk_bytes: usize,
     /// Bytes of a full copy's keys and values in one table file.
     pub copy_write_bytes: usize,
-    /// Whether followers get the leader's checkpoints. Otherwise each replays its own log.
+    /// Whether followers get the leader's checkpoints. Otherwise each replays its own log, which costs
+    /// about a tenth more CPU time (`journal/host-layer.md`).
     pub ships_tables: bool,
     pub replication: varve_replica::Settings,
 }
