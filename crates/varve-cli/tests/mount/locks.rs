@@ -170,3 +170,27 @@ fn a_signal_ends_the_wait_for_a_lock() {
     file.unlock().unwrap();
     mounts.run_script("flock --nonblock lock true");
 }
+
+#[test]
+fn shared_flocks_of_one_mount_exclude_writers_until_the_last_one_ends() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    run_with_private_descriptors(|| {
+        let (path, other_path) = mounts.get_paths("lock");
+        let other_file = File::create(other_path).unwrap();
+        for last_index in 0..3 {
+            let mut files: Vec<_> = (0..3).map(|_| File::open(&path).unwrap()).collect();
+            for file in &files {
+                file.try_lock_shared().unwrap();
+            }
+            let last_file = files.remove(last_index);
+            assert!(matches!(files[1].try_lock(), Err(TryLockError::WouldBlock)));
+            drop(files);
+            assert!(matches!(other_file.try_lock(), Err(TryLockError::WouldBlock)));
+            last_file.try_lock().unwrap();
+            assert!(matches!(other_file.try_lock_shared(), Err(TryLockError::WouldBlock)));
+            drop(last_file);
+            other_file.try_lock().unwrap();
+            other_file.unlock().unwrap();
+        }
+    });
+}

@@ -3,6 +3,7 @@
 mod change;
 mod deadlock;
 mod owners;
+mod shared_flock;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -129,9 +130,15 @@ impl File {
     /// Returns a lock that prevents `request`, like `F_GETLK`.
     pub async fn find_lock_conflict(
         &self,
-        request: LockRequest,
+        mut request: LockRequest,
     ) -> Result<Option<FileLock>, Error> {
         let holder = self.shared.service.holder;
+        {
+            let owners = self.shared.lock_owners.lock();
+            if owners.flock_group.members.len() == 1 {
+                request.owner = owners.get_home_owner(request.get_owner(holder)).number;
+            }
+        }
         let start_time = self.shared.get_time();
         loop {
             // By then, every `BeginClose` that preceded this call has expired.
@@ -172,6 +179,7 @@ impl File {
 
     /// Ignores errors: without the hint, a conflicting request merely fails until the release.
     async fn announce_close(&self, owner: LockOwner) {
+        let owner = self.shared.lock_owners.lock().get_home_owner(owner);
         let service = &self.shared.service;
         let sequence = service.allocate_sequence();
         let inode = self.shared.inode;

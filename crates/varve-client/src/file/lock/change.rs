@@ -6,10 +6,12 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use tokio::sync::oneshot;
 use varve_proto::{DataChange, Errno, LockOwner, LockQuery, LockRequest};
 
+use super::shared_flock::{get_group_owner, is_shared_flock};
 use crate::file::flush::{RETRY_DELAY, is_transient};
 use crate::file::open_file::OpenFile;
 use crate::{Cause, Client, Error};
@@ -124,7 +126,15 @@ impl OpenFile {
             }
             owners.set_file_number(owner, Some(file_number));
         }
-        let result = self.send_lock(request).await;
+        let joins_group = is_first_lock
+            && is_shared_flock(&request)
+            && owner != get_group_owner(owner.holder)
+            && self.lock_owners.lock().has_shared_flock();
+        let result = if joins_group {
+            self.join_flock_group(request).await
+        } else {
+            self.leave_flock_group(request).and_then(|()| self.send_lock(request)).await
+        };
         let is_granted = result.is_ok();
         let is_refused = matches!(result, Err(Error::Errno(_)));
         if is_first_lock && is_refused {
@@ -136,8 +146,9 @@ impl OpenFile {
         }
     }
 
-    async fn send_lock(&self, request: LockRequest) -> Result<(), Error> {
+    pub(super) async fn send_lock(&self, request: LockRequest) -> Result<(), Error> {
         let holder = self.service.holder;
+        self.lock_owners.lock().replace_home_flag(request.get_owner(holder), true);
         loop {
             self.ensure_open_lease(&self.client).await?;
             let eviction_count = self.state.lock().verified_eviction_count;
@@ -185,12 +196,18 @@ impl OpenFile {
         {
             self.delay_unlock(error).await;
         }
+        let group_result = self.leave_flock_group(request).await;
+        if self.lock_owners.lock().flock_group.members.contains_key(&owner) {
+            return group_result;
+        }
         self.lock_owners.lock().record_change(owner, &request);
         // With the last granted range, this also releases those of requests with unknown outcomes.
         let is_last_unlock = !self.lock_owners.lock().has_granted_locks(owner);
         let request = if is_last_unlock { LockRequest::create_release(owner) } else { request };
         let change = DataChange::SetLock { holder, eviction_count: 0, request };
-        while !self.is_owner_reopened(owner)
+        let may_be_at_home = self.lock_owners.lock().replace_home_flag(owner, !is_last_unlock);
+        while may_be_at_home
+            && !self.is_owner_reopened(owner)
             && let Err(error) = self.change_data(&self.client, change.clone()).await
         {
             if !is_transient(&error) {
@@ -201,7 +218,7 @@ impl OpenFile {
         if is_last_unlock {
             self.lock_owners.lock().set_file_number(owner, None);
         }
-        Ok(())
+        group_result
     }
 
     async fn delay_unlock(&self, error: Error) {

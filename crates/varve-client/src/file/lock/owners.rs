@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::oneshot;
-use varve_proto::{FileLock, LockOwner, LockRequest};
+use varve_proto::{FileLock, LockClass, LockMode, LockOwner, LockRequest};
 
+use super::shared_flock::{FlockGroup, get_group_owner};
 use crate::file::state::ErrorSequence;
 
 #[derive(Default)]
@@ -16,8 +17,10 @@ struct OwnerState {
     granted_locks: Vec<FileLock>,
     /// The value of `LockOwners::version` after the last change of `granted_locks`.
     version: u64,
-    /// The `File` that the owner last locked through. It is `None` only if the home has no lock of
-    /// the owner, also after a request with an unknown outcome.
+    /// A lock request was sent for the owner since its last release.
+    may_be_at_home: bool,
+    /// The `File` that the owner last locked through. It is `None` only if the owner has no lock,
+    /// also after a request with an unknown outcome.
     file_number: Option<u64>,
 }
 
@@ -27,6 +30,7 @@ pub(in crate::file) struct LockOwners {
     /// The inverse of `OwnerState::file_number`, for the `File`s that are open.
     file_owners: BTreeMap<u64, BTreeSet<LockOwner>>,
     version: u64,
+    pub(super) flock_group: FlockGroup,
     /// Errors after which an unlock tries again.
     pub(super) stalls: ErrorSequence,
 }
@@ -79,8 +83,32 @@ impl LockOwners {
 
     /// Returns whether `owner` may have locks, and the `File` that it used last is open.
     pub(super) fn has_open_file(&self, owner: LockOwner) -> bool {
+        if owner == get_group_owner(owner.holder) {
+            return self.flock_group.members.keys().any(|&member| self.has_open_file(member));
+        }
         let owners = self.get_file_number(owner).and_then(|number| self.file_owners.get(&number));
         owners.is_some_and(|owners| owners.contains(&owner))
+    }
+
+    /// Returns the owner under which the home knows the locks of `owner`.
+    pub(super) fn get_home_owner(&self, owner: LockOwner) -> LockOwner {
+        if self.flock_group.members.contains_key(&owner) {
+            get_group_owner(owner.holder)
+        } else {
+            owner
+        }
+    }
+
+    pub(super) fn has_shared_flock(&self) -> bool {
+        let owners = self.owners.iter().take_while(|(owner, _)| owner.class == LockClass::Flock);
+        let mut locks = owners.flat_map(|(_, state)| &state.granted_locks);
+        !self.flock_group.members.is_empty() || locks.any(|lock| lock.mode == LockMode::Shared)
+    }
+
+    /// Sets whether the home may have locks of `owner`, and returns the previous value.
+    pub(super) fn replace_home_flag(&mut self, owner: LockOwner, may_be_at_home: bool) -> bool {
+        let state = self.owners.get_mut(&owner).expect("the owner has a running request");
+        std::mem::replace(&mut state.may_be_at_home, may_be_at_home)
     }
 
     pub(super) fn set_file_number(&mut self, owner: LockOwner, file_number: Option<u64>) {
