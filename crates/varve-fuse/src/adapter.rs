@@ -164,7 +164,7 @@ impl Filesystem for Adapter {
         let FileSystem { namespace, files, .. } = self.file_system;
         // The kernel names a handle before a read, a write or a seek.
         if let Some(handle) = handle {
-            let operation = files.get_attributes(handle);
+            let operation = files.get_attributes(handle, request.pid());
             return self.dispatcher.run_operation(request, DataRead, reply, operation);
         }
         self.classifier.observe_request(request.pid());

@@ -1,23 +1,24 @@
 //! Open files and their data.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
 
 use bytes::Bytes;
 use fuser::{
     FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, Notifier, OpenAccMode, OpenFlags,
     WriteFlags,
 };
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
     Attributes, DirectoryHandle, Errno, FileHandle, FileKind, MonotonicTime, Name, Node,
 };
 
 use crate::attributes::read_attributes;
-use crate::convert::{convert_attributes, convert_inode};
+use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
-use crate::page_cache::{CachedHandle, PageCache};
+use crate::page_cache::{CachedHandle, PageCache, ValidationRequest};
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -30,6 +31,7 @@ pub(crate) struct OpenFile {
     number: INodeNo,
     /// `None` if the handle bypasses the page cache.
     cached_handle: Option<CachedHandle>,
+    descriptor_hint: AtomicI32,
 }
 
 /// How one write request is carried out.
@@ -110,7 +112,12 @@ impl OpenFiles {
             Some(_) => FopenFlags::empty(),
         };
         Ok(Opened {
-            handle: self.handles.insert_handle(OpenFile { file, number, cached_handle }),
+            handle: self.handles.insert_handle(OpenFile {
+                file,
+                number,
+                cached_handle,
+                descriptor_hint: AtomicI32::new(-1),
+            }),
             flags,
         })
     }
@@ -176,14 +183,20 @@ impl OpenFiles {
     }
 
     /// Serves the GETATTR that precedes a read, a write or a seek.
-    pub(crate) async fn get_attributes(&self, handle: HandleNumber) -> Result<FileAttr, Error> {
+    pub(crate) async fn get_attributes(
+        &self,
+        handle: HandleNumber,
+        thread_id: u32,
+    ) -> Result<FileAttr, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let node = Node::File(open_file.file.get_handle());
-        let attributes = read_attributes(&self.client, node).map_err(report_stale_inode);
-        if open_file.cached_handle.is_none() {
-            return self.page_cache.prepare_reply(convert_attributes(&attributes.await?)).await;
+        let OpenFile { file, number, cached_handle, descriptor_hint } = &*open_file;
+        let node = Node::File(file.get_handle());
+        let attributes = read_attributes(&self.client, node).await.map_err(report_stale_inode)?;
+        let request = ValidationRequest { number: *number, file, thread_id, descriptor_hint };
+        match cached_handle {
+            Some(_) => self.page_cache.validate_pages(request, attributes).await,
+            None => self.page_cache.validate_size(request, attributes).await,
         }
-        self.page_cache.validate_pages(open_file.number, &open_file.file, attributes).await
     }
 
     pub(crate) async fn truncate_file(&self, handle: HandleNumber, size: u64) -> Result<(), Error> {
@@ -208,7 +221,7 @@ impl OpenFiles {
         flags: OpenFlags,
     ) -> Result<Bytes, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle } = &*open_file;
+        let OpenFile { file, number, cached_handle, .. } = &*open_file;
         if cached_handle.is_none() || flags.0 & libc::O_DIRECT != 0 {
             return file.read_at(offset, length as usize).await;
         }
@@ -224,7 +237,7 @@ impl OpenFiles {
         mode: WriteMode,
     ) -> Result<bool, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle } = &*open_file;
+        let OpenFile { file, number, cached_handle, .. } = &*open_file;
         let is_direct = cached_handle.is_none();
         if mode.is_synchronous
             || mode.is_writeback
@@ -254,7 +267,7 @@ impl OpenFiles {
         mode: WriteMode,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle } = &*open_file;
+        let OpenFile { file, number, cached_handle, .. } = &*open_file;
         let (start, length) = if mode.is_writeback {
             return self.write_back_pages(&open_file, offset, data).await;
         } else if mode.is_append {

@@ -12,7 +12,7 @@ use varve_proto::Name;
 #[derive(Clone)]
 pub(crate) struct MountPoint {
     pub(crate) path: PathBuf,
-    device: (u32, u32),
+    pub(crate) device: (u32, u32),
 }
 
 /// Returns the device number of the file system at `path`, without a request to it.

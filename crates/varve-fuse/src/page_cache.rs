@@ -4,14 +4,18 @@
 //! replies. Two rules of the kernel shape this:
 //!
 //! - It discards an attribute reply if a write, another reply or a notification has concerned the
-//!   inode since the request. So a larger size is announced by a notification too.
+//!   inode since the request. So the mount checks the kernel's size before it replies, and
+//!   corrects it.
 //! - It drops all pages if a reply changes the size or the modification time. The time in a reply
 //!   before a read reaches no program, so it is chosen to cause or avoid that.
 
+mod kernel_size;
+
 use std::collections::hash_map::Entry;
 use std::ops::Range;
+use std::sync::atomic::AtomicI32;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo, Notifier};
@@ -21,14 +25,12 @@ use tokio::sync::{RwLock, Semaphore};
 use varve_client::{Error, File};
 use varve_proto::{Attributes, ContentState, Errno};
 
+use self::kernel_size::CallerDescriptor;
 use crate::clean_pages::{CleanPages, PAGE_BYTES};
 use crate::convert::convert_attributes;
 
 /// Bound on the copies of pages, over all files.
 const MAX_CLEAN_PAGE_BYTES: usize = 256 << 20;
-/// Only a reply can lower the kernel's size. For this long after the file has shrunk, no
-/// notification is sent that would make the kernel discard such replies.
-const SHRINK_PERIOD: Duration = Duration::from_millis(50);
 /// Lets a reader copy its pages after the reply to its READ. The kernel does not report that.
 const READER_WAKEUP_DELAY: Duration = Duration::from_millis(1);
 
@@ -45,8 +47,8 @@ struct CachedFile {
     modify_time: Option<SystemTime>,
     /// The kernel's size is at least this, whichever replies it has discarded.
     confirmed_size: u64,
-    /// When another node's truncation was seen, and the size before it.
-    shrink: Option<(Instant, u64)>,
+    /// Held exclusively to correct the kernel's size, and shared to invalidate all pages.
+    size_order: Arc<RwLock<()>>,
     /// Each READ into the page cache holds this shared.
     running_reads: Arc<RwLock<()>>,
     /// Empty unless `writable_count` is above 0.
@@ -69,10 +71,24 @@ fn get_version(contents: ContentState) -> Option<u64> {
     }
 }
 
+async fn refresh_size(descriptor: CallerDescriptor, size: u64) -> Result<(), Errno> {
+    tokio::task::spawn_blocking(move || descriptor.refresh_size(size)).await.map_err(|_| Errno::EIO)
+}
+
 pub(crate) struct PageCache {
     files: Mutex<FxHashMap<INodeNo, CachedFile>>,
     clean_page_permits: Arc<Semaphore>,
     notifier: OnceLock<Notifier>,
+    device: OnceLock<(u32, u32)>,
+}
+
+/// The GETATTR that precedes a read or a seek.
+pub(crate) struct ValidationRequest<'a> {
+    pub(crate) number: INodeNo,
+    pub(crate) file: &'a File,
+    pub(crate) thread_id: u32,
+    /// The descriptor that a caller last had for this handle.
+    pub(crate) descriptor_hint: &'a AtomicI32,
 }
 
 /// Counts one handle that uses the page cache, until it is dropped.
@@ -102,11 +118,16 @@ impl PageCache {
             files: Mutex::default(),
             clean_page_permits: Arc::new(Semaphore::new(MAX_CLEAN_PAGE_BYTES / PAGE_BYTES)),
             notifier: OnceLock::new(),
+            device: OnceLock::new(),
         }
     }
 
     pub(crate) fn set_notifier(&self, notifier: Notifier) {
         self.notifier.get_or_init(|| notifier);
+    }
+
+    pub(crate) fn set_device(&self, device: (u32, u32)) {
+        self.device.get_or_init(|| device);
     }
 
     fn update_file<T>(
@@ -147,62 +168,100 @@ impl PageCache {
         Ok(handle)
     }
 
-    /// Answers the GETATTR before a read of `file`. Its pages and size are then no older than the
-    /// result of `read_attributes`.
+    /// Answers `request` on a handle that uses the page cache. The kernel's pages and size are then
+    /// no older than `attributes`.
     pub(crate) async fn validate_pages(
         &self,
-        number: INodeNo,
-        file: &File,
-        read_attributes: impl Future<Output = Result<Attributes, Error>>,
+        request: ValidationRequest<'_>,
+        attributes: Attributes,
     ) -> Result<FileAttr, Error> {
-        let old_size = self.update_file(number, |file| file.size).unwrap_or(0);
-        let attributes = read_attributes.await?;
+        let number = request.number;
         let size = attributes.size;
         let version = get_version(attributes.contents);
         let mut reply = convert_attributes(&attributes);
         let plan_notifications = |file: &mut CachedFile| {
-            if size < old_size {
-                file.shrink = Some((Instant::now(), old_size));
-            }
-            file.shrink
-                .take_if(|(time, old_size)| time.elapsed() > SHRINK_PERIOD || size >= *old_size);
             let is_stale = version.is_none() || file.version != version;
             reply.mtime = file.modify_time.unwrap_or(reply.mtime);
             if is_stale {
                 file.version = None;
-                reply.mtime += Duration::from_nanos(file.shrink.is_some().into());
             }
             file.record_attributes(&reply);
-            file.shrink.is_none().then_some((is_stale, size > file.confirmed_size))
+            let has_grown = size > file.confirmed_size;
+            (is_stale || has_grown).then(|| (is_stale, has_grown, file.size_order.clone()))
         };
-        let (is_stale, has_grown) =
-            self.update_file(number, plan_notifications).flatten().unwrap_or_default();
+        let Some((is_stale, has_grown, size_order)) =
+            self.update_file(number, plan_notifications).flatten()
+        else {
+            return Ok(reply);
+        };
         if is_stale {
+            let _order = size_order.read().await;
             self.invalidate_pages(number, 0, 0).await?;
-            self.update_file(number, |file| file.version = version);
         }
-        if has_grown {
-            self.raise_size(number, file, size).await?;
+        let _order = size_order.write().await;
+        match self.read_kernel_size(&request) {
+            Some((descriptor, kernel_size)) if kernel_size != size => {
+                let is_raised =
+                    kernel_size < size && self.raise_size(number, request.file, size).await?;
+                if !is_raised {
+                    refresh_size(descriptor, size).await?;
+                }
+            }
+            None if has_grown => {
+                self.raise_size(number, request.file, size).await?;
+            }
+            _ => {}
         }
+        self.update_file(number, |file| {
+            file.confirmed_size = size.min(file.size);
+            if is_stale {
+                file.version = version;
+            }
+        });
         Ok(reply)
     }
 
-    /// Raises the kernel's size to at least `size`, by storing the last byte in its page.
-    async fn raise_size(&self, number: INodeNo, file: &File, size: u64) -> Result<(), Error> {
+    /// Answers `request` on a handle that bypasses the page cache, for which the kernel uses its
+    /// size only to seek.
+    pub(crate) async fn validate_size(
+        &self,
+        request: ValidationRequest<'_>,
+        attributes: Attributes,
+    ) -> Result<FileAttr, Error> {
+        let size_order =
+            self.update_file(request.number, |file| file.size_order.clone()).unwrap_or_default();
+        let _order = size_order.write().await;
+        if let Some((descriptor, kernel_size)) = self.read_kernel_size(&request)
+            && kernel_size != attributes.size
+        {
+            refresh_size(descriptor, attributes.size).await?;
+        }
+        self.prepare_reply(convert_attributes(&attributes)).await
+    }
+
+    fn read_kernel_size(&self, request: &ValidationRequest) -> Option<(CallerDescriptor, u64)> {
+        let ValidationRequest { number, thread_id, descriptor_hint, .. } = *request;
+        let descriptor =
+            CallerDescriptor::find(*self.device.get()?, number, thread_id, descriptor_hint)?;
+        Some((descriptor, descriptor.read_cached_size()?))
+    }
+
+    /// Raises the kernel's size to at least `size`, by storing the last byte in its page. Returns
+    /// false if the file has been truncated since it had that size.
+    async fn raise_size(&self, number: INodeNo, file: &File, size: u64) -> Result<bool, Error> {
         let offset = size - 1;
         // A mapping may have changed that byte.
         self.invalidate_pages(number, offset, 1).await?;
         let last_byte = file.read_at(offset, 1).await?;
         if last_byte.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let store_byte = move |notifier: Notifier| {
             notifier.store(number, offset, &last_byte)?;
             notifier.inval_inode(number, offset as i64, 1)
         };
         self.send_notifications(store_byte).await?;
-        self.update_file(number, |file| file.confirmed_size = size.min(file.size));
-        Ok(())
+        Ok(true)
     }
 
     /// Drops the kernel's pages of `length` bytes at `offset`. A `length` of 0 means to the end.

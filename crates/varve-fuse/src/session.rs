@@ -67,6 +67,7 @@ impl Session {
         file_system.files.set_notifier(session.notifier());
         let unmounter = session.unmount_callable();
         let mount_point = MountPoint::new(mount_point)?;
+        file_system.files.page_cache.set_device(mount_point.device);
         file_system.namespace.enable_relocation(mount_point.clone());
         let thread = std::thread::spawn(move || session.run());
         if permission_mode == PermissionMode::KernelAndServers

@@ -1,0 +1,80 @@
+//! Reads and corrects the size that the kernel has cached for a file.
+//!
+//! No notification lowers that size, and the mount cannot tell which of its replies the kernel has
+//! discarded. But `statx` can, through the descriptor of a caller that waits for the mount.
+
+use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+
+use fuser::INodeNo;
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+
+/// Each attempt fails if a local write overtakes it.
+const MAX_REFRESH_ATTEMPT_COUNT: usize = 32;
+
+/// A caller's descriptor of one file of this mount.
+#[derive(Clone, Copy)]
+pub(crate) struct CallerDescriptor {
+    device: (u32, u32),
+    number: INodeNo,
+    thread_id: u32,
+    descriptor: RawFd,
+}
+
+impl CallerDescriptor {
+    /// Tries `descriptor_hint` first, and updates it. Returns `None` if the mount may not inspect
+    /// the caller.
+    pub(super) fn find(
+        device: (u32, u32),
+        number: INodeNo,
+        thread_id: u32,
+        descriptor_hint: &AtomicI32,
+    ) -> Option<Self> {
+        let check_descriptor = |descriptor| {
+            let candidate = Self { device, number, thread_id, descriptor };
+            candidate.read_cached_size().map(|_| candidate)
+        };
+        check_descriptor(descriptor_hint.load(Relaxed)).or_else(|| {
+            let mut entries = std::fs::read_dir(format!("/proc/{thread_id}/fd")).ok()?.flatten();
+            let found = entries
+                .find_map(|entry| check_descriptor(entry.file_name().to_str()?.parse().ok()?))?;
+            descriptor_hint.store(found.descriptor, Relaxed);
+            Some(found)
+        })
+    }
+
+    /// Sends no request to any file system.
+    pub(super) fn read_cached_size(self) -> Option<u64> {
+        self.read_size(AtFlags::STATX_DONT_SYNC)
+    }
+
+    fn read_size(self, flags: AtFlags) -> Option<u64> {
+        let path = format!("/proc/{}/fd/{}", self.thread_id, self.descriptor);
+        let status =
+            rustix::fs::statx(CWD, path, flags, StatxFlags::INO | StatxFlags::SIZE).ok()?;
+        let device = (status.stx_dev_major, status.stx_dev_minor);
+        (device == self.device && status.stx_ino == self.number.0).then_some(status.stx_size)
+    }
+
+    /// Makes the kernel request the attributes until its size is no older than `size`. It blocks.
+    pub(super) fn refresh_size(self, size: u64) {
+        let is_refreshed = move || {
+            let current_size = self.read_size(AtFlags::STATX_FORCE_SYNC)?;
+            Some(
+                (size.min(current_size)..=size.max(current_size))
+                    .contains(&self.read_cached_size()?),
+            )
+        };
+        let thread = std::thread::Builder::new().spawn(move || {
+            // If the process is killed, the request ends only when `/dev/fuse` is closed. So this
+            // thread must not keep that open.
+            // SAFETY: this closes descriptors only in the thread's own copy of the table, and the
+            // thread uses none.
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+            (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false))
+        });
+        if !thread.is_ok_and(|thread| thread.join().unwrap_or(false)) {
+            tracing::debug!(number = self.number.0, size, "cannot refresh the kernel's file size");
+        }
+    }
+}
