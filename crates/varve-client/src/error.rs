@@ -44,6 +44,8 @@ pub enum Cause {
     Unavailable,
     /// [`crate::Client::close`] was called.
     Closed,
+    /// Another client has the file's exclusive lease, or has not finished an append.
+    FileInUse,
 }
 
 impl fmt::Display for Cause {
@@ -52,6 +54,7 @@ impl fmt::Display for Cause {
             Self::Unreachable(reason) => write!(formatter, "is unreachable: {reason}"),
             Self::Timeout => formatter.write_str("did not reply in time"),
             Self::Unavailable => formatter.write_str("is down, slow or holds a contended key"),
+            Self::FileInUse => formatter.write_str("waits for another client that writes the file"),
             Self::Closed => formatter.write_str("had not replied when the client was closed"),
         }
     }

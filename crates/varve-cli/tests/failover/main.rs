@@ -1,5 +1,6 @@
 //! Replicated clusters of real processes, under load.
 
 mod faults;
+mod open_files;
 mod operations;
 mod support;

@@ -24,6 +24,9 @@ use crate::{Client, Error};
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
 /// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
+/// An idle holder of an exclusive lease renews this often. It would otherwise not notice that a
+/// silent home has a successor, which could then neither recall the lease nor ask for the size.
+const HOLDER_RENEWAL_PERIOD: Duration = Duration::from_millis(750);
 
 pub(crate) struct DataService {
     pub(super) engine: Arc<DataEngine>,
@@ -168,7 +171,11 @@ impl DataService {
             if now - state.dirty_time >= WRITEBACK_DELAY {
                 file.request_flush(&mut state);
             }
-            if !state.is_stale && state.open_lease_expiry - now < self.hold_term * 2 / 3 {
+            let mut period = self.hold_term / 3;
+            if state.lease.is_some() {
+                period = period.min(HOLDER_RENEWAL_PERIOD);
+            }
+            if !state.is_stale && state.open_lease_expiry - now < self.hold_term - period {
                 due_files.entry(file.inode.get_home()).or_default().push(file.clone());
             }
         }

@@ -272,7 +272,7 @@ impl Client {
         if self.get_engine().get_time() < deadline {
             return Ok(());
         }
-        Err(Error::NotApplied { server: inode.get_home(), cause: Cause::Timeout })
+        Err(Error::NotApplied { server: inode.get_home(), cause: Cause::FileInUse })
     }
 }
 
