@@ -4,6 +4,7 @@
 //! stripe of a directory and the second needs all. The stack is only a hint: `Unknown` selects the
 //! slower answer, which is always right. See journal/mount-permissions.md.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 /// Holds the innermost frames, of which about ten matter.
 const STACK_BUFFER_BYTES: usize = 2048;
@@ -19,6 +21,12 @@ const STACK_BUFFER_BYTES: usize = 2048;
 const UNDELAYED_READ_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_READ_COUNT: usize = 100;
+const MAX_STACK_FILE_COUNT: usize = 128;
+
+thread_local! {
+    /// Open `/proc/TID/stack` files. Opening and closing one costs a third as much as reading it.
+    static STACK_FILES: RefCell<FxHashMap<u32, File>> = RefCell::default();
+}
 
 /// The kernel function that waits for a reply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -126,19 +134,34 @@ impl CallClassifier for StackClassifier {
 
 fn read_stack(thread_id: u32) -> Option<KernelCall> {
     let mut buffer = [0; STACK_BUFFER_BYTES];
-    let file = File::open(format!("/proc/{thread_id}/stack"));
-    match file.and_then(|file| file.read_at(&mut buffer, 0)) {
+    match STACK_FILES.with_borrow_mut(|files| read_stack_file(files, thread_id, &mut buffer)) {
         Ok(byte_count) => classify_stack(&String::from_utf8_lossy(&buffer[..byte_count])),
         Err(_) => Some(KernelCall::Unknown),
     }
 }
 
+/// A file belongs to one thread, not to its ID, so it fails after that thread's exit.
+fn read_stack_file(
+    files: &mut FxHashMap<u32, File>,
+    thread_id: u32,
+    buffer: &mut [u8],
+) -> std::io::Result<usize> {
+    if let Some(Ok(byte_count)) = files.get(&thread_id).map(|file| file.read_at(buffer, 0)) {
+        return Ok(byte_count);
+    } else if files.len() >= MAX_STACK_FILE_COUNT {
+        files.clear();
+    }
+    let file = File::open(format!("/proc/{thread_id}/stack"))?;
+    files.entry(thread_id).insert_entry(file).get().read_at(buffer, 0)
+}
+
 /// Each line of `stack` is `[<0>] function.suffix+0x1/0x2 [module]`, the innermost first. The
 /// kernel truncates the stack of a thread that runs, which gives `None`.
 fn classify_stack(stack: &str) -> Option<KernelCall> {
-    let functions = stack.lines().filter_map(|line| line.split([' ', '+', '.']).nth(1));
-    let has_function = |name| functions.clone().any(|function| function == name);
-    let has_substring = |text| functions.clone().any(|function| function.contains(text));
+    let functions: Vec<_> =
+        stack.lines().filter_map(|line| line.split([' ', '+', '.']).nth(1)).collect();
+    let has_function = |name| functions.contains(&name);
+    let has_substring = |text| functions.iter().any(|function| function.contains(text));
     // An unwinder that guesses also lists stale frames.
     if has_function("fuse_permission") && !has_function("fuse_getattr") {
         let is_walk = has_function("link_path_walk");

@@ -17,6 +17,7 @@ use varve_client::Error;
 
 use crate::caller::Caller;
 use crate::errno::RequestKind;
+use crate::reader_pool::ReaderPool;
 use crate::reply::Reply;
 
 /// How long a call continues after a signal that the caller handles. The kernel reports every
@@ -27,6 +28,7 @@ const FATAL_SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Dispatcher {
     runtime: Handle,
+    readers: Arc<ReaderPool>,
     /// The requests that wait, by the kernel's ID.
     interrupt_senders: Arc<Mutex<FxHashMap<u64, oneshot::Sender<()>>>>,
 }
@@ -55,8 +57,8 @@ impl Interrupt {
 }
 
 impl Dispatcher {
-    pub(crate) fn new(runtime: Handle) -> Self {
-        Self { runtime, interrupt_senders: Arc::default() }
+    pub(crate) fn new(runtime: Handle, readers: Arc<ReaderPool>) -> Self {
+        Self { runtime, readers, interrupt_senders: Arc::default() }
     }
 
     pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -71,10 +73,14 @@ impl Dispatcher {
         reply: R,
         operation: impl Future<Output = Result<R::Value, Error>> + Send + 'static,
     ) {
+        self.readers.begin_request();
         let mut operation = Box::pin(operation);
         if let Poll::Ready(result) = self.poll_once(operation.as_mut()) {
-            return reply.send_result(kind, result);
+            reply.send_result(kind, result);
+            return self.readers.end_request(true);
         }
+        // fuser delivers an early interrupt only when this handler has returned.
+        self.readers.end_request(false);
         let caller = Caller::from(request);
         self.run_interruptible(request, kind, reply, |interrupt| async move {
             tokio::select! {

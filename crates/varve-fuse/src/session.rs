@@ -1,5 +1,6 @@
 //! The life cycle of a mount: its threads, its options and its end.
 
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -18,9 +19,7 @@ use crate::dispatch::Dispatcher;
 use crate::file::OpenFiles;
 use crate::mount_point::MountPoint;
 use crate::namespace::{Namespace, PermissionMode};
-
-/// Threads that read the kernel's requests. None of them waits for a server.
-const SESSION_THREAD_COUNT: usize = 4;
+use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
 
 /// A file system that is mounted and served.
 pub(crate) struct Session {
@@ -58,13 +57,15 @@ impl Session {
             client,
             local_server,
         }));
-        let dispatcher = Dispatcher::new(Handle::current());
+        let readers = Arc::new(ReaderPool::default());
+        let dispatcher = Dispatcher::new(Handle::current(), readers.clone());
         let adapter = Adapter { file_system, dispatcher, classifier: classifier.clone() };
         let mut config = create_config(config_path, is_shared, permission_mode)?;
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let mut session = fuser::Session::new(adapter, mount_point, &config)?;
         file_system.files.set_notifier(session.notifier());
+        readers.set_device(session.as_fd().try_clone_to_owned()?);
         let unmounter = session.unmount_callable();
         let mount_point = MountPoint::new(mount_point)?;
         file_system.files.page_cache.set_device(mount_point.device);
