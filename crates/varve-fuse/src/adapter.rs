@@ -353,8 +353,12 @@ impl Filesystem for Adapter {
         let FileSystem { namespace, directories, .. } = self.file_system;
         let parent = namespace.get_parent(number);
         let buffer_size = reply.remaining_capacity();
-        let operation = directories.read_directory(handle, parent, offset, buffer_size);
-        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
+        self.dispatcher.run_operation(request, MetadataRead, reply, async move {
+            let entries = directories.read_directory(handle, parent, offset, buffer_size).await?;
+            let named_entries = entries.iter().filter_map(|listed| listed.entry.as_ref());
+            namespace.record_listing(number, offset == 0, named_entries);
+            Ok(entries)
+        });
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: HandleNumber, _: bool, reply: ReplyEmpty) {

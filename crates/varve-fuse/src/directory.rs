@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use fuser::{FileHandle as HandleNumber, FileType, FopenFlags, INodeNo};
 use varve_client::{Client, DirectoryReader, Error};
-use varve_proto::{ACCESS_READ, DirectoryHandle, Errno, Name, Node};
+use varve_proto::{ACCESS_READ, DirectoryEntry, DirectoryHandle, Errno, Node};
 
 use crate::convert::{convert_inode, get_file_type};
 use crate::handle_table::HandleTable;
@@ -28,13 +28,13 @@ pub(crate) struct ListedEntry {
     pub(crate) next_offset: u64,
     pub(crate) file_type: FileType,
     /// `None` for `.` and `..`.
-    name: Option<Name>,
+    pub(crate) entry: Option<DirectoryEntry>,
 }
 
 impl ListedEntry {
     pub(crate) fn get_name(&self) -> &OsStr {
-        OsStr::from_bytes(match &self.name {
-            Some(name) => name.as_bytes(),
+        OsStr::from_bytes(match &self.entry {
+            Some(entry) => entry.name.as_bytes(),
             None if self.next_offset == DOT_OFFSET => b".",
             None => b"..",
         })
@@ -78,7 +78,7 @@ impl OpenDirectory {
                 number,
                 next_offset,
                 file_type: FileType::Directory,
-                name: None,
+                entry: None,
             }));
             self.end_offset = offset.max(NAMES_OFFSET);
         }
@@ -99,7 +99,7 @@ impl OpenDirectory {
                 number: convert_inode(entry.node.get_inode()),
                 next_offset: self.end_offset,
                 file_type: get_file_type(&entry.node),
-                name: Some(entry.name),
+                entry: Some(entry),
             };
             window_size += entry.get_size();
             self.window.push_back(entry);

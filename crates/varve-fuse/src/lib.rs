@@ -26,6 +26,7 @@ mod lookup;
 mod mount_point;
 mod namespace;
 mod page_cache;
+mod prefetch;
 mod reader_pool;
 mod recent_lookup;
 mod relocation;

@@ -8,6 +8,9 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 use varve_proto::Name;
 
+/// The largest READ request, in KiB.
+const READ_AHEAD_KIB: &str = "1024";
+
 /// Holds no descriptor, which would make `umount` fail with `EBUSY`.
 #[derive(Clone)]
 pub(crate) struct MountPoint {
@@ -26,6 +29,12 @@ impl MountPoint {
     /// Identifies the file system that has just been mounted on the canonical `path`.
     pub(crate) fn new(path: &Path) -> Result<Self, Errno> {
         Ok(Self { path: path.into(), device: read_device(CWD, path)? })
+    }
+
+    /// INIT can only lower the default of 128 KiB. This has no effect unless the mount runs as root.
+    pub(crate) fn raise_read_ahead(&self) {
+        let (major, minor) = self.device;
+        _ = std::fs::write(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"), READ_AHEAD_KIB);
     }
 
     /// Returns false if the mount was detached from its path, or another one covers it.

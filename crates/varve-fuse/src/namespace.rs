@@ -1,6 +1,7 @@
 //! Requests on entries and attributes, and the kernel's references that result from them.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo};
@@ -8,8 +9,8 @@ use parking_lot::Mutex;
 use varve_client::engine::Clock;
 use varve_client::{BootClock, Client, Error};
 use varve_proto::{
-    ACCESS_EXECUTE, AttributeChanges, Attributes, DirectoryHandle, Errno, FileHandle,
-    LayoutRequest, MonotonicTime, NewFile, Node,
+    ACCESS_EXECUTE, AttributeChanges, Attributes, DirectoryEntry, DirectoryHandle, Errno,
+    FileHandle, LayoutRequest, MonotonicTime, NewFile, Node,
 };
 
 use crate::attributes::{
@@ -23,9 +24,12 @@ use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
 use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
 use crate::mount_point::MountPoint;
+use crate::prefetch::{Prefetcher, prefetch_attributes};
 use crate::recent_lookup::{FoundEntry, RecentInode, RecentLookups};
 use crate::relocation::Relocator;
 
+/// No caller waits for a prefetch, so nothing else bounds how many a dead server accumulates.
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The execute bits of owner, group and others.
 const MODE_EXECUTE_ALL: u16 = 0o111;
 
@@ -46,6 +50,7 @@ pub struct Namespace {
     classifier: Arc<dyn CallClassifier>,
     inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
+    prefetcher: Arc<Mutex<Prefetcher>>,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
 }
@@ -63,6 +68,7 @@ impl Namespace {
             classifier,
             inodes,
             recent_lookups: Mutex::default(),
+            prefetcher: Arc::default(),
             relocator: OnceLock::new(),
         }
     }
@@ -159,12 +165,38 @@ impl Namespace {
         self.register_entry(key, attributes.into())
     }
 
+    /// Notes the `entries` in a READDIR reply for the directory `number`.
+    pub(crate) fn record_listing<'a>(
+        &self,
+        number: INodeNo,
+        is_start: bool,
+        entries: impl Iterator<Item = &'a DirectoryEntry>,
+    ) {
+        let directory = self.get_node(number).get_inode();
+        let entries = entries.map(|entry| (entry.name.get_hash(), entry.node));
+        self.prefetcher.lock().record_entries(directory, is_start, entries);
+    }
+
+    fn start_prefetch(&self, caller: Caller, parent: DirectoryHandle, key: &DentryKey) {
+        let nodes = self.prefetcher.lock().record_lookup(parent.inode, key.name.get_hash());
+        if !nodes.is_empty() {
+            let client = caller.create_primary_client(&self.client).with_timeout(PREFETCH_TIMEOUT);
+            let prefetcher = self.prefetcher.clone();
+            tokio::spawn(async move {
+                if !prefetch_attributes(&client, nodes).await {
+                    prefetcher.lock().remove_listing(parent.inode);
+                }
+            });
+        }
+    }
+
     pub async fn look_up_entry(&self, caller: Caller, key: DentryKey) -> Result<FileAttr, Error> {
         if let Some((ino, attributes)) = self.inodes.lock().answer_move(caller.thread_id, &key) {
             return Ok(FileAttr { ino, ..convert_attributes(&attributes) });
         }
         let link_time = BootClock.get_time();
         let parent = self.get_directory(key.parent)?;
+        self.start_prefetch(caller, parent, &key);
         let contents = self.read_entry_as(caller, parent, &key).await?;
         let attributes = contents.attributes;
         let entry = FoundEntry { parent, name: key.name.clone(), node: attributes.node };

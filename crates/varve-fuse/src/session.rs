@@ -69,6 +69,7 @@ impl Session {
         let unmounter = session.unmount_callable();
         let mount_point = MountPoint::new(mount_point)?;
         file_system.files.page_cache.set_device(mount_point.device);
+        mount_point.raise_read_ahead();
         file_system.namespace.enable_relocation(mount_point.clone());
         let thread = std::thread::spawn(move || session.run());
         if permission_mode == PermissionMode::KernelAndServers
