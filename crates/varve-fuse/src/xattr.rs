@@ -49,6 +49,10 @@ pub(crate) async fn get_xattr(
             let attributes = caller.create_primary_client(client).get_attributes_of(node).await;
             attributes.map(|attributes| attributes.default_stripe_count.to_string().into())
         }
+        // Only `user.` attributes depend on the mode, and so on the groups.
+        name if !name.starts_with(b"user.") => {
+            caller.create_primary_client(client).get_xattr_of(node, name).await
+        }
         name => {
             caller
                 .run_read(client, |client| async move { client.get_xattr_of(node, name).await })
