@@ -279,12 +279,16 @@ impl Filesystem for Adapter {
     ) {
         let namespace = &self.file_system.namespace;
         let caller = self.end_lookups(request, parent);
-        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+        let is_exchange = flags == RenameFlags::RENAME_EXCHANGE;
+        if !is_exchange && !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.send_errno(Errno::EINVAL);
         }
         let source = create_key(parent, name);
         let target = create_key(target_parent, target_name);
         self.dispatcher.run_operation(request, MetadataChange, reply, async move {
+            if is_exchange {
+                return namespace.exchange_entries(caller, source?, target?).await;
+            }
             namespace.rename_entry(caller, source?, target?, !flags.is_empty()).await
         });
     }

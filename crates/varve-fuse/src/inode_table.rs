@@ -129,7 +129,18 @@ impl InodeTable {
 
     /// Follows the kernel, which moves its dentry after a rename through this mount.
     pub(crate) fn move_entry(&mut self, source: &DentryKey, target: DentryKey) {
-        if let Some(number) = self.directories.remove(&source.get_index())
+        let number = self.directories.remove(&source.get_index());
+        self.set_dentry(number, target);
+    }
+
+    pub(crate) fn exchange_entries(&mut self, source: DentryKey, target: DentryKey) {
+        let target_number = self.directories.remove(&target.get_index());
+        self.move_entry(&source, target);
+        self.set_dentry(target_number, source);
+    }
+
+    fn set_dentry(&mut self, number: Option<INodeNo>, target: DentryKey) {
+        if let Some(number) = number
             && let Some(inode) = self.inodes.get_mut(&number)
         {
             inode.dentry = Some(target.clone());

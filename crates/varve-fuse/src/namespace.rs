@@ -206,11 +206,8 @@ impl Namespace {
         );
         // With an absent target or an alias, the kernel sends RENAME, and the servers decide.
         match (shortcut, self.permission_mode) {
-            (Some(RenameShortcut::SameInode), PermissionMode::KernelAndServers) => {
-                return Err(Errno::ENOENT.into());
-            }
-            // The lookups may belong to two system calls, so the name must not appear absent.
-            (Some(RenameShortcut::SameInode), PermissionMode::ServersOnly) => {
+            // The lookups may belong to an exchange or to two system calls, so the name must exist.
+            (Some(RenameShortcut::SameInode), _) => {
                 let ino = self.inodes.lock().add_alias(key, contents);
                 return Ok(FileAttr { ino, ..convert_attributes(&attributes) });
             }
@@ -555,6 +552,19 @@ impl Namespace {
             .rename_at(source_entry, target_entry, no_replace)
             .await?;
         self.inodes.lock().move_entry(&source, target);
+        Ok(())
+    }
+
+    pub(crate) async fn exchange_entries(
+        &self,
+        caller: Caller,
+        source: DentryKey,
+        target: DentryKey,
+    ) -> Result<(), Error> {
+        let source_entry = (self.get_directory(source.parent)?, source.name.clone());
+        let target_entry = (self.get_directory(target.parent)?, target.name.clone());
+        caller.create_client(&self.client)?.exchange_at(source_entry, target_entry).await?;
+        self.inodes.lock().exchange_entries(source, target);
         Ok(())
     }
 }

@@ -258,6 +258,30 @@ fn the_stripe_count_attribute_sets_the_layout_of_new_subdirectories() {
 }
 
 #[test]
+fn exchange_swaps_a_directory_and_a_file_on_both_mounts() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let [directory, file] = ["a/directory", "file"].map(|name| mounts.first.join(name));
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join("inner"), "inner").unwrap();
+    fs::write(&file, "outer").unwrap();
+    assert!(mounts.second.join("a/directory").is_dir() && mounts.second.join("file").is_file());
+    let open_directory = File::open(&directory).unwrap();
+    rustix::fs::renameat_with(CWD, &directory, CWD, &file, RenameFlags::EXCHANGE).unwrap();
+    for mount in [&mounts.first, &mounts.second] {
+        assert_eq!(fs::read_to_string(mount.join("a/directory")).unwrap(), "outer");
+        assert_eq!(fs::read_to_string(mount.join("file/inner")).unwrap(), "inner");
+    }
+    let inner = rustix::fs::statat(&open_directory, "inner", rustix::fs::AtFlags::empty());
+    assert_eq!(inner.unwrap().st_size, 5);
+
+    let link = mounts.first.join("link");
+    fs::hard_link(&directory, &link).unwrap();
+    rustix::fs::renameat_with(CWD, &directory, CWD, &link, RenameFlags::EXCHANGE).unwrap();
+    let [first, second] = [&directory, &link].map(|path| rustix::fs::stat(path).unwrap());
+    assert_eq!((first.st_ino, first.st_nlink), (second.st_ino, 2));
+}
+
+#[test]
 fn unsupported_calls_fail_with_their_errno() {
     use rustix::fs::{FallocateFlags, Mode, OFlags, XattrFlags};
     use rustix::io::Errno;
@@ -265,7 +289,7 @@ fn unsupported_calls_fail_with_their_errno() {
     let [path, other_path] = ["a", "b"].map(|name| mounts.first.join(name));
     let [file, _] = [&path, &other_path].map(|path| File::create(path).unwrap());
     let rename_file = |flags| rustix::fs::renameat_with(CWD, &path, CWD, &other_path, flags);
-    assert_eq!(rename_file(RenameFlags::EXCHANGE), Err(Errno::INVAL));
+    assert_eq!(rename_file(RenameFlags::WHITEOUT), Err(Errno::INVAL));
     assert_eq!(rename_file(RenameFlags::NOREPLACE), Err(Errno::EXIST));
     assert_eq!(rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 9), Err(Errno::OPNOTSUPP));
     let temporary_flags = OFlags::TMPFILE | OFlags::WRONLY;

@@ -75,7 +75,7 @@ async fn servers_decide_a_rename_whose_operands_were_one_inode() {
         harness.other_client.rename("/a", "/b").await.unwrap();
         // A revalidation, and then a new lookup.
         for _ in 0..2 {
-            assert_eq!(harness.look_up_name("b").await, Err(Errno::ENOENT.into()));
+            assert_ne!(harness.look_up_name("b").await.unwrap(), number);
         }
         if source_returns {
             harness.other_client.rename("/b", "/a").await.unwrap();
