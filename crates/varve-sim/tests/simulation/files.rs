@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{File, OpenOptions};
-use varve_proto::{Errno, STRIPE_UNIT_BYTES};
+use varve_proto::{Errno, LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES};
 use varve_sim::{
     Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, Task, run_campaign,
 };
@@ -169,4 +169,22 @@ fn pause_of_the_home_does_not_evict_a_writer() {
     cluster.run_for(SECOND);
     cluster.apply_fault(block_writer(false));
     assert_eq!(cluster.finish_task(&read), b"dirty"[..]);
+}
+
+#[test]
+fn unlock_does_not_hide_that_the_lock_was_taken() {
+    let (mut cluster, [silent_file, other_file]) = open_shared_file();
+    let mode = Some(LockMode::Exclusive);
+    let request =
+        LockRequest { class: LockClass::Flock, owner: 1, pid: 1, start: 0, end: u64::MAX, mode };
+    let file = silent_file.clone();
+    cluster.run_task(0, async move |_| file.set_lock(request).await.unwrap());
+    cluster.apply_fault(Fault::PauseClient(0));
+    cluster.run_for(2 * HOLD_TERM);
+    cluster.run_task(1, async move |_| other_file.set_lock(request).await.unwrap());
+    cluster.apply_fault(Fault::ResumeClient(0));
+    cluster.run_task(0, async move |_| {
+        silent_file.set_lock(LockRequest { mode: None, ..request }).await.unwrap();
+        assert_eq!(silent_file.write_at(0, b"late").await, Err(Errno::ESTALE.into()));
+    });
 }

@@ -196,6 +196,12 @@ impl OpenFile {
         {
             self.delay_unlock(error).await;
         }
+        // Once the lock is forgotten, no call could report that it had been taken.
+        while let Err(error) = self.ensure_open_lease(&self.client).await
+            && is_transient(&error)
+        {
+            self.delay_unlock(error).await;
+        }
         let group_result = self.leave_flock_group(request).await;
         if self.lock_owners.lock().flock_group.members.contains_key(&owner) {
             return group_result;
