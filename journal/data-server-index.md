@@ -34,6 +34,22 @@ The logic runs over a disk trait, with locks, instead of as a state machine that
 own threads, as before. The simulator therefore interleaves whole requests, commits and crashes inside requests, but not two
 threads inside requests; a test with real threads covers the range locks.
 
+## Cost
+
+`data_speed` on 527d169 and e858ddf, alternating four times, with four data servers on one disk and 32 cores. Medians and ranges:
+
+| | Before | With the index and checksums |
+|---|---|---|
+| 4 GiB write, MB/s | 2,571 (2,273 to 2,714) | 2,084 (1,861 to 2,345) |
+| Read from disk, MB/s | 3,169 (2,756 to 3,410) | 3,099 (2,954 to 3,357) |
+| Cached read, MB/s | 3,837 (3,675 to 3,952) | 3,466 (3,276 to 3,553) |
+| 8 KiB files written per second, 256 callers | 23,260 (22,309 to 33,928) | 24,783 (18,433 to 28,072) |
+| 1 MB files written per second, 32 callers | 1,539 (1,405 to 1,730) | 1,638 (1,255 to 1,873) |
+
+The guess that a saved round trip would pay for the extra syncs was wrong. CRC-32C runs at 25 GB/s on cold memory, so the
+client's serial checksum explains 2.6 ms of the 6 ms that a 64 MiB batch lost. Since then large checksums run in parallel
+tasks, and concurrent writes to one object sync together. The gain of each of these two changes is not measured.
+
 ## What the tests found
 
 - A truncation removed whole pages of checksums, but not the tail of the last page. After an extension, holes failed their

@@ -15,6 +15,7 @@ to renew, so it is derived from the injected faults. A killed metadata server or
 |---|---|---|---|
 | 2 in 8,000 | An append and its `close` succeeded, and the bytes were never written | Its reservation had expired. It took the truncation that fences an aborted lease for a user's, which would have removed it | After the expiry, the append fails |
 | 2 in 15,000 | A node wrote and synced after another had taken its lock | A delayed lock request gave it a new lock after the eviction, and any lock counted as proof of all | See `file-locks.md` |
+| 1 in 40,000 | A node never learned that it had lost its lock | It unlocked first, which left no lock to verify | An unlock verifies a lapsed lease first |
 | 1 in 12,000 | A healthy node lost its lease | The leader had no majority for a hold term, but its clock of open leases ran. A paused server did the same | That clock stops while the server cannot serve |
 | 1 in 300 | A reclaimed file was reported as damaged | The data server's answer came before the home's | The client asks the home first |
 | 1 in 150 | An append gave `ESTALE` on a usable file | Its data server was down for a hold term | It gives an unknown outcome. A retry would hide the hole that it leaves |

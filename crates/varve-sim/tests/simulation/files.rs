@@ -153,7 +153,7 @@ fn pause_of_the_home_does_not_evict_a_writer() {
     let (mut cluster, files) = open_shared_file();
     let file = files[0].clone();
     let home = file.get_handle().inode.get_home();
-    cluster.run_task(0, async move |_| file.write_at(0, b"dirty").await.unwrap());
+    cluster.run_task(0, async move |_| file.write_at(0, b"extended").await.unwrap());
     let block_writer = |is_blocked| Fault::SetLinkBlocked {
         source: Machine::Client(0),
         destination: Machine::Server(home),
@@ -168,7 +168,7 @@ fn pause_of_the_home_does_not_evict_a_writer() {
     let read = cluster.spawn_task(1, async move |_| file.read_at(0, 10).await.unwrap());
     cluster.run_for(SECOND);
     cluster.apply_fault(block_writer(false));
-    assert_eq!(cluster.finish_task(&read), b"dirty"[..]);
+    assert_eq!(cluster.finish_task(&read), b"extended"[..]);
 }
 
 #[test]
