@@ -43,3 +43,16 @@ A client checked only that it still had some lock. The simulator (seed 200000000
 gave the client a new lock and hid the loss of the old one. A lock request now carries the eviction count that its sender has verified.
 An expired client loses its locks only to a conflicting request; before, any request on the file took them. Locks that nobody contests
 stay in memory until their file is removed.
+
+## Measurements
+
+| `flock(LOCK_SH)` calls in sequence on one mount | MiB written for 420 | For 4,200 |
+|---|---|---|
+| Locks in the inode | not recorded | 860 |
+| One key per owner | 1 | 33 |
+| And one lock at the home for a node's further shared `flock`s | under 1 | under 1 |
+
+The second row is linear: each call waits for its own log block. 40,000 shared `fcntl` locks, 1,024 at a time, wrote 93 bytes each.
+
+Wrong guess: that a mount's calls have a timeout. They have only `unreachable_timeout`, so a `close` that waited for a background unlock
+hung while the server was down. The unlock now reports each failed attempt to its waiters.

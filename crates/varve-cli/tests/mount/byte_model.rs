@@ -1,0 +1,270 @@
+//! Random concurrent calls on one file from three mounts, checked against the byte-level model.
+
+use std::fs::File;
+use std::io::{Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::RwLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use varve_check::coherence::{FileCall, FileOperation, check_file_history};
+use varve_proto::{LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES};
+
+use self::CallKind::*;
+use crate::fixture::MountedCluster;
+use crate::locks::control_lock;
+
+const FILE_COUNT: u64 = 12;
+const THREADS_PER_MOUNT: usize = 2;
+const CALLS_PER_THREAD: usize = 150;
+const MAX_CALL_BYTES: usize = 6000;
+/// Calls start within this many bytes, so that they share pages.
+const WINDOW_BYTES: u64 = 16_000;
+
+#[derive(Clone, Copy)]
+enum CallKind {
+    Read,
+    Overwrite,
+    Append,
+    Truncate,
+    Stat,
+    SeekEnd,
+    Fsync,
+    Reopen,
+    Lock,
+    /// Lets other threads use the file alone, so that they cache and buffer.
+    Sleep,
+}
+
+/// One thread's descriptors and history.
+struct Caller<'a> {
+    node: usize,
+    path: PathBuf,
+    clock: &'a AtomicU64,
+    random: fastrand::Rng,
+    window_start: u64,
+    /// Owns this thread's locks, and is never reopened.
+    lock_file: File,
+    lock_owner: u64,
+    reader: File,
+    writer: File,
+    appender: File,
+    calls: Vec<FileCall>,
+}
+
+impl<'a> Caller<'a> {
+    fn new(node: usize, path: PathBuf, clock: &'a AtomicU64, seed: u64, window_start: u64) -> Self {
+        let open_file = || File::options().read(true).write(true).open(&path).unwrap();
+        Self {
+            node,
+            clock,
+            random: fastrand::Rng::with_seed(seed),
+            window_start,
+            lock_file: open_file(),
+            lock_owner: seed,
+            reader: File::open(&path).unwrap(),
+            writer: open_file(),
+            appender: File::options().append(true).open(&path).unwrap(),
+            calls: Vec::new(),
+            path,
+        }
+    }
+
+    /// During a truncation, the kernel gives a `stat` on that mount its cached size, whatever the
+    /// mount replies. The mount's `truncation_lock` keeps only these two calls from overlapping.
+    fn record_call(&mut self, kind: CallKind, truncation_lock: &RwLock<()>) {
+        let _truncation = matches!(kind, Truncate).then(|| truncation_lock.write());
+        let _stat = matches!(kind, Stat).then(|| truncation_lock.read());
+        let start_time = self.clock.fetch_add(1, Ordering::SeqCst);
+        let Some(operation) = self.execute_call(kind).unwrap() else { return };
+        let end_time = self.clock.fetch_add(1, Ordering::SeqCst);
+        self.calls.push(FileCall {
+            node: self.node,
+            handle: self.lock_owner,
+            start_time,
+            end_time,
+            operation,
+            is_successful: true,
+        });
+    }
+
+    fn execute_call(&mut self, kind: CallKind) -> std::io::Result<Option<FileOperation>> {
+        let mut offset = self.window_start + self.random.u64(..WINDOW_BYTES);
+        let mut data = vec![0; self.random.usize(16..MAX_CALL_BYTES)];
+        self.random.fill(&mut data);
+        Ok(Some(match kind {
+            Read => {
+                let length = data.len() as u64;
+                offset = offset.saturating_sub(length / 2);
+                let byte_count = self.reader.read_at(&mut data, offset)?;
+                data.truncate(byte_count);
+                FileOperation::Read { offset, length, data }
+            }
+            Overwrite => {
+                self.writer.write_all_at(&data, offset)?;
+                FileOperation::Write { offset, data }
+            }
+            Append => {
+                self.appender.write_all(&data)?;
+                // Reads follow the end of the file.
+                self.window_start =
+                    self.appender.stream_position()?.saturating_sub(WINDOW_BYTES / 2);
+                FileOperation::Append { offset: None, data }
+            }
+            Truncate => {
+                self.writer.set_len(offset)?;
+                FileOperation::Truncate { size: offset }
+            }
+            Stat if self.random.bool() => {
+                FileOperation::GetSize { size: self.path.metadata()?.len() }
+            }
+            Stat => FileOperation::GetSize { size: self.reader.metadata()?.len() },
+            SeekEnd => FileOperation::GetSize { size: self.reader.seek(SeekFrom::End(0))? },
+            Fsync => {
+                self.writer.sync_all()?;
+                FileOperation::Sync
+            }
+            Lock => self.set_lock()?,
+            Reopen => {
+                self.reader =
+                    File::options().read(true).write(self.random.bool()).open(&self.path)?;
+                self.writer =
+                    File::options().read(self.random.bool()).write(true).open(&self.path)?;
+                return Ok(None);
+            }
+            Sleep => {
+                std::thread::sleep(Duration::from_millis(self.random.u64(..40)));
+                return Ok(None);
+            }
+        }))
+    }
+
+    fn set_lock(&mut self) -> std::io::Result<FileOperation> {
+        let modes = [
+            (None, libc::F_UNLCK),
+            (Some(LockMode::Shared), libc::F_RDLCK),
+            (Some(LockMode::Exclusive), libc::F_WRLCK),
+        ];
+        let (mode, lock_type) = self.random.choice(modes).unwrap();
+        let start = self.random.u64(..16);
+        let end = start + self.random.u64(..4);
+        let request = LockRequest {
+            class: LockClass::Range,
+            owner: self.lock_owner,
+            pid: 0,
+            start,
+            end,
+            mode,
+        };
+        match control_lock(
+            &self.lock_file,
+            libc::F_OFD_SETLK,
+            lock_type,
+            start as i64..end as i64 + 1,
+        ) {
+            Err(error) if error.raw_os_error() == Some(libc::EAGAIN) => {
+                Ok(FileOperation::LockConflict(request))
+            }
+            result => result.map(|_| FileOperation::SetLock(request)),
+        }
+    }
+}
+
+/// The kernel does not report the offset of an append, but its random bytes identify it.
+fn locate_appends(calls: &mut [FileCall], path: &Path) {
+    let contents = std::fs::read(path).unwrap();
+    let mut appends: Vec<_> = calls
+        .iter_mut()
+        .filter_map(|call| match &mut call.operation {
+            FileOperation::Append { offset, data } => Some((offset, data)),
+            _ => None,
+        })
+        .collect();
+    let mut position = 0;
+    while !appends.is_empty() {
+        let index = appends.iter().position(|(_, data)| contents[position..].starts_with(data));
+        let index = index.unwrap_or_else(|| panic!("no whole append is at offset {position}"));
+        let (offset, data) = appends.swap_remove(index);
+        *offset = Some(position as u64);
+        position += data.len();
+    }
+}
+
+fn describe_call(call: &FileCall) -> String {
+    let operation = match &call.operation {
+        FileOperation::Read { offset, length, data } => {
+            format!("read {offset}+{length}: {} bytes", data.len())
+        }
+        FileOperation::Write { offset, data } => format!("write {offset}+{}", data.len()),
+        FileOperation::Append { offset, data } => format!("append {offset:?}+{}", data.len()),
+        operation => format!("{operation:?}"),
+    };
+    format!("{}..{} node {}: {operation}", call.start_time, call.end_time, call.node)
+}
+
+fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileCall> {
+    File::create(&paths[0]).unwrap();
+    let clock = &AtomicU64::new(0);
+    let truncation_locks: &Vec<_> = &paths.iter().map(|_| RwLock::new(())).collect();
+    let mut random = fastrand::Rng::with_seed(seed);
+    let window_start = [0, STRIPE_UNIT_BYTES - WINDOW_BYTES / 2][seed as usize % 2];
+    let mut calls: Vec<_> = std::thread::scope(|scope| {
+        let mut threads = Vec::new();
+        for node in (0..paths.len()).cycle().take(paths.len() * THREADS_PER_MOUNT) {
+            let mut caller =
+                Caller::new(node, paths[node].clone(), clock, random.u64(..), window_start);
+            threads.push(move || {
+                for _ in 0..CALLS_PER_THREAD {
+                    let kind = *caller.random.choice(kinds).unwrap();
+                    caller.record_call(kind, &truncation_locks[node]);
+                }
+                caller
+            });
+        }
+        let threads: Vec<_> = threads.into_iter().map(|thread| scope.spawn(thread)).collect();
+        // A close would release locks without a record, so all callers outlive all calls.
+        let callers: Vec<_> = threads.into_iter().map(|thread| thread.join().unwrap()).collect();
+        callers.into_iter().flat_map(|caller| caller.calls).collect()
+    });
+    locate_appends(&mut calls, &paths[0]);
+    calls.sort_by_key(|call| call.start_time);
+    calls
+}
+
+fn check_random_calls(kinds: &[CallKind]) {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let third = mounts.cluster.get_scratch_path("third");
+    std::fs::create_dir(&third).unwrap();
+    mounts.cluster.run_successfully(["mount", "--timeout", "120", third.to_str().unwrap()]);
+    for seed in 0..FILE_COUNT {
+        let paths = [&mounts.first, &mounts.second, &third].map(|root| root.join(seed.to_string()));
+        let calls = record_history(&paths, seed, kinds);
+        let report = check_file_history(&calls).unwrap_or_else(|violation| {
+            let context = calls.iter().enumerate().skip(violation.call_index.saturating_sub(30));
+            for (index, call) in context.take(40) {
+                eprintln!("call {index}: {}", describe_call(call));
+            }
+            panic!("seed {seed}: {violation}")
+        });
+        assert!(report.exact_observation_count > report.observation_count / 10, "{report:?}");
+    }
+    mounts.check_consistency();
+}
+
+#[test]
+fn overwrites_and_locks_match_the_model() {
+    check_random_calls(&[Read, Read, Read, Overwrite, Overwrite, Lock, Stat, Fsync, Reopen, Sleep]);
+}
+
+#[test]
+fn appends_match_the_model() {
+    check_random_calls(&[Read, Read, Read, Append, Stat, SeekEnd, Reopen, Sleep]);
+}
+
+#[test]
+fn truncations_match_the_model() {
+    check_random_calls(&[
+        Read, Read, Read, Overwrite, Overwrite, Truncate, Stat, SeekEnd, Reopen, Sleep,
+    ]);
+}
