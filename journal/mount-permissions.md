@@ -32,6 +32,7 @@ lookup except a rename's two, so adjacency identifies them. The target is then r
   that the source has moved.
 - Without kernel checks, adjacent lookups may belong to two calls, and a false `ENOENT` would reach a `stat`. There the
   target gets a second node number. An OPEN of that number gives `ESTALE`, so no file has two page caches.
+- Reporting the target absent would fail a `RENAME_EXCHANGE` of two links to one file, so both modes now use the second number.
 
 ## Removed and unreachable inodes
 

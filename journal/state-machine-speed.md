@@ -8,6 +8,21 @@ A server spent 12 to 14 µs per request, and whole-cluster runs differ by 20%, w
 `cargo bench -p varve-core` runs 16 servers and 64 production clients on one thread, and reports the servers' CPU time
 per change, summed over all participants. Its store is a map in memory, so RocksDB's part of a store read is not counted.
 
+## Together
+
+Release builds, in µs per change. All six runs of a row ran at the same time, on a machine with a load average of 70.
+No idle machine or whole cluster was measured.
+
+| Workload and change count | `1bfa111` | `1a9e249` | Ratio of medians |
+|---|---|---|---|
+| `climate 700000` | 19.2, 19.3, 21.8 | 12.7, 13.1, 13.2 | 1.47 |
+| `link 1500000` | 11.4, 11.4, 11.8 | 7.8, 8.0, 8.2 | 1.42 |
+| `create-shared 2000000` | 5.5, 5.5, 6.5 | 3.1, 3.4, 3.5 | 1.61 |
+| `striped-mkdir 150000` | 41.9, 45.1, 48.8 | 34.1, 38.5, 38.9 | 1.17 |
+
+The longest iteration of the last three workloads still takes 55 to 77 ms; that of `create-shared` took 303 ms before.
+We suspect the growth of large tables, and have not profiled it.
+
 ## Each change
 
 `climate 700000`, in µs per change, on a machine with a load average of 60 to 90. The versions of one row ran at the
@@ -36,7 +51,7 @@ messages; prefetching itself took 7%. No line had more than 3% of the time. Over
 
 **That the generations were the problem.** Copying from frozen generations happens once per key and checkpoint. One
 persistent cache would instead encode or copy dirty values, and free evicted ones, on the event loop; that work costs
-0.5 to 1.2 µs per change on other threads now. We kept the generations, and did not build the alternative.
+0.5 to 1.2 µs per create or link on other threads now. We kept the generations, and did not build the alternative.
 
 **That the flat table was a mechanical change.** It needs a separate list of each directory's dirty entries. The first
 version did not hand that list to the frozen generation, so a listing during a checkpoint lost names. The namespace's
