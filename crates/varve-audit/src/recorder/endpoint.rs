@@ -202,7 +202,7 @@ impl OpenFile<'_> {
 pub(super) fn tolerate_outage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     let Err(error) = result else { return result.map(Some) };
     let library_error = error.get_ref().and_then(|it| it.downcast_ref::<varve_client::Error>());
-    let is_outage = matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EIO))
+    let is_outage = matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EIO | libc::ENOLCK))
         || library_error.is_some_and(varve_client::Error::is_retryable);
     if !is_outage {
         return Err(error);
