@@ -75,6 +75,22 @@ average was over 60, so the two rounds differ more than the options within one:
 
 Waiting up to 2 ms for the shards' threads, and waiting for the log in every paced iteration, were both within that noise, and were dropped.
 
+Submitting the followed batches before the led shards run, and checking the log once more before sending, was kept without a
+measured gain: 21,100, 20,600 and 57,600 without it, and 12,000, 24,400 and 57,200 with it.
+
+Four shards per server showed no reliable gain on that machine: 80,000 against 108,000 with 64 clients, and 81,300 against 64,600
+with 1,000. With 8 servers, three replicas gave 92,000 against 116,200 for one. These are single runs.
+
+## Overload on separate machines
+
+With 16 servers and 3,000 clients, a 60 MB copy took 37 s and takeovers replayed up to 65 MB. Transfers moved 256 KiB per round
+trip, an iteration read every ready client before it answered a peer, and the network was at its packet limit. These changes followed
+from reading the code; none has been measured on such a cluster by itself:
+
+- Chunks are 2 MiB, and an iteration reads up to 4 MiB per peer.
+- An iteration serves at most 512 clients.
+- Under load, the pacing period grows to half the median peer's round trip, by at most four times.
+
 ## Not done
 
 Shards still exchange heartbeats in pairs, which carry their load and log versions. Only the replicator's liveness is per server.

@@ -22,8 +22,18 @@ const STRETCH_PER_SYSTEM_CALL: Duration = Duration::from_micros(150);
 /// The count of iterations over which the busy time is averaged.
 const BUSY_TIME_WINDOW: u32 = 8;
 
+/// A long round trip shows a network that is limited by packets, and makes a pause cheap in
+/// comparison. Periods then grow to half of it, by at most this factor.
+const MAX_ROUND_TRIP_FACTOR: f64 = 4.0;
+/// At a lower rate of socket calls, delayed acknowledgements dominate the measured round trip.
+const MIN_LOADED_CALLS_PER_SECOND: f64 = 8000.0;
+
 #[derive(Default)]
 pub struct Pacer {
+    /// To the median peer. Zero while the server is not under load.
+    round_trip: Duration,
+    /// Socket calls since `round_trip` was set.
+    system_call_count: u64,
     /// The minimum time from the start of the previous iteration to the start of this one.
     period: Duration,
     mean_busy_time: Duration,
@@ -39,6 +49,13 @@ impl Pacer {
     /// progress. What waits for that fsync then saves a whole period.
     pub fn get_log_timeout(&self) -> Duration {
         if self.period > MAX_PERIOD { self.period } else { Duration::ZERO }
+    }
+
+    /// Sets the round trip to the median peer, `elapsed_time` after the previous call.
+    pub fn set_round_trip(&mut self, round_trip: Duration, elapsed_time: Duration) {
+        let call_count = std::mem::take(&mut self.system_call_count) as f64;
+        let is_loaded = call_count >= MIN_LOADED_CALLS_PER_SECOND * elapsed_time.as_secs_f64();
+        self.round_trip = if is_loaded { round_trip } else { Duration::ZERO };
     }
 
     /// Ends an iteration, and returns the minimum time from its start to the start of the next.
@@ -59,7 +76,11 @@ impl Pacer {
         let stretched_period = (self.mean_busy_time * BUSY_TIME_FACTOR)
             .min(max_stretch)
             .min(STRETCH_PER_SYSTEM_CALL * paced_count);
-        self.period = max_period.min(PERIOD_PER_SYSTEM_CALL * paced_count).max(stretched_period);
+        self.system_call_count += u64::from(system_call_count);
+        let factor = (self.round_trip / 2).div_duration_f64(max_period);
+        let period = max_period.min(PERIOD_PER_SYSTEM_CALL * paced_count);
+        self.period =
+            period.mul_f64(factor.clamp(1.0, MAX_ROUND_TRIP_FACTOR)).max(stretched_period);
         self.period
     }
 }
@@ -90,6 +111,20 @@ mod tests {
         assert_eq!(periods, [1, 8, 24].map(Duration::from_millis));
         let period = run_iterations(5, 1000, 63).period;
         assert!(period.abs_diff(Duration::from_millis(10)) < Duration::from_micros(1));
+    }
+
+    #[test]
+    fn long_round_trip_lengthens_the_period_only_under_load() {
+        let measure_period = |(round_trip, elapsed_seconds)| {
+            let mut pacer = run_iterations(0, 100, 15);
+            pacer.set_round_trip(
+                Duration::from_millis(round_trip),
+                Duration::from_secs(elapsed_seconds),
+            );
+            pacer.end_iteration(Duration::ZERO, 100, 15)
+        };
+        let periods = [(1, 1), (6, 1), (40, 1), (40, 10)].map(measure_period);
+        assert_eq!(periods, [1, 3, 4, 1].map(Duration::from_millis));
     }
 
     #[test]

@@ -37,6 +37,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const LOG_POLL_INTERVAL: Duration = Duration::from_micros(250);
+const ROUND_TRIP_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_EVENT_COUNT: usize = 4096;
 
 pub(crate) struct EventLoop {
@@ -47,6 +48,7 @@ pub(crate) struct EventLoop {
     poll: mio::Poll,
     socket_events: mio::Events,
     pacer: Pacer,
+    round_trip_sample_time: MonotonicTime,
     inbox: Arc<Inbox>,
     events: Vec<Event>,
     log: LogThread,
@@ -80,6 +82,7 @@ impl EventLoop {
             poll,
             socket_events: mio::Events::with_capacity(MAX_EVENT_COUNT),
             pacer: Pacer::default(),
+            round_trip_sample_time: read_monotonic_time(),
             inbox,
             events: Vec::new(),
             log,
@@ -127,6 +130,11 @@ impl EventLoop {
     fn run_period(&mut self) -> Result<()> {
         self.wait_for_input()?;
         let start_time = read_monotonic_time();
+        let sample_age = start_time - self.round_trip_sample_time;
+        if sample_age >= ROUND_TRIP_SAMPLE_INTERVAL {
+            self.round_trip_sample_time = start_time;
+            self.pacer.set_round_trip(self.connections.read_median_round_trip(), sample_age);
+        }
         let wait_time = self.run_iteration(start_time)?;
         let elapsed_time = read_monotonic_time() - start_time;
         let busy_time = elapsed_time.saturating_sub(wait_time);

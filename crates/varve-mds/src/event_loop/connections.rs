@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
@@ -19,8 +20,11 @@ use super::connection::{Connection, take_frames};
 use super::delay_queue::DelayQueue;
 use super::io_threads::{CLIENT_READ_BYTES, IoThreads, SocketRead, SocketWrite};
 
-/// Bytes read per peer and iteration. They bound how long one sender can delay the others.
-const PEER_READ_BYTES: usize = 512 << 10;
+/// Bytes read per peer and iteration. Input left in a socket would delay the acknowledgements and
+/// lease renewals behind it; the peers' windows bound the work.
+const PEER_READ_BYTES: usize = 4 << 20;
+/// Clients served per iteration. It bounds how long an overloaded server leaves its peers waiting.
+const MAX_CLIENT_READ_COUNT: usize = 512;
 
 /// The queues hold keys of `slots`. A key may be stale, which at worst costs a needless check.
 pub(super) struct Connections {
@@ -164,6 +168,14 @@ impl Connections {
         self.peer_count
     }
 
+    pub(super) fn read_median_round_trip(&self) -> Duration {
+        let peers = self.keys.iter().filter(|(endpoint, _)| matches!(endpoint, Endpoint::Peer(_)));
+        let sockets = peers.filter_map(|(_, &key)| self.slots[key].socket.as_deref());
+        let mut round_trips = Vec::from_iter(sockets.map(TlsSocket::read_round_trip));
+        round_trips.sort_unstable();
+        round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     /// Returns the count of socket reads and writes since the last call.
     pub(super) fn take_system_call_count(&mut self) -> u32 {
         std::mem::take(&mut self.system_call_count)
@@ -214,7 +226,11 @@ impl Connections {
 
     /// Reads each queued socket once.
     pub(super) fn read_sockets(&mut self, host: &mut Host, is_accepting_clients: bool) {
-        let client_count = if is_accepting_clients { self.client_input_queue.len() } else { 0 };
+        let client_count = if is_accepting_clients {
+            self.client_input_queue.len().min(MAX_CLIENT_READ_COUNT)
+        } else {
+            0
+        };
         let mut start_read = |&key: &usize| {
             let connection = &mut self.slots[key];
             let is_due = connection.is_readable && !connection.has_frame();
@@ -260,7 +276,7 @@ impl Connections {
 
     /// Serves clients in turn, so that backpressure delays all of them equally.
     pub(super) fn deliver_client_frames(&mut self, host: &mut Host, now: MonotonicTime) {
-        for _ in 0..self.client_input_queue.len() {
+        for _ in 0..self.client_input_queue.len().min(MAX_CLIENT_READ_COUNT) {
             let is_accepting = host.is_accepting_client_frames();
             let Some(key) = self.client_input_queue.pop_front_if(|_| is_accepting) else { break };
             self.slots[key].is_input_queued = false;

@@ -1,6 +1,8 @@
 //! A non-blocking TLS socket that carries frames.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use mio::net::TcpStream;
 use varve_net::{Connection, FrameDecoder, Role, TlsStream, get_peer_role};
@@ -34,6 +36,25 @@ impl TlsSocket {
 
     pub(super) fn get_peer_role(&self) -> Role {
         get_peer_role(&self.tls)
+    }
+
+    /// Returns the kernel's smoothed round trip time, or zero if it reports none.
+    pub(super) fn read_round_trip(&self) -> Duration {
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` consists of integers, and the call writes at most `size` bytes of it.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let value = (&raw mut info).cast();
+            libc::getsockopt(
+                self.stream.as_raw_fd(),
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                value,
+                &raw mut size,
+            );
+            info
+        };
+        Duration::from_micros(info.tcpi_rtt.into())
     }
 
     /// Makes one `read` call, through `scratch`. Returns the count of bytes that it yielded, which
