@@ -25,13 +25,13 @@ hint can only be "unknown", which is slow but right. The mount tests the hint on
 ## Two renames of one name
 
 The kernel returns success without a request if both operands are one inode. With kernel checks, a GETATTR precedes every
-lookup except a rename's two, so adjacency identifies them. The target is then reported absent, and the servers decide.
+lookup except a rename's two, so adjacency identifies them. The target then gets a second node number, and the servers decide.
 
 - Hiding the target after a type mismatch too looked natural. It would let any user detach a mount on a directory with
   `rename(file, directory)`, because the kernel drops the dentry before its permission check. So that case first confirms
   that the source has moved.
-- Without kernel checks, adjacent lookups may belong to two calls, and a false `ENOENT` would reach a `stat`. There the
-  target gets a second node number. An OPEN of that number gives `ESTALE`, so no file has two page caches.
+- The first version reported the target absent. Without kernel checks, adjacent lookups may belong to two calls, so that
+  `ENOENT` would reach a `stat`, and it would also fail `RENAME_EXCHANGE`. An OPEN of a second number gives `ESTALE`, so no file has two page caches.
 - Reporting the target absent would fail a `RENAME_EXCHANGE` of two links to one file, so both modes now use the second number.
 
 ## Removed and unreachable inodes

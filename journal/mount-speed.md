@@ -87,3 +87,45 @@ The 0.5 looked like a limit of the mount's small requests, but a local file is a
 machine's cost of touching fresh memory. Bypassing the cache for large files would reach the disk's rate with large reads,
 but makes 8 KiB reads several times slower, and the mount cannot know the read size at the open. It stays the caller's
 choice, through `O_DIRECT`.
+
+## With kernel permission checks and leases
+
+A `stat` at depth 6 is now 13 requests instead of 7, and none reaches a server. The nested runtime, the polling and the
+backup thread are gone. A profile of the mount under one caller's `stat` loop: context switches 41%, reading kernel stacks
+19% (most of it symbol names), opening and closing those files 7%.
+
+`scripts/measure-mount` on a tree of 7,170 files, 3 metadata servers, alternating runs (two of 5b4a1df, three of 6bd204b).
+The load average was 50 to 105 on 32 cores, so the times are rough. Nothing was timed on an idle machine, where the lack of
+polling should cost more.
+
+| Case | Local, s | 5b4a1df, s | 6bd204b, s | Server requests |
+|---|---|---|---|---|
+| 2,000 `stat`s, one caller | 0.03 | 0.34-0.45 | 0.35-0.68 | 4,003 to 0 |
+| The same, 13 callers | 0.04-0.14 | 3.0-3.5 | 3.1-6.1 | 52,004 to 0 |
+| Warm `import numpy, xarray` | 0.8-1.2 | 3.4-3.8 | 1.4-3.0 | 6,847 to 13 |
+| Cold `ls -lR` | | 6.0-8.0 | 4.4-12.5 | 34,043 to 8,779 |
+| Warm `ls -lR` | 0.08-0.15 | 5.8-7.4 | 2.6-4.6 | 33,282 to 1 |
+| `rm -r` | 3.1-10.3 | 14.2 | 15.3-16.6 | 21,306 to 15,989 |
+
+Each change alone, in three alternating runs on the same machine:
+
+| Change | Without, s | With, s | Kept |
+|---|---|---|---|
+| Inodes are leased ahead of a tree walk; cold `find -printf %s` (the next change was switched with it) | 4.7-7.5 | 4.0-4.4 | Yes |
+| Stack files stay open; `stat` loop | 2.7-3.3 | 2.9-5.2 | Yes, for the profile's 7%. The timing shows no gain |
+| One reader thread instead of four; `stat` loop | 2.9-5.2 | 1.2-3.2 | No: large reads and writes need several |
+| Surplus readers park until requests queue up; `stat` loop | 0.90-1.00 | 0.62-1.09 | Yes |
+| No parking for 20 ms after a queue; 13 callers | 3.0-3.7 | 3.0-3.5 | No |
+| The kernel caches directory entries for 100 ms; warm `ls -lR` | 3.4-4.7 | 2.3-2.8 | No, see below |
+
+The kernel rotates requests over its idle readers. The likely cost is that each of four readers' cores has gone to sleep by
+its turn, whereas one reader's core has not.
+
+**Cached directory entries could now be nearly exact.** A GETATTR of the parent precedes every use of an entry, in the same
+call. The mount could check the entry's lease there, and delay its reply until the kernel's timeout has passed if the lease
+is gone. That removes up to 45% of the requests. Two problems remain. The timeout starts when the caller next runs, so the
+mount needs proof of that. And a cached source of a rename sends no lookup, so the kernel could report a type mismatch that
+never held.
+
+FUSE over io_uring would serve a request on its caller's core, which the first table puts at 9 µs. It was not tried: fuser
+lacks it, and the kernel's `fuse.enable_uring` is off by default.
