@@ -27,12 +27,22 @@ caller's descriptors in `/proc`, and calls `statx` with `AT_STATX_DONT_SYNC`. If
 The first version still gave a false end of file, on the fifth file: raising the size stores the last byte, and a concurrent truncation had
 removed that byte. That case now takes the `statx` path too.
 
-One window remains, by reasoning, and has not been seen: a reader that is preempted between its short READ and its check of the size can copy
-the page's zero padding after another call has raised the size.
+## Zeros at the end of a growing file
+
+The kernel's `read` takes a page and then checks the size. If the size grows in between, it returns the zeros that pad a short READ. I guessed
+that this window was negligible, because the random test never met it. Readers that follow a log meet it every few seconds.
+
+| 12 files, each with an appender and two or three readers or `stat` loops, on a loaded machine | Reads with zeros |
+|---|---|
+| Before | 45 in 15 s |
+| Before raising the size, wait until each earlier reader has slept, run or sent its next request | 19 in 15 s, all with a local appender |
+| And treat pages as stale while a direct write extends the file | 2 in 60 s, both with `stat` |
+| And let a `stat` drop the pages and store the size first, as a read does | 0 in 75 s |
 
 ## A `stat` during a truncation
 
 Two of nine runs then gave an old size to a `stat` that overlapped an `ftruncate` on its own mount. A trace of `/dev/fuse` on Linux 7.3 showed
 the right size, 256, in the reply, and `fstat` returned 0, the kernel's cached size. A directed test gave an old size in 3,515 of 15,180 calls with
-truncations, and in none of 12,000 with extending writes. The random test therefore keeps these two calls of one mount apart.
+truncations, and in none of 12,000 with extending writes. Making the `stat` wait for a truncation that the mount has
+received left 32 in 7,520, because the kernel's truncation starts before its request. The random test therefore keeps these two calls of one mount apart.
 Correcting the kernel's size before each `stat` would double the cost of `stat` on every shared file, and was not built.

@@ -186,6 +186,7 @@ impl Filesystem for Adapter {
             return self.dispatcher.run_operation(request, MetadataChange, reply, operation);
         };
         self.dispatcher.run_operation(request, DataChange, reply, async move {
+            let _truncation = files.page_cache.begin_truncation(number);
             if let Some(handle) = handle {
                 files.truncate_file(handle, size).await?;
             } else {

@@ -194,7 +194,7 @@ impl OpenFiles {
         let attributes = read_attributes(&self.client, node).await.map_err(report_stale_inode)?;
         let request = ValidationRequest { number: *number, file, thread_id, descriptor_hint };
         match cached_handle {
-            Some(_) => self.page_cache.validate_pages(request, attributes).await,
+            Some(_) => self.page_cache.validate_pages(request, &open_file, attributes).await,
             None => self.page_cache.validate_size(request, attributes).await,
         }
     }
@@ -268,6 +268,9 @@ impl OpenFiles {
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
         let OpenFile { file, number, cached_handle, .. } = &*open_file;
+        let end = if mode.is_append { u64::MAX } else { offset + data.len() as u64 };
+        let _extension =
+            cached_handle.is_none().then(|| self.page_cache.begin_direct_write(*number, end));
         let (start, length) = if mode.is_writeback {
             return self.write_back_pages(&open_file, offset, data).await;
         } else if mode.is_append {
@@ -285,6 +288,7 @@ impl OpenFiles {
         // Not every kernel drops the pages that other handles have of a direct write's range.
         if self.page_cache.record_write(*number, range, cached_handle.is_none()) {
             self.page_cache.invalidate_pages(*number, start, length).await?;
+            self.page_cache.wait_for_readers(*number).await;
         }
         if mode.is_synchronous {
             file.sync().await?;

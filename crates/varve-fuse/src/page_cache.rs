@@ -10,29 +10,34 @@
 //!   before a read reaches no program, so it is chosen to cause or avoid that.
 
 mod kernel_size;
+mod readers;
 
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::atomic::AtomicI32;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{RwLock, Semaphore};
+use tokio::sync::{RwLock, Semaphore, watch};
 use varve_client::{Error, File};
 use varve_proto::{Attributes, ContentState, Errno};
 
 use self::kernel_size::CallerDescriptor;
+use self::readers::Readers;
 use crate::clean_pages::{CleanPages, PAGE_BYTES};
 use crate::convert::convert_attributes;
+use crate::file::OpenFile;
 
 /// Bound on the copies of pages, over all files.
 const MAX_CLEAN_PAGE_BYTES: usize = 256 << 20;
-/// Lets a reader copy its pages after the reply to its READ. The kernel does not report that.
-const READER_WAKEUP_DELAY: Duration = Duration::from_millis(1);
+/// Bound on the wait of a `stat` for a truncation or a read, which may need a dead server.
+const STAT_DELAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Lets a truncation end after the reply to its SETATTR. The kernel does not report that.
+const CALLER_WAKEUP_DELAY: Duration = Duration::from_millis(1);
 
 /// What the kernel has of one file that was opened with the page cache.
 #[derive(Default)]
@@ -49,6 +54,13 @@ struct CachedFile {
     confirmed_size: u64,
     /// Held exclusively to correct the kernel's size, and shared to invalidate all pages.
     size_order: Arc<RwLock<()>>,
+    readers: Readers,
+    /// Each running direct write that extends the file has a reference.
+    direct_extensions: Arc<()>,
+    /// That of the latest cached read.
+    read_handle: Weak<OpenFile>,
+    /// Each running `refresh_size` has a reference.
+    size_refreshes: Arc<()>,
     /// Each READ into the page cache holds this shared.
     running_reads: Arc<RwLock<()>>,
     /// Empty unless `writable_count` is above 0.
@@ -56,6 +68,10 @@ struct CachedFile {
 }
 
 impl CachedFile {
+    fn has_direct_extension(&self) -> bool {
+        Arc::strong_count(&self.direct_extensions) > 1
+    }
+
     fn record_attributes(&mut self, attributes: &FileAttr) {
         self.size = attributes.size;
         self.confirmed_size = self.confirmed_size.min(attributes.size);
@@ -71,15 +87,25 @@ fn get_version(contents: ContentState) -> Option<u64> {
     }
 }
 
-async fn refresh_size(descriptor: CallerDescriptor, size: u64) -> Result<(), Errno> {
-    tokio::task::spawn_blocking(move || descriptor.refresh_size(size)).await.map_err(|_| Errno::EIO)
-}
-
 pub(crate) struct PageCache {
     files: Mutex<FxHashMap<INodeNo, CachedFile>>,
     clean_page_permits: Arc<Semaphore>,
     notifier: OnceLock<Notifier>,
     device: OnceLock<(u32, u32)>,
+    /// The kernel runs one truncation of a file at a time. Its channel closes when it ends.
+    truncations: Mutex<FxHashMap<INodeNo, watch::Sender<()>>>,
+}
+
+/// Counts as running until it is dropped.
+pub(crate) struct RunningTruncation<'a> {
+    cache: &'a PageCache,
+    number: INodeNo,
+}
+
+impl Drop for RunningTruncation<'_> {
+    fn drop(&mut self) {
+        self.cache.truncations.lock().remove(&self.number);
+    }
 }
 
 /// The GETATTR that precedes a read or a seek.
@@ -119,6 +145,7 @@ impl PageCache {
             clean_page_permits: Arc::new(Semaphore::new(MAX_CLEAN_PAGE_BYTES / PAGE_BYTES)),
             notifier: OnceLock::new(),
             device: OnceLock::new(),
+            truncations: Mutex::default(),
         }
     }
 
@@ -173,6 +200,7 @@ impl PageCache {
     pub(crate) async fn validate_pages(
         &self,
         request: ValidationRequest<'_>,
+        handle: &Arc<OpenFile>,
         attributes: Attributes,
     ) -> Result<FileAttr, Error> {
         let number = request.number;
@@ -180,14 +208,21 @@ impl PageCache {
         let version = get_version(attributes.contents);
         let mut reply = convert_attributes(&attributes);
         let plan_notifications = |file: &mut CachedFile| {
-            let is_stale = version.is_none() || file.version != version;
+            file.read_handle = Arc::downgrade(handle);
+            let is_stale =
+                version.is_none() || file.version != version || file.has_direct_extension();
             reply.mtime = file.modify_time.unwrap_or(reply.mtime);
             if is_stale {
                 file.version = None;
             }
             file.record_attributes(&reply);
             let has_grown = size > file.confirmed_size;
-            (is_stale || has_grown).then(|| (is_stale, has_grown, file.size_order.clone()))
+            if !is_stale && !has_grown {
+                file.readers.insert_reader(request.thread_id);
+                return None;
+            }
+            file.readers.remove_reader(request.thread_id);
+            Some((is_stale, has_grown, file.size_order.clone()))
         };
         let Some((is_stale, has_grown, size_order)) =
             self.update_file(number, plan_notifications).flatten()
@@ -204,7 +239,7 @@ impl PageCache {
                 let is_raised =
                     kernel_size < size && self.raise_size(number, request.file, size).await?;
                 if !is_raised {
-                    refresh_size(descriptor, size).await?;
+                    self.refresh_size(request.number, descriptor, size).await?;
                 }
             }
             None if has_grown => {
@@ -217,8 +252,28 @@ impl PageCache {
             if is_stale {
                 file.version = version;
             }
+            file.readers.insert_reader(request.thread_id);
         });
         Ok(reply)
+    }
+
+    async fn refresh_size(
+        &self,
+        number: INodeNo,
+        descriptor: CallerDescriptor,
+        size: u64,
+    ) -> Result<(), Errno> {
+        let _refresh = self.update_file(number, |file| file.size_refreshes.clone());
+        tokio::task::spawn_blocking(move || descriptor.refresh_size(size))
+            .await
+            .map_err(|_| Errno::EIO)
+    }
+
+    /// Call this after dropping the pages at the end of a file, before its size grows.
+    pub(crate) async fn wait_for_readers(&self, number: INodeNo) {
+        if let Some(readers) = self.update_file(number, |file| file.readers.clone()) {
+            readers.wait_for_readers().await;
+        }
     }
 
     /// Answers `request` on a handle that bypasses the page cache, for which the kernel uses its
@@ -230,12 +285,13 @@ impl PageCache {
     ) -> Result<FileAttr, Error> {
         let size_order =
             self.update_file(request.number, |file| file.size_order.clone()).unwrap_or_default();
-        let _order = size_order.write().await;
+        let order = size_order.write().await;
         if let Some((descriptor, kernel_size)) = self.read_kernel_size(&request)
             && kernel_size != attributes.size
         {
-            refresh_size(descriptor, attributes.size).await?;
+            self.refresh_size(request.number, descriptor, attributes.size).await?;
         }
+        drop(order);
         self.prepare_reply(convert_attributes(&attributes)).await
     }
 
@@ -249,13 +305,14 @@ impl PageCache {
     /// Raises the kernel's size to at least `size`, by storing the last byte in its page. Returns
     /// false if the file has been truncated since it had that size.
     async fn raise_size(&self, number: INodeNo, file: &File, size: u64) -> Result<bool, Error> {
-        let offset = size - 1;
+        let Some(offset) = size.checked_sub(1) else { return Ok(true) };
         // A mapping may have changed that byte.
         self.invalidate_pages(number, offset, 1).await?;
         let last_byte = file.read_at(offset, 1).await?;
         if last_byte.is_empty() {
             return Ok(false);
         }
+        self.wait_for_readers(number).await;
         let store_byte = move |notifier: Notifier| {
             notifier.store(number, offset, &last_byte)?;
             notifier.inval_inode(number, offset as i64, 1)
@@ -289,18 +346,50 @@ impl PageCache {
 
     /// Precedes each reply with `attributes`, other than that of [`Self::validate_pages`].
     pub(crate) async fn prepare_reply(&self, attributes: FileAttr) -> Result<FileAttr, Error> {
+        if attributes.kind != fuser::FileType::RegularFile {
+            return Ok(attributes);
+        }
+        let truncation = self.truncations.lock().get(&attributes.ino).map(watch::Sender::subscribe);
+        if let Some(mut truncation) = truncation {
+            // Until it has ended, the kernel would give a `stat` its cached size.
+            _ = tokio::time::timeout(STAT_DELAY_TIMEOUT, truncation.changed()).await;
+            tokio::time::sleep(CALLER_WAKEUP_DELAY).await;
+        }
         let find_growth = |file: &mut CachedFile| {
-            let has_grown = attributes.size > file.size;
             file.record_attributes(&attributes);
-            has_grown.then(|| file.running_reads.clone())
+            let may_grow = attributes.size > file.confirmed_size || file.has_direct_extension();
+            (file.handle_count > 0 && may_grow).then(|| {
+                file.version = None;
+                // The kernel must apply the reply to a refresh, which holds `size_order`.
+                let is_refreshing = Arc::strong_count(&file.size_refreshes) > 1;
+                let handle = if is_refreshing { Weak::new() } else { file.read_handle.clone() };
+                (handle, file.size_order.clone(), file.running_reads.clone())
+            })
         };
-        if attributes.kind == fuser::FileType::RegularFile
-            && let Some(Some(running_reads)) = self.update_file(attributes.ino, find_growth)
-            && running_reads.try_write().is_err()
-        {
-            // The larger size would show these readers the zeros that pad a short read.
+        let number = attributes.ino;
+        let Some((handle, size_order, running_reads)) =
+            self.update_file(number, find_growth).flatten()
+        else {
+            return Ok(attributes);
+        };
+        // The kernel would raise its size first and drop its pages afterwards, which shows readers
+        // the zeros that pad a short read.
+        if let Some(handle) = handle.upgrade() {
+            let raise_size = async {
+                let _order = size_order.write().await;
+                self.invalidate_pages(number, 0, 0).await?;
+                if self.raise_size(number, &handle.file, attributes.size).await? {
+                    self.update_file(number, |file| {
+                        file.confirmed_size = attributes.size.min(file.size);
+                        file.version = None;
+                    });
+                }
+                Ok::<_, Error>(())
+            };
+            _ = tokio::time::timeout(STAT_DELAY_TIMEOUT, raise_size).await;
+        } else {
             drop(running_reads.write().await);
-            tokio::time::sleep(READER_WAKEUP_DELAY).await;
+            self.wait_for_readers(number).await;
         }
         Ok(attributes)
     }
@@ -363,6 +452,19 @@ impl PageCache {
             is_direct && file.handle_count > 0
         };
         self.update_file(number, update) == Some(true)
+    }
+
+    /// If a direct write up to `end` extends the file, its pages count as stale until the result is
+    /// dropped: replies have the new size before the write has invalidated them.
+    pub(crate) fn begin_direct_write(&self, number: INodeNo, end: u64) -> Option<Arc<()>> {
+        self.update_file(number, |file| {
+            (end > file.confirmed_size).then(|| file.direct_extensions.clone())
+        })?
+    }
+
+    pub(crate) fn begin_truncation(&self, number: INodeNo) -> RunningTruncation<'_> {
+        self.truncations.lock().insert(number, watch::Sender::new(()));
+        RunningTruncation { cache: self, number }
     }
 
     /// Notes the reply to this mount's truncation, which the kernel always applies.

@@ -268,3 +268,41 @@ fn truncations_match_the_model() {
         Read, Read, Read, Overwrite, Overwrite, Truncate, Stat, SeekEnd, Reopen, Sleep,
     ]);
 }
+
+/// Random reads seldom meet the end of the file while another call raises the kernel's size.
+#[test]
+fn concurrent_readers_at_the_end_of_a_growing_file_get_no_padding() {
+    const RECORD: [u8; 100] = [b'x'; 100];
+    const RECORD_COUNT: usize = 1500;
+    const FILE_BYTES: u64 = (RECORD.len() * RECORD_COUNT) as u64;
+    let Some(mounts) = MountedCluster::start() else { return };
+    let append_records = |path: &Path| {
+        let mut file = File::options().append(true).open(path).unwrap();
+        for _ in 0..RECORD_COUNT {
+            file.write_all(&RECORD).unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    let follow_file = |path: &Path| {
+        let file = File::open(path).unwrap();
+        let mut buffer = [0; 16_384];
+        let mut offset = 0;
+        while offset < FILE_BYTES {
+            let byte_count = file.read_at(&mut buffer, offset).unwrap();
+            assert!(!buffer[..byte_count].contains(&0), "zeros after offset {offset} of {path:?}");
+            offset += byte_count as u64;
+        }
+    };
+    let cases =
+        [mounts.get_paths("remote"), (mounts.first.join("local"), mounts.first.join("local"))];
+    std::thread::scope(|scope| {
+        for (write_path, read_path) in &cases {
+            File::create(write_path).unwrap();
+            scope.spawn(|| append_records(write_path));
+            scope.spawn(|| while read_path.metadata().unwrap().len() < FILE_BYTES {});
+            for _ in 0..2 {
+                scope.spawn(|| follow_file(read_path));
+            }
+        }
+    });
+}
