@@ -36,6 +36,10 @@ change, and 13 processes and 20 operations per second for each client. One run e
 | Leases | 1.95 | 2.32 |
 | Coherent files add a close, and a stat of the open file | | 2.92 |
 | The sole writer gets the inode lease; a lookup grants a local child's permissions | | 2.57 |
+| The entry's server fetches a remote child's permissions | 1.95 | 2.46 |
+
+These runs ended within 66 s of the first unlink. After that, each server's own reclaim worker sends it about five requests
+per file that a mount has created, and the servers' counter gives 3.82. Those requests never leave the server's machine.
 
 A second `ls -lR` of 3,288 entries on a mount took 0.03 requests per entry, renewals included. One server grew by 156 MiB
 while 3,000 clients read the same 10,000 files, their connections included.
@@ -51,6 +55,19 @@ Peak rates on one quiet 32-core machine, in thousands per second: 16 servers, 64
 | `striped-mkdir` | 99, 155, 163 | 110, 139, 150 |
 | `stat`, all calls | 885, 946, 961 | 751, 786, 972 |
 | `stat`, answered by a server | The same | 565, 590, 729 |
+
+The same after the two policy corrections below, and with other speed work (4f3cdaa). "Directories only" is that build
+with a client that asks for no lease on files.
+
+| Workload | 66d3417 | Directories only | All leases |
+|---|---|---|---|
+| `climate`, 1 read | 144, 148, 154 | | 170, 215, 231 |
+| `climate`, no reads | 205, 212, 212 | | 182, 215, 233 |
+| `climate --shared-jobs` | | 124, 137, 140 | 124, 126, 127 |
+| `create-shared` | 501, 516, 545 | | 572, 575, 614 |
+| `striped-mkdir` | 111, 160, 163 | | 125, 159, 179 |
+| `stat`, all calls | 803, 813, 962 | 842, 926, 926 | 986, 1,026, 1,049 |
+| `stat`, answered by a server | The same | The same | 743, 773, 791 |
 
 ## Wrong guesses
 

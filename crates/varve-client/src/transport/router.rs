@@ -24,6 +24,28 @@ const SLOW_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a failed attempt waits for the reply to a query before the engine learns of it.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The queries of one `FAILOVER_TIME`.
+const QUERY_BURST_COUNT: u32 = 50;
+
+/// A token bucket that refills once per `SLOW_QUERY_INTERVAL`. Under overload, shards become suspect
+/// again and again, and unlimited queries would add to the load.
+#[derive(Default)]
+struct QueryBudget {
+    full_time: MonotonicTime,
+}
+
+impl QueryBudget {
+    /// Without a token, returns when there is one.
+    fn take_token(&mut self, now: MonotonicTime) -> Result<(), MonotonicTime> {
+        let delay = self.full_time - (now + SLOW_QUERY_INTERVAL * QUERY_BURST_COUNT);
+        if !delay.is_zero() {
+            return Err(now + delay);
+        }
+        self.full_time = self.full_time.max(now) + SLOW_QUERY_INTERVAL;
+        Ok(())
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SocketState {
     Connecting,
@@ -83,6 +105,7 @@ pub(super) struct Router {
     /// When a shard last became suspect.
     suspicion_time: MonotonicTime,
     next_query_time: MonotonicTime,
+    query_budget: QueryBudget,
     random: fastrand::Rng,
 }
 
@@ -102,6 +125,7 @@ impl Router {
             suspect_shards: ServerSet::EMPTY,
             suspicion_time: MonotonicTime::default(),
             next_query_time: MonotonicTime::NEVER,
+            query_budget: QueryBudget::default(),
         }
     }
 
@@ -281,6 +305,10 @@ impl Router {
         if suspect_shards.is_empty() {
             self.next_query_time = MonotonicTime::NEVER;
         } else if now >= self.next_query_time {
+            if let Err(time) = self.query_budget.take_token(now) {
+                self.next_query_time = time;
+                return time;
+            }
             self.send_query();
             let is_urgent = self.is_replicated() && now - self.suspicion_time < FAILOVER_TIME;
             self.next_query_time =
@@ -307,5 +335,19 @@ impl Router {
         let socket = self.get_or_open_socket(host);
         socket.has_unanswered_query = true;
         socket.send_command(Command::QueryLeaders);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budget_allows_one_burst_and_then_one_query_per_second() {
+        let mut budget = QueryBudget::default();
+        let times = (0..1000).map(|index| MonotonicTime(1) + QUERY_INTERVAL * index);
+        let results: Vec<_> = times.map(|now| budget.take_token(now).is_ok()).collect();
+        assert_eq!(results[..50], [true; 50]);
+        assert_eq!(results[100..].iter().filter(|is_sent| **is_sent).count(), 90);
     }
 }
