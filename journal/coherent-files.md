@@ -67,6 +67,28 @@ also has checksums, client leases and kernel permission checks, so the differenc
 | Mount, read with `bs=4k` | 1.3 to 1.7 | 0.12 |
 | Mount, write 8 KiB files, per second | 507 to 536 | 361 to 375 |
 
+Larger batches, shared syncs on the data server, fewer active mount threads and 1 MiB of kernel read-ahead followed.
+The same comparison then gave:
+
+| Three runs | 5b4a1df | 3d3dbb2 | Ratio of medians |
+|---|---|---|---|
+| Library, write 4 GiB, MB/s | 2,489 to 2,908 | 2,588 to 2,922 | 1.06 |
+| Library, read it | 2,919 to 3,265 | 3,052 to 3,157 | 1.03 |
+| Library, write 8 KiB files per second, 256 callers | 24,891 to 31,375 | 25,594 to 26,855 | 0.95 |
+| Read them | 85,822 to 87,352 | 75,797 to 83,380 | 0.93 |
+| Library, write 8 KiB files, one caller | 378 to 789 | 390 to 444 | 1.05 |
+| Read them | 2,473 to 2,711 | 1,913 to 2,176 | **0.87** |
+| Mount, write, GB/s | 1.5 to 1.9 | 1.7 to 2.0 | 0.95 |
+| Mount, read | 1.6 to 1.9 | 1.8 to 1.9 | 1.00 |
+| Mount, read with `bs=4k` | 1.4 to 1.6 | 0.13 to 0.16 | **0.10** |
+| Mount, write 8 KiB files per second | 455 to 599 | 439 to 462 | **0.78** |
+| Read them | 647 to 896 | 981 to 1,000 | 1.17 |
+
+The three in bold miss the goal of 0.9. The two small-file rows were not profiled.
+
+`scripts/measure-shared-writes` (16 mounts, 1 MiB blocks, six rounds) gave 2,051 to 2,859 MB/s for separate files. One file
+reached 0.47 to 0.62 of that with interleaved blocks (median 0.58), and 0.38 to 0.63 with one range per mount (median 0.49).
+
 On a loaded machine, batches of 128 MiB instead of 64 raised the library's write from 1,288-1,914 to 1,775-2,337 MB/s in
 four alternating runs; 224 MiB added nothing. For shared writes, buffered I/O or an `fallocate` before each write on the
 data server made no difference beyond the noise.
