@@ -107,6 +107,18 @@ async fn dead_data_server_fails_only_the_calls_that_need_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn new_file_waits_for_the_only_data_server() {
+    let cluster = start_cluster(1);
+    cluster.kill_server(get_data_server(0)).unwrap();
+    let client = create_client(&cluster);
+    let mut write = std::pin::pin!(write_file(&client, "/file", b"text"));
+    assert!(tokio::time::timeout(SHORT_TIMEOUT, &mut write).await.is_err());
+    cluster.start_all().unwrap();
+    write.await.unwrap();
+    assert_same_bytes(&read_file(&create_client(&cluster), "/file").await.unwrap(), b"text", 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn truncation_reaches_a_server_that_was_down() {
     let cluster = start_cluster(2);
     let client = connect_client(&cluster).await;

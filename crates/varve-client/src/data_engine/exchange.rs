@@ -137,7 +137,7 @@ impl DataEngine {
     }
 
     /// Returns `None` if `server` is misconfigured or has exceeded `unreachable_timeout`.
-    async fn wait_for_connection(&self, server: u16) -> Option<DataConnection<'_>> {
+    pub(crate) async fn wait_for_connection(&self, server: u16) -> Option<DataConnection<'_>> {
         loop {
             if let Some(connection) = self.find_connection(server) {
                 return Some(connection);

@@ -176,7 +176,9 @@ impl OpenFile {
     }
 
     pub(super) async fn assign_layout(&self, client: &Client) -> Result<(), Error> {
-        let layout = super::placement::choose_layout(&self.service.engine).await?;
+        let layout =
+            super::placement::wait_for_layout(&self.service.engine, client.compute_deadline())
+                .await?;
         self.change_layout(client, DataChange::Initialize { layout }).await
     }
 

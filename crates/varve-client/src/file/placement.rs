@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use varve_proto::{DataChange, DataLayout, DataRequest, DataServerStatus, DataState, Errno};
+use futures::future::{join_all, select_ok};
+use varve_proto::{
+    DataChange, DataLayout, DataRequest, DataServerStatus, DataState, Errno, MonotonicTime,
+};
 
 use crate::data_engine::DataEngine;
 use crate::{Cause, Error};
@@ -58,6 +60,30 @@ pub(super) async fn choose_layout(engine: &DataEngine) -> Result<DataLayout, Err
         Some(server) => Error::DataUnavailable { server, cause: Cause::Timeout },
         None => error,
     })
+}
+
+/// Like [`choose_layout`], but waits for a disconnected server if no connected one has space.
+pub(super) async fn wait_for_layout(
+    engine: &DataEngine,
+    deadline: MonotonicTime,
+) -> Result<DataLayout, Error> {
+    loop {
+        // Listed first, so that a server that connects during the choice ends the wait.
+        let disconnected_servers: Vec<_> = (0..engine.get_driver().get_server_count())
+            .filter(|&server| engine.find_connection(server).is_none())
+            .collect();
+        let error = match choose_layout(engine).await {
+            Err(error) if error.is_retryable() && !disconnected_servers.is_empty() => error,
+            result => return result,
+        };
+        let wait_for_server = |server| {
+            Box::pin(async move { engine.wait_for_connection(server).await.map(drop).ok_or(()) })
+        };
+        let any_connection = select_ok(disconnected_servers.into_iter().map(wait_for_server));
+        if !matches!(engine.run_until(deadline, any_connection).await, Some(Ok(_))) {
+            return Err(error);
+        }
+    }
 }
 
 /// Returns the change that moves the units beyond `size` away from servers that are nearly full, if
