@@ -41,7 +41,7 @@ impl Default for HostSettings {
         Self {
             client_queue_bytes: 16 << 20,
             pinned_log_bytes: 64 << 20,
-            chunk_bytes: 2 << 20,
+            chunk_bytes: 256 << 10,
             copy_write_bytes: 64 << 20,
             ships_tables: true,
             replication: varve_replica::Settings::default(),

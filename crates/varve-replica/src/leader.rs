@@ -86,6 +86,9 @@ impl Leader {
                 self.streams.insert(host, stream);
             }
         }
+        for (&host, stream) in &mut self.streams {
+            stream.set_member(entry.members.iter().any(|member| member.host == host));
+        }
         self.update_durable_position(log);
     }
 
@@ -160,8 +163,13 @@ impl Leader {
             FollowerMessage::Summary(_) => {}
             FollowerMessage::Reject => stream.restart_probing(),
             FollowerMessage::Acknowledge { position, send_time } => {
-                stream.handle_acknowledgement(position, log, environment);
                 let send_time = MonotonicTime(send_time);
+                stream.handle_acknowledgement(
+                    position,
+                    environment.now - send_time,
+                    log,
+                    environment,
+                );
                 return self.handle_acknowledgement(sender, position, send_time, log, environment);
             }
         }

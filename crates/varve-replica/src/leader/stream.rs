@@ -1,11 +1,27 @@
 //! Ships a leader's log to one follower.
 
+use std::time::Duration;
+
 use varve_proto::{HostId, LogPosition};
 
 use crate::environment::Environment;
 use crate::log::{LogSummary, ReplicaLog};
 use crate::message::{Append, Body, LeaderMessage};
 use crate::{Batch, Epoch, GroupId, LogPoint};
+
+/// A catch-up shares its connection with heartbeats and votes. A backlog that delayed them by
+/// their timeouts would cut the two servers off from each other for as long as it lasts.
+const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(100);
+const MIN_CATCH_UP_WINDOW_BYTES: u64 = 128 << 10;
+
+/// Grows the window while acknowledgements are prompt, and halves it per round trip otherwise.
+fn adjust_catch_up_window(window_bytes: u64, acknowledged_bytes: u64, delay: Duration) -> u64 {
+    if delay <= MAX_CATCH_UP_DELAY {
+        window_bytes + acknowledged_bytes
+    } else {
+        window_bytes.saturating_sub(acknowledged_bytes / 2).max(MIN_CATCH_UP_WINDOW_BYTES)
+    }
+}
 
 struct Progress {
     /// The follower has been sent the log up to here.
@@ -19,11 +35,18 @@ pub(super) struct Stream {
     follower: HostId,
     /// `None` while the leader probes for the follower's log.
     progress: Option<Progress>,
+    /// `None` while the follower is a member.
+    catch_up_window_bytes: Option<u64>,
 }
 
 impl Stream {
     pub(super) fn new(group: GroupId, epoch: Epoch, follower: HostId) -> Self {
-        Self { group, epoch, follower, progress: None }
+        Self { group, epoch, follower, progress: None, catch_up_window_bytes: None }
+    }
+
+    pub(super) fn set_member(&mut self, is_member: bool) {
+        let window_bytes = self.catch_up_window_bytes.unwrap_or(MIN_CATCH_UP_WINDOW_BYTES);
+        self.catch_up_window_bytes = (!is_member).then_some(window_bytes);
     }
 
     pub(super) fn send_message(&self, message: LeaderMessage, environment: &mut Environment) {
@@ -66,9 +89,10 @@ impl Stream {
     pub(super) fn send_batches(&mut self, log: &ReplicaLog, environment: &mut Environment) {
         // The log may have been trimmed past a follower that is not a member.
         self.progress.take_if(|progress| !log.contains_point(progress.sent));
+        let window_bytes =
+            environment.settings.window_bytes.min(self.catch_up_window_bytes.unwrap_or(u64::MAX));
         while let Some(progress) = &mut self.progress
-            && progress.sent.position.0
-                < progress.acknowledged_position.0 + environment.settings.window_bytes
+            && progress.sent.position.0 < progress.acknowledged_position.0 + window_bytes
             && let Some(batch) = log.iterate_batches(progress.sent.position).next()
         {
             let previous = std::mem::replace(&mut progress.sent, batch.get_end());
@@ -102,12 +126,37 @@ impl Stream {
     pub(super) fn handle_acknowledgement(
         &mut self,
         position: LogPosition,
+        delay: Duration,
         log: &ReplicaLog,
         environment: &mut Environment,
     ) {
         if let Some(progress) = &mut self.progress {
+            let acknowledged_bytes = position.0.saturating_sub(progress.acknowledged_position.0);
+            if let Some(window_bytes) = &mut self.catch_up_window_bytes {
+                *window_bytes = adjust_catch_up_window(*window_bytes, acknowledged_bytes, delay)
+                    .min(environment.settings.window_bytes);
+            }
             progress.acknowledged_position = progress.acknowledged_position.max(position);
             self.send_batches(log, environment);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn catch_up_window_follows_the_rate_of_the_link() {
+        for bytes_per_second in [1e6, 2e7, 1e9] {
+            let mut window_bytes = MIN_CATCH_UP_WINDOW_BYTES;
+            let mut delay = Duration::ZERO;
+            for _ in 0..100 {
+                delay = Duration::from_secs_f64(window_bytes as f64 / bytes_per_second);
+                assert!(delay <= MAX_CATCH_UP_DELAY * 2, "{delay:?} at {bytes_per_second}");
+                window_bytes = adjust_catch_up_window(window_bytes, window_bytes, delay);
+            }
+            assert!(delay >= MAX_CATCH_UP_DELAY / 2, "{delay:?} at {bytes_per_second}");
         }
     }
 }
