@@ -9,19 +9,32 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [directory-reads](directory-reads.md) | How is a striped directory read at one instant? |
 | | [sessions-and-leases](sessions-and-leases.md) | What bounds the reply table, and why do leases need no epoch? |
 | | [cluster-growth](cluster-growth.md) | How do processes learn of an added server? |
+| | [replication](replication.md) | How does a shard fail over, also from an old disk? |
+| | [client-caching](client-caching.md) | Which reads can a client answer itself? |
+| | [link-counts](link-counts.md) | How do many links to one file commit at once? |
 | Metadata server | [server-runtime](server-runtime.md) | Which threads and connections does a server have? |
 | | [update-log](update-log.md) | How is a torn tail told from damage in recycled segments? |
 | | [write-back-cache](write-back-cache.md) | How do short-lived keys stay out of RocksDB? |
 | | [store](store.md) | How does a checkpoint reach RocksDB? |
+| | [host-layer](host-layer.md) | How does one server lead and follow several shards? |
+| | [stored-values](stored-values.md) | How do values of two formats share a store? |
 | Clients and data | [client-engine](client-engine.md) | How do the library and the simulator share one client? |
 | | [client-cost](client-cost.md) | What does a call cost in CPU? |
 | | [file-data](file-data.md) | How are small and large writes made durable? |
 | | [mount-kernel-caching](mount-kernel-caching.md) | What may the kernel cache? |
 | | [mount-speed](mount-speed.md) | What limits a system call on a mount? |
+| | [coherent-files](coherent-files.md) | Who may buffer or cache a file? |
+| | [file-locks](file-locks.md) | Where do locks live, and who finds a deadlock? |
+| | [data-server-index](data-server-index.md) | How does a data server notice damage? |
+| | [mount-permissions](mount-permissions.md) | Who checks permissions on a mount? |
+| | [mount-moved-directories](mount-moved-directories.md) | What happens to a working directory that another node moves? |
+| | [access-without-credentials](access-without-credentials.md) | How do users reach the library? |
 | Administration | [command-line](command-line.md) | How do the commands identify processes and retry changes? |
 | | [parallel-tree-walk](parallel-tree-walk.md) | How do `find`, `du` and `rm -r` use all servers? |
 | | [fsck](fsck.md) | How are 2 billion files checked under load? |
 | Correctness | [simulator](simulator.md) | What made the simulator find bugs? |
+| | [file-simulation](file-simulation.md) | What does the simulator find in file data? |
+| | [byte-level-model](byte-level-model.md) | When is the kernel's file size wrong? |
 | | [history-checker](history-checker.md) | How is a linearization found when replies are missing? |
 | | [fault-runs](fault-runs.md) | How is isolation from a faulty server measured? |
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
@@ -35,3 +48,5 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [cephfs-comparison](cephfs-comparison.md) | How much faster is Varve than CephFS on one machine? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
 | | [scale](scale.md) | What changed on separate machines? |
+| | [state-machine-speed](state-machine-speed.md) | What does a change cost in the state machines? |
+| | [lab-run](lab-run.md) | Do 3,000 clients get 60,000 operations per second? |
