@@ -54,3 +54,10 @@ followers take over from leaders that start a moment later, and hand back 4 s af
 ## Not measured
 
 Failover with 3,000 clients, and the time to rebuild a server with 125 million files.
+
+## Model check of the takeover rule
+
+An exhaustive model with the rule of `takeover.rs` has no safety violation within the fault model, in 11 configurations of 1 to 18 million
+states; a twelfth was stopped beyond 30 million. Ignoring unlisted logs, as the first design did, loses an acknowledged batch in 16 steps.
+One case blocks: in a set of two, the joiner restarts before it has recorded its membership, and the leader returns on an old, unlisted disk.
+Forced recovery and damaged stores are not modelled.
