@@ -344,3 +344,81 @@ Both were made after a missed target ([fault-runs.md](fault-runs.md)).
 |---|---|---|
 | Recovery after a restart: a 1 s window, and separate figures for first reaching 90% and for later dips | Less strict. A half second at 80% passed, and a burst of resends alone met the 2 s target | Commit cb57a48 restores the 0.5 s window and the time of the last dip, and adds a target for the baseline |
 | A process waits for a mkdir whose path is isolated | As strict, except that a directory placed on the faulty server counted nowhere | The same commit adds targets for those directories and for job starts |
+
+## Leases, coherent files and replication, on 713b2a8
+
+The checker had written none of the code. The machine was shared, with a load of 20 to 110 on 32 cores.
+
+### Promises and method
+
+| Promise | Check |
+|---|---|
+| P1 to P4 | `scripts/run-audit`, now with three replicas and one old or lost disk, and `varve chaos --replicas 3 --mounts 3` |
+| P5 | `REPLICAS=1 scripts/run-audit`, with faults on two of six hosts |
+| P6, and P3 through leases | A temporary recorder on three mounts, in bursts so that sharing modes change. Versions are stored in contents, sizes, owners, extended attributes, link targets and renamed files: a read must give a version between the last acknowledged and the last started one. Random writes, appends, truncations and reads alternate between mounts and must match a byte array |
+| Permissions hold at the next call | After each chmod or chown, an unprivileged `open` and `getxattr` on every mount |
+| Appends, locks and fencing | Each acknowledged record appears once, whole and in real-time order. Counters under `flock` and `fcntl` never repeat a value |
+| P7; a short outage causes no error | The same recorder, with no failed call permitted |
+| Atomic writes; no zeros at the end of a file; paths of commands | Directed programs on two mounts, without faults |
+| Format 1 opens whole | 5b4a1df grows from four to six servers, stores 232 entries (sparse and truncated files, links, devices, extended attributes), and is killed under load. All is compared, with `fsck --scrub`: after the upgrade, after `set-replicas 3` and each of two lost disks, and after their replacement. An old request file is resubmitted |
+
+The recorder can fail: on 5b4a1df it reports over 8,000 wrong reads in 20 s. The audit's recorder had to learn that a lock on an
+unreachable server now gives `ENOLCK`. That was its only failed run, and the record of that run was not checked.
+
+### Counts
+
+| Run, 45 to 60 s each | Faults | Evidence | Result |
+|---|---|---|---|
+| Audit, old disk | 27 | 49,813 namespace operations | Clean |
+| Audit, lost disk | 22 | 47,287 | Clean |
+| Audit, one replica | 19 | 45,683, and 43,639 isolated calls | Clean; the longest took 780 ms |
+| Chaos | 33 | 73,164 operations | Clean |
+| Recorder: one metadata server at a time, and an old disk | 20 | 134,294 calls | Clean, no failed call; the longest read took 1.5 s |
+| Recorder: metadata and data servers | 22 | 105,118 | Clean, no failed call |
+| Recorder: also killed and paused mounts, with `fsync` and a hold term of 3 s | 21 | 118,700 | No wrong value; one needless `ESTALE` (below) |
+| Recorder: paused mounts, without `fsync` | 16 | 100,186 | One size omitted a paused mount's unsynced write, which P6 excepts |
+| Upgrade | | 1,329 acknowledged files and 3,033 synced appends | No difference |
+
+All nine runs were repeated on daac42a, in a less optimized build, and found nothing new: 53,933 namespace operations under 63 faults in
+the audits, 73,831 in chaos, and 68 faults for the recorder. The reproduction scripts below were not repeated there.
+
+Of 33 external reproduction scripts for faults of 5b4a1df, 26 pass. Five fail on features that are still missing: ACLs, access times,
+`fallocate`, `SEEK_HOLE` and `O_TMPFILE`. One fails because `getcwd` gives the old path just after a remote rename, and one because a
+second node's shared mapping gives `ENODEV`; both are documented. The script for a stalled mount runs with three replicas, so it
+does not show that the stall is gone with one.
+
+### Findings
+
+| Violation | Seen | State |
+|---|---|---|
+| A reader that follows a growing file got zeros, without any fault | 168 and 300 of about 195,000 bytes, in 12 s | Fixed in 6c99768; none in five later runs |
+| `close` of a new file gave `EIO` at once if no data server was connected, as after a 5 s pause of the mount. Also in 5b4a1df | Once under faults; always in a directed run | Fixed in 713b2a8 |
+| P6: a `stat` that overlaps a truncation on its own mount misses an earlier change of the size | 2 of 253 and 6 of 292 calls | Open. [byte-level-model.md](byte-level-model.md) found it first, and names a fix |
+| Two mounts' concurrent writes to one unaligned range within 1 MiB leave a mix of both, although `docs/data.md` promised atomicity. Probably the kernel splits the write after a partial page | 269 and 286 of 300; page-aligned, 0 of 300 | Open |
+| A descriptor gives `ESTALE` after its paused mount lost the exclusive lease, although all its writes were synced and it held no lock | 3 of 3 files | Open; no wrong data |
+
+The random recorder missed the zeros, the old size and the mixed writes. Each needed a directed loop. The hint for the mixed writes
+was an excepted answer: a size that ended at a page boundary in the middle of a write.
+
+### Review of changed tests
+
+The review read the changes, and did not run the tests against seeded bugs.
+
+| Test | Verdict |
+|---|---|
+| `mount/byte_model.rs` keeps `stat` and truncation of one mount apart | **Weaker.** The workload now avoids the open violation above |
+| `participants_stop_deferring_to_a_proposer_that_dies` | As strict. Only the set-up settles first |
+| `mount::failure::check_isolation` | The same assertions. It does not cover a mount that holds leases on the failed server's files |
+| The simulator's `contention.rs` and `links.rs` | The same bounds and counts. Readers now pause for a round trip after cache hits. `EACCES` kept a case when `EPERM` took its old one |
+| `mount/watches.rs` | Stricter for watches. Three deleted tests covered the removed refusal of `O_PATH`, which now succeeds as in Linux |
+| `data/fsck.rs` | As strict, and it names two more paths. One test now scrubs first, so it no longer shows what a plain fsck finds alone |
+| `failed_fsync_stops_the_server_and_acknowledges_nothing` | As strict. It reads the committed size, since `stat` now includes buffered writes |
+| `abandoned_append_becomes_a_hole_after_the_hold_term` | As strict. Only the set-up changed |
+| `servers_decide_a_rename_whose_operands_were_one_inode` | As strict. The intermediate lookup changed, and the results did not |
+| `library.rs`; the tests of `varve-mds` and `varve-audit` | As strict or stricter |
+
+### Not covered
+
+Separate machines, clock skew, runs longer than 70 s, and more than six metadata servers or three mounts. Mappings,
+`RENAME_EXCHANGE`, draining, `varve recover` and access without credentials under faults. Lost or old data disks under load.
+A kill during the format conversion. P5 with replicas. The temporary recorder and the directed programs are not in the repository.
