@@ -1,7 +1,7 @@
 # CephFS beside Varve
 
 **Problem.** Published figures for other systems come from other hardware and often from settings that are not durable. A
-ratio needs one machine, one durability and the same operations. [docs/performance.md](../docs/performance.md#cephfs) has the
+ratio needs one machine, one durability and the same operations. [figures-0.1/performance.md](figures-0.1/performance.md#cephfs) has the
 set-up and the ratios. This entry has every run. Varve was at `8971892`, before the later speed work.
 
 ## Making the work equal

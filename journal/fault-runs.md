@@ -188,7 +188,7 @@ The classes come from the commit log of Lustre's distributed namespace. Tests wi
 
 ## Runs on a shared machine
 
-[fault-tolerance.md](../docs/fault-tolerance.md) has the runs of d042a2e. Before [pinning](server-speed.md#pinning-after-all), the
+[fault-tolerance.md](figures-0.1/fault-tolerance.md) has the runs of d042a2e. Before [pinning](server-speed.md#pinning-after-all), the
 isolated p99 on an idle machine was 39 to 172 ms before the fault, and rose 2.1 times in one of seven runs. On a machine with other load,
 the same scenarios were worse and varied widely:
 
@@ -218,4 +218,4 @@ needed. A shorter set-up had moved that moment from just after the restart, wher
 | 65,536 shards, short set-up | 0.92, 0.85, 0.94 |
 
 A model that wrote neither change found the larger shard count as strict as before. It did not accept the short set-up, which has about 9%
-fewer files and could hide a stall that depends on size. Fault runs therefore have the full set-up again, as in `docs/fault-tolerance.md`.
+fewer files and could hide a stall that depends on size. Fault runs therefore have the full set-up again, as in `figures-0.1/fault-tolerance.md`.

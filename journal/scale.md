@@ -1,6 +1,6 @@
 # Running at full size
 
-**Problem.** Every earlier figure came from one machine. `docs/scale.md` has the hardware and the results on 230. The
+**Problem.** Every earlier figure came from one machine. `figures-0.1/scale.md` has the hardware and the results on 230. The
 binaries included Reno congestion control, hash tables for transactions and a fixed-width rank in handles.
 
 ## What did not break
@@ -137,7 +137,7 @@ copies of the root stopped it.
 
 That run had 200 million files on 16 servers of 4 cores. Two of its three starts missed 1 s: they took 0.89, 1.26 and 1.18 s. With cold caches on 4 cores, recovery took 0.46 to 0.82 s, of which reading the log took 0.17 to 0.26 s. About 0.2 s came
 before it, and the wait for the dead peer added 0.25 s after it. That wait now overlaps recovery: a peer that has accepted no connection for 250 ms of it is as silent as the check against an old disk requires.
-The repeat in `docs/scale.md` has 8 cores, so it does not show this change's own gain.
+The repeat in `figures-0.1/scale.md` has 8 cores, so it does not show this change's own gain.
 
 ## One thread could not send the lab's replies
 
@@ -152,7 +152,7 @@ on loopback that includes the receiver's TCP code.
 | Threads that own the client sockets | 3.5 times | Needs a second form of backpressure, and a second code path for small machines |
 | Lend the socket to a thread for one write | 2.2 times | Chosen: a lent socket is like a blocked one, which the loop already handled |
 
-Only the third was built. With it the same servers completed 34,000 each, with the loops about 65% busy. `docs/performance.md` has the
+Only the third was built. With it the same servers completed 34,000 each, with the loops about 65% busy. `figures-0.1/performance.md` has the
 alternating runs on an idle host, where the old code also completed the rate, and the gain is in latency alone. Reads are now the largest socket cost of the loop.
 
 ## A burst that never ended
@@ -178,7 +178,7 @@ The repeat of the lab's run started three generators at once on each of 100 mach
 with a striped mkdir. Every generator failed at its 120 s timeout. Each server moved 160,000 to 260,000 packets per second, and committed 200 to 400 changes.
 The cluster was idle again as soon as the clients had gone. That cost the run its sweep of rates.
 
-`tc tbf` on one machine reproduced it (`docs/scale.md` has the command). Once latency passes 250 ms, every connection with a waiting call sends a
+`tc tbf` on one machine reproduced it (`figures-0.1/scale.md` has the command). Once latency passes 250 ms, every connection with a waiting call sends a
 probe four times a second. Refused calls retry within 200 ms, each with a further probe, and every answered probe reset their backoff. Lost packets make
 servers declare each other down, which causes more refusals. The clients' demand therefore stayed above the limit.
 

@@ -1,4 +1,6 @@
-# Scale
+# Scale of 0.1
+
+This was a page of the manual at 5b4a1df, which had no replicas. [Performance](../../docs/performance.md) has the current figures.
 
 Varve has held 2 billion files on 16 machines, under load from 3,000 clients on 100 others.
 
@@ -108,7 +110,7 @@ closed meanwhile had the right SHA-256 afterwards.
 
 ### While a second server is dead
 
-This is a [fault run](benchmarks.md#varve-fault-run) on 16 servers of 8 cores. **Only servers 0 to 3 were populated**, with 125 million files each.
+This is a [fault run](../../docs/benchmarks.md#varve-fault-run) on 16 servers of 8 cores. **Only servers 0 to 3 were populated**, with 125 million files each.
 Its 3,000 clients and 40,000 processes ran on 100 machines, most of one core and 96% busy. Logs lost power, and the page cache was dropped before each start.
 
 ```sh
@@ -140,7 +142,7 @@ On servers of 4 cores, an earlier version needed up to **1.26 s** to serve while
 | Cross-server p99 | 25 ms | 29 ms | 41 ms | 60 ms | 406 ms | 83 ms |
 
 A closed loop of 32,768 processes reached 257,000, 256,000 and 250,000, with a p99 of 162 to 187 ms. The limit is each server's one
-event loop thread, which was busy 96% of the time. [The journal](../journal/scale.md#what-limits-16-servers-of-4-cores) has the profile.
+event loop thread, which was busy 96% of the time. [The journal](../scale.md#what-limits-16-servers-of-4-cores) has the profile.
 
 ## Scaling out
 
@@ -169,7 +171,7 @@ iterations, up to 24 ms with 64, and new stripes avoid servers for which many tr
 ## Congestion
 
 Servers and clients share a network, so a burst that saturates it also breaks the servers' links, and transactions abort. Clients
-then [back off](library.md#caching-and-failures). On one machine, nine generators started 120,000 jobs at once from 9,000 clients,
+then [back off](../../docs/library.md#caching-and-failures). On one machine, nine generators started 120,000 jobs at once from 9,000 clients,
 three times the lab's count, with `tc tbf` limiting all packets together:
 
 ```sh
@@ -191,7 +193,7 @@ commits almost nothing until callers give up.
 |---|---|
 | Store | 46 bytes per empty file with the generator's names, which compress well. Allow 150 for other names and compaction (an estimate) |
 | Log | 1 GiB with the reserve, on a device with a fast `fdatasync` |
-| Memory | 1.5 GiB plus `--store-cache-mib`. The default suited 125 million files; see [Storage](storage.md#store) |
+| Memory | 1.5 GiB plus `--store-cache-mib`. The default suited 125 million files; see [Storage](../../docs/storage.md#store) |
 | Cores | 4. One thread serves requests, so faster cores help more than further ones |
 | Rate | About 100,000 creates, or 16,000 cross-server operations of `climate`, per second at saturation |
 | Open files | One per client and peer, plus one per 32 MiB of store |
