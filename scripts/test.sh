@@ -6,4 +6,7 @@ cd "$(dirname "$0")/.."
 
 scripts/install-packages.sh iproute2 time
 scripts/install-mount-clients.sh
+# The tests of a suite share one address space. With more threads, their forks and page faults on
+# mounts hold its lock for so long that library calls of other tests time out.
+export RUST_TEST_THREADS=${RUST_TEST_THREADS:-$(($(nproc) < 8 ? $(nproc) : 8))}
 cargo test --release --workspace --locked --no-fail-fast "$@"
