@@ -36,11 +36,11 @@ use crate::reply::{Reply, XattrReply};
 use crate::usage::read_usage;
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 
-/// Linux 5.11 has all of these.
+/// Linux 5.11 has all of these. `FUSE_ATOMIC_O_TRUNC` must stay off: the kernel checks for a running
+/// program only after a read-only open, which would then have truncated it.
 const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_POSIX_LOCKS)
     .union(InitFlags::FUSE_FLOCK_LOCKS)
-    .union(InitFlags::FUSE_ATOMIC_O_TRUNC)
     .union(InitFlags::FUSE_AUTO_INVAL_DATA)
     .union(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
 /// `FUSE_DIRECT_IO_ALLOW_MMAP` must stay off: direct I/O is the only way to refuse a shared mapping.
@@ -187,7 +187,8 @@ impl Filesystem for Adapter {
         };
         self.dispatcher.run_operation(request, DataChange, reply, async move {
             let _truncation = files.page_cache.begin_truncation(number);
-            if let Some(handle) = handle {
+            // `O_TRUNC` also comes with a read-only handle.
+            if let Some(handle) = handle && !files.handles.get_handle(handle)?.is_read_only {
                 files.truncate_file(handle, size).await?;
             } else {
                 let file = namespace.get_file(number)?;
@@ -384,12 +385,10 @@ impl Filesystem for Adapter {
         // The kernel repeats a path walk only once, so a file that is replaced again and again
         // has to be opened as the lookup found it.
         let link_time = namespace.end_lookups(caller, number);
-        let is_truncating = flags.0 & libc::O_TRUNC != 0;
-        let kind = if is_truncating { DataChange } else { MetadataRead };
-        self.dispatcher.run_operation(request, kind, reply, async move {
+self.dispatcher.run_operation(request, MetadataRead, reply, async move {
             let file = namespace.get_file(number)?;
             let open_file = |client| files.open_file(client, file, flags, link_time);
-            if flags.acc_mode() == OpenAccMode::O_RDONLY && !is_truncating {
+            if flags.acc_mode() == OpenAccMode::O_RDONLY {
                 namespace.run_checked_read(caller, open_file).await
             } else {
                 open_file(caller.create_client(client)?).await

@@ -28,6 +28,7 @@ const MAX_CONCURRENT_CHANGE_COUNT: usize = 64;
 
 pub(crate) struct OpenFile {
     pub(crate) file: File,
+    pub(crate) is_read_only: bool,
     number: INodeNo,
     /// `None` if the handle bypasses the page cache.
     cached_handle: Option<CachedHandle>,
@@ -106,6 +107,7 @@ impl OpenFiles {
             let is_writable = flags.acc_mode() == OpenAccMode::O_RDWR;
             cached_handle = Some(self.page_cache.open_handle(number, &file, is_writable).await?);
         }
+        let is_read_only = flags.acc_mode() == OpenAccMode::O_RDONLY;
         let flags = match &cached_handle {
             None => FopenFlags::FOPEN_DIRECT_IO,
             Some(handle) if handle.keeps_pages => FopenFlags::FOPEN_KEEP_CACHE,
@@ -114,6 +116,7 @@ impl OpenFiles {
         Ok(Opened {
             handle: self.handles.insert_handle(OpenFile {
                 file,
+                is_read_only,
                 number,
                 cached_handle,
                 descriptor_hint: AtomicI32::new(-1),
@@ -189,7 +192,7 @@ impl OpenFiles {
         thread_id: u32,
     ) -> Result<FileAttr, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle, descriptor_hint } = &*open_file;
+        let OpenFile { file, number, cached_handle, descriptor_hint, .. } = &*open_file;
         let node = Node::File(file.get_handle());
         let attributes = read_attributes(&self.client, node).await.map_err(report_stale_inode)?;
         let request = ValidationRequest { number: *number, file, thread_id, descriptor_hint };

@@ -268,3 +268,21 @@ print(os.pread(remote, 8, 0).decode())
 END"#;
     assert_eq!(mounts.run_script(script), "ENODEV\nmwm.mwm.\n");
 }
+
+#[test]
+fn read_only_open_truncates_a_program_only_after_it_has_ended() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    mounts.run_script("cp /bin/sleep program");
+    let path = mounts.first.join("program");
+    let flags =
+        rustix::fs::OFlags::RDONLY | rustix::fs::OFlags::TRUNC | rustix::fs::OFlags::CLOEXEC;
+    let open_file = || rustix::fs::open(&path, flags, rustix::fs::Mode::empty()).map(drop);
+    let mut process = std::process::Command::new(&path).arg("600").spawn().unwrap();
+    let result = open_file();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    assert_eq!(result, Err(rustix::io::Errno::TXTBSY));
+    assert_eq!(path.metadata().unwrap().len(), fs::metadata("/bin/sleep").unwrap().len());
+    open_file().unwrap();
+    assert_eq!(path.metadata().unwrap().len(), 0);
+}
