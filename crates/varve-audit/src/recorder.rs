@@ -201,7 +201,7 @@ impl<'a> Recorder<'a> {
     /// Makes a workload's directory, striped over all servers. Paths are relative to the root.
     fn make_directory(&self, workload: &str) -> anyhow::Result<(String, DirectoryHandle)> {
         let path = format!("{}-{workload}", self.base_name);
-        let layout = LayoutRequest::StripeCount(self.verifier.get_server_count() as i16);
+        let layout = LayoutRequest::StripeCount(self.verifier.get_shard_count() as i16);
         let created = self.runtime.block_on(self.verifier.mkdir(&path, INITIAL_MODE, layout))?;
         Ok((path, created.handle))
     }

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use varve_client::proto::ServerId;
+use varve_client::proto::MetadataServerId;
 use varve_cluster::Signal;
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse};
 
@@ -38,10 +38,10 @@ fn record_of_a_run_with_a_pause_and_a_kill_is_accepted() {
     BufReader::new(recorder.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
 
     std::thread::sleep(FAULT_DURATION);
-    cluster.signal_server(ServerId(3), Signal::STOP).unwrap();
+    cluster.signal_server(MetadataServerId(3), Signal::STOP).unwrap();
     std::thread::sleep(FAULT_DURATION);
-    cluster.signal_server(ServerId(3), Signal::CONT).unwrap();
-    cluster.kill_server(ServerId(0)).unwrap();
+    cluster.signal_server(MetadataServerId(3), Signal::CONT).unwrap();
+    cluster.kill_server(MetadataServerId(0)).unwrap();
     std::thread::sleep(FAULT_DURATION);
     cluster.start_all().unwrap();
     assert!(recorder.wait().unwrap().success());

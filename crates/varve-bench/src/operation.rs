@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{Errno, Node, ServerId, hash_name};
+use varve_proto::{Errno, Node, ShardId, hash_name};
 
 use crate::names::derive_key;
 
@@ -14,7 +14,7 @@ pub(crate) enum Layout {
     /// A stripe count that is also the parent's default, so a mount needs only `mkdir(2)`.
     ParentDefault(i16),
     /// Single, on this server. A mount cannot choose the server.
-    Server(ServerId),
+    Server(ShardId),
 }
 
 impl Layout {

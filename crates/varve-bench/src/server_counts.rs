@@ -4,7 +4,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
-use varve_proto::{ServerCounters, ServerId};
+use varve_proto::{ShardCounters, ShardId};
 
 use crate::clock::{read_clock, to_seconds};
 use crate::load::LoadRun;
@@ -22,9 +22,9 @@ pub(crate) struct ServerCounts {
 }
 
 /// Returns `None` if a server does not answer.
-fn read_counters(runtime: &Runtime, client: &Client) -> Option<Vec<ServerCounters>> {
-    let calls = (0..client.get_server_count()).map(async |index| {
-        client.get_server_status(ServerId(index as u8)).await.map(|status| status.counters)
+fn read_counters(runtime: &Runtime, client: &Client) -> Option<Vec<ShardCounters>> {
+    let calls = (0..client.get_shard_count()).map(async |index| {
+        client.get_server_status(ShardId(index as u8)).await.map(|status| status.counters)
     });
     runtime.block_on(futures::future::try_join_all(calls)).ok()
 }
@@ -53,11 +53,11 @@ impl ServerCounts {
     }
 
     fn from_difference(
-        start: &[ServerCounters],
-        end: &[ServerCounters],
+        start: &[ShardCounters],
+        end: &[ShardCounters],
         duration_seconds: f64,
     ) -> Option<Self> {
-        let sum_increases = |get_count: fn(&ServerCounters) -> u64| -> Option<u64> {
+        let sum_increases = |get_count: fn(&ShardCounters) -> u64| -> Option<u64> {
             start
                 .iter()
                 .zip(end)

@@ -11,7 +11,7 @@ use varve_cluster::{ClusterSpecification, LocalCluster};
 use varve_net::{
     AdminConnection, AdminRequest, AdminResponse, Faults, Role, ServerAddress, TlsCredentials,
 };
-use varve_proto::{ServerId, ServerSet, ServerStatus};
+use varve_proto::{MetadataServerId, MetadataServerSet, ShardStatus};
 
 use crate::threads::block_on_future;
 
@@ -91,26 +91,26 @@ impl Testbed {
         (0..mount_count).map(create_mount).collect()
     }
 
-    pub(crate) fn get_servers(&self) -> ServerSet {
-        ServerSet::from_count(self.connector.get_cluster_config().metadata_servers.len())
+    pub(crate) fn get_servers(&self) -> MetadataServerSet {
+        MetadataServerSet::from_count(self.connector.get_cluster_config().metadata_servers.len())
     }
 
-    pub(crate) fn get_log_directory(&self, server: ServerId) -> PathBuf {
+    pub(crate) fn get_log_directory(&self, server: MetadataServerId) -> PathBuf {
         self.cluster.get_server_directory(server).join("log")
     }
 
-    pub(crate) fn kill_servers(&self, servers: ServerSet) -> anyhow::Result<()> {
+    pub(crate) fn kill_servers(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
         self.check_running(servers)?;
         self.cluster.kill_servers(&to_addresses(servers))
     }
 
     /// Returns when all of `servers` answer.
-    pub(crate) fn start_servers(&self, servers: ServerSet) -> anyhow::Result<()> {
+    pub(crate) fn start_servers(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
         self.cluster.start_servers(&to_addresses(servers))
     }
 
     /// Fails if one of `servers` has exited by itself, which a restart would otherwise hide.
-    pub(crate) fn check_running(&self, servers: ServerSet) -> anyhow::Result<()> {
+    pub(crate) fn check_running(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
         match servers.iter().find(|server| self.cluster.get_pid(*server).is_none()) {
             Some(server) => bail!(
                 "metadata server {server} exited by itself; see {}",
@@ -120,11 +120,18 @@ impl Testbed {
         }
     }
 
-    pub(crate) fn set_faults(&self, server: ServerId, faults: Faults) -> anyhow::Result<()> {
+    pub(crate) fn set_faults(
+        &self,
+        server: MetadataServerId,
+        faults: Faults,
+    ) -> anyhow::Result<()> {
         block_on_future(self.send_request(server, AdminRequest::SetFaults(faults))).map(drop)
     }
 
-    pub(crate) fn get_statuses(&self, servers: ServerSet) -> anyhow::Result<Vec<ServerStatus>> {
+    pub(crate) fn get_statuses(
+        &self,
+        servers: MetadataServerSet,
+    ) -> anyhow::Result<Vec<ShardStatus>> {
         block_on_future(try_join_all(servers.iter().map(async |server| {
             match self.send_request(server, AdminRequest::GetStatus).await? {
                 AdminResponse::Status { status, .. } => Ok(*status),
@@ -136,8 +143,8 @@ impl Testbed {
     /// Returns the sum of `get_count` over the statuses of `servers`.
     pub(crate) fn sum_statuses(
         &self,
-        servers: ServerSet,
-        get_count: impl Fn(&ServerStatus) -> u64,
+        servers: MetadataServerSet,
+        get_count: impl Fn(&ShardStatus) -> u64,
     ) -> anyhow::Result<u64> {
         Ok(self.get_statuses(servers)?.iter().map(get_count).sum())
     }
@@ -146,7 +153,7 @@ impl Testbed {
     pub(crate) fn wait_until_zero(
         &self,
         description: &str,
-        get_count: impl Fn(&ServerStatus) -> u64,
+        get_count: impl Fn(&ShardStatus) -> u64,
     ) -> anyhow::Result<()> {
         let deadline = Instant::now() + SETTLE_TIMEOUT;
         while let count @ 1.. = self.sum_statuses(self.get_servers(), &get_count)? {
@@ -191,7 +198,7 @@ impl Testbed {
 
     async fn send_request(
         &self,
-        server: ServerId,
+        server: MetadataServerId,
         request: AdminRequest,
     ) -> anyhow::Result<AdminResponse> {
         let exchange = async {
@@ -212,7 +219,7 @@ impl Drop for Testbed {
     }
 }
 
-fn to_addresses(servers: ServerSet) -> Vec<ServerAddress> {
+fn to_addresses(servers: MetadataServerSet) -> Vec<ServerAddress> {
     servers.iter().map(ServerAddress::from).collect()
 }
 

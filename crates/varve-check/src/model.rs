@@ -1,7 +1,7 @@
-//! A sequential reference model of the namespace. It shares no logic with the servers.
+//! A sequential reference model of the namespace. It shares no logic with the shards.
 //!
 //! The model judges results instead of producing them: POSIX allows any applicable errno, and the
-//! file system chooses inode numbers and servers. Timestamps are compared only while they hold a
+//! file system chooses inode numbers and shards. Timestamps are compared only while they hold a
 //! value that a caller set explicitly.
 
 mod attribute_rules;
@@ -28,7 +28,7 @@ pub(crate) use state::Update;
 pub struct InitialState {
     pub root: DirectoryHandle,
     pub root_permissions: Permissions,
-    pub server_count: usize,
+    pub shard_count: usize,
 }
 
 /// A result that the model does not allow in its current state.

@@ -93,7 +93,7 @@ impl<N: Namespace> Workload<N> {
         }
         let mut large_directory = None;
         if options.large_name_count > 0 {
-            let stripe_count = initial_state.server_count.min(2) as i16;
+            let stripe_count = initial_state.shard_count.min(2) as i16;
             let parent =
                 setup.create_directory(base, create_name("large", 0), stripe_count).await?;
             // Two thirds full, so that the stripes cross the size at which listings are paged.
@@ -104,9 +104,8 @@ impl<N: Namespace> Workload<N> {
             large_directory = Some(parent);
         }
         let mut random = Rng::with_seed(seed);
-        let server_count = initial_state.server_count;
-        let generator =
-            Generator::new(random.u64(..), options, server_count, base, large_directory);
+        let shard_count = initial_state.shard_count;
+        let generator = Generator::new(random.u64(..), options, shard_count, base, large_directory);
         let state = Mutex::new(SharedState { generator, random, saved_requests: Vec::new() });
         Ok(Self { recorder, base, state })
     }

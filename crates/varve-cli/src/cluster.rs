@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::builder::RangedU64ValueParser;
 use varve_cluster::{ClusterSpecification, DEFAULT_BASE_PORT, LocalCluster};
 use varve_net::{ClusterConfig, MAX_DATA_SERVER_COUNT};
-use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 
 use crate::replication::ReplicationOptions;
 
@@ -39,7 +39,7 @@ pub(crate) struct StartArgs {
     location: DirectoryArgs,
     /// Metadata servers of a new cluster [default: 4]
     #[arg(long = "metadata-servers", value_name = "N")]
-    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_SERVER_COUNT as u64))]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_METADATA_SERVER_COUNT as u64))]
     metadata_server_count: Option<usize>,
     /// Data servers of a new cluster [default: 4]
     #[arg(long = "data-servers", value_name = "M")]
@@ -65,7 +65,7 @@ pub(crate) struct GrowArgs {
     location: DirectoryArgs,
     /// The new total of metadata servers
     #[arg(long = "metadata-servers", group = "counts", value_name = "N")]
-    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_SERVER_COUNT as u64))]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_METADATA_SERVER_COUNT as u64))]
     metadata_server_count: Option<usize>,
     /// The new total of data servers
     #[arg(long = "data-servers", group = "counts", value_name = "M")]

@@ -14,7 +14,7 @@ use varve_fsck::{
     Cluster, Finding, FsckReport, Progress, RepairSummary, repair_cluster, retire_disk,
 };
 use varve_net::ClusterConfig;
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{DataServerId, ShardId, ShardSet};
 
 use crate::client::ClientArgs;
 use crate::text::{escape_bytes, print_diagnostic, write_json, write_stdout};
@@ -61,8 +61,8 @@ pub(crate) struct ReplaceDiskArgs {
 }
 
 pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
-    let (config, server) = (ClusterConfig::load_file(&args.client.config)?, ServerId(args.server));
-    let also_lost = args.also_lost.iter().copied().map(ServerId).collect();
+    let (config, server) = (ClusterConfig::load_file(&args.client.config)?, ShardId(args.server));
+    let also_lost = args.also_lost.iter().copied().map(ShardId).collect();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let credentials = config.load_credentials(varve_net::Role::Server)?;
     let redundancy =
@@ -76,7 +76,7 @@ pub(crate) fn run_replace_disk(args: ReplaceDiskArgs) -> Result<()> {
         || runtime.block_on(retire_disk(&config, server, also_lost, args.client.timeout));
     varve_mds::format_replacement(
         &config,
-        server,
+        server.to_unreplicated_server(),
         &args.directory,
         args.log_directory.as_deref(),
         retire_old_disk,
@@ -191,7 +191,9 @@ pub(crate) fn run_fsck(mut args: FsckArgs) -> Result<ExitCode> {
 /// Returns once each data server has finished a new pass of its scrub.
 async fn scrub_data_servers(client: &Client) -> Result<()> {
     let server_count = client.get_data_server_statuses().await.len() as u16;
-    let starts = try_join_all((0..server_count).map(|server| client.start_scrub(server))).await?;
+    let starts =
+        try_join_all((0..server_count).map(|server| client.start_scrub(DataServerId(server))))
+            .await?;
     loop {
         tokio::time::sleep(SCRUB_POLL_INTERVAL).await;
         let mut is_running = false;
@@ -220,8 +222,7 @@ async fn check_and_repair(
     if args.scrub {
         scrub_data_servers(client).await?;
     }
-    let mut cluster =
-        Cluster::connect_servers(config, ServerSet::EMPTY, args.client.timeout).await?;
+    let mut cluster = Cluster::connect_shards(config, ShardSet::EMPTY, args.client.timeout).await?;
     let show_progress = &mut |progress| output.show_progress(progress);
     let mut report = cluster.check_namespace(max_fault_count, show_progress).await?;
     let (mut consequences, mut repair_count) = (RepairSummary::default(), 0);

@@ -8,7 +8,7 @@ use varve_client::Client;
 use varve_net::{
     AdminConnection, AdminRequest, ClusterConfig, Role, ServerAddress, ServerKind, ServerTable,
 };
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::setup::create_entry;
 
@@ -86,7 +86,7 @@ pub(crate) fn run_grow(args: GrowArgs) -> anyhow::Result<()> {
 }
 
 pub(crate) fn run_set_closed(args: ClosureArgs, is_closed: bool) -> anyhow::Result<()> {
-    let (config, server) = (ClusterConfig::load_file(&args.config)?, ServerId(args.server));
+    let (config, server) = (ClusterConfig::load_file(&args.config)?, MetadataServerId(args.server));
     let credentials = config.load_credentials(Role::Server)?;
     let table = ServerTable::new(config, credentials.clone());
     let send_request = async {

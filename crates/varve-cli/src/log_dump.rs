@@ -8,7 +8,7 @@ use serde::Serialize;
 use varve_core::{LogRecord, TransactionRecord};
 use varve_host::LogEntry;
 use varve_log::{DirectoryStorage, LogReader};
-use varve_proto::{LogPosition, ServerId, TransactionId};
+use varve_proto::{LogPosition, ShardId, TransactionId};
 use varve_txn::EngineRecord;
 
 use crate::text::{format_time, join_servers, write_stdout};
@@ -35,7 +35,7 @@ pub(crate) struct DumpArgs {
 
 fn parse_transaction_id(text: &str) -> Result<TransactionId, &'static str> {
     let id = text.split_once(':').and_then(|(coordinator, sequence)| {
-        let coordinator = ServerId(coordinator.parse().ok()?);
+        let coordinator = ShardId(coordinator.parse().ok()?);
         Some(TransactionId { coordinator, sequence: sequence.parse().ok()? })
     });
     id.ok_or("expected two numbers, such as 3:1042")
@@ -44,14 +44,14 @@ fn parse_transaction_id(text: &str) -> Result<TransactionId, &'static str> {
 #[derive(Serialize)]
 struct Line {
     /// The shard.
-    server: ServerId,
+    server: ShardId,
     position: u64,
     /// The position of the shard's first record that was written with the same fsync.
     batch_position: u64,
     kind: &'static str,
     transaction: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    participants: Option<Vec<ServerId>>,
+    participants: Option<Vec<ShardId>>,
     details: String,
 }
 
@@ -62,7 +62,7 @@ pub(crate) fn run_log(LogCommand::Dump(args): LogCommand) -> anyhow::Result<()> 
     let mut line_count = 0;
     write_stdout(if args.json { r#"{"records":["# } else { "" })?;
     for (server, directory) in servers.into_iter().zip(&args.directories) {
-        dump_log(&args, server, directory, &mut line_count)
+        dump_log(&args, server.to_unreplicated_shard(), directory, &mut line_count)
             .with_context(|| format!("cannot read the update log of {directory:?}"))?;
     }
     write_stdout(if args.json { "\n]}\n" } else { "" })
@@ -70,7 +70,7 @@ pub(crate) fn run_log(LogCommand::Dump(args): LogCommand) -> anyhow::Result<()> 
 
 fn dump_log(
     args: &DumpArgs,
-    server: ServerId,
+    server: ShardId,
     directory: &Path,
     line_count: &mut u64,
 ) -> anyhow::Result<()> {
@@ -118,7 +118,7 @@ fn classify_record(record: &LogRecord) -> (&'static str, Option<TransactionId>) 
 }
 
 /// Returns the participants of a transaction record, and the record's other fields as text.
-fn describe_record(record: &LogRecord) -> (Option<Vec<ServerId>>, String) {
+fn describe_record(record: &LogRecord) -> (Option<Vec<ShardId>>, String) {
     match record {
         LogRecord::Transaction(TransactionRecord {
             header, time, request, caller, steps, ..

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use varve_net::{ClusterConfig, Role, ServerEntry};
+use varve_proto::DataServerId;
 
 use crate::replication::ReplicationOptions;
 
@@ -86,10 +87,12 @@ pub(crate) fn create_entry(
 pub(crate) fn run_format(args: FormatArgs) -> anyhow::Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
     match (args.server, args.data_server) {
-        (None, Some(index)) => varve_data::format_data_server(&config, index, &args.directory),
+        (None, Some(index)) => {
+            varve_data::format_data_server(&config, DataServerId(index), &args.directory)
+        }
         (Some(index), None) => varve_mds::format_server(
             &config,
-            varve_proto::ServerId(index),
+            varve_proto::MetadataServerId(index),
             &args.directory,
             args.log_directory.as_deref(),
         ),

@@ -9,7 +9,7 @@ use serde::Serialize;
 use varve_client::{Cause, Client, Connector, Error};
 use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::{ServerAddress, ServerEntry, ServerKind};
-use varve_proto::{DataServerStatus, ServerStatus};
+use varve_proto::{DataServerStatus, ShardStatus};
 
 use crate::client::ClientArgs;
 use crate::text::{align_columns, join_servers, write_stdout};
@@ -41,7 +41,7 @@ struct Report {
     healthy: bool,
     /// One sentence each.
     problems: Vec<String>,
-    servers: Vec<Row<ServerStatus>>,
+    servers: Vec<Row<ShardStatus>>,
     data_servers: Vec<Row<DataServerStatus>>,
     /// Copies that the cluster should have of each metadata shard.
     replica_count: usize,
@@ -171,7 +171,7 @@ impl Report {
 }
 
 /// Returns each condition of a metadata server with its details.
-fn list_conditions(status: &ServerStatus, is_up: &[bool]) -> Vec<(&'static str, String)> {
+fn list_conditions(status: &ShardStatus, is_up: &[bool]) -> Vec<(&'static str, String)> {
     let mut conditions = Vec::new();
     if status.log_latency_microseconds >= SLOW_LOG_MICROSECONDS {
         let milliseconds = status.log_latency_microseconds / 1000;
@@ -272,7 +272,7 @@ fn format_report(report: &Report) -> String {
     text
 }
 
-fn format_metadata_status(status: &ServerStatus) -> String {
+fn format_metadata_status(status: &ShardStatus) -> String {
     let in_doubt = match status.in_doubt_count {
         0 => "0".into(),
         count => format!("{count} (for {})", join_servers(&status.awaited_peers)),

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
-use varve_proto::{FileKind, Node, ServerId, Timestamp};
+use varve_proto::{FileKind, Node, Timestamp};
 
 /// A path as bytes. The library resolves it from the root of the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -120,8 +120,8 @@ pub(crate) fn format_time(time: Timestamp) -> String {
 }
 
 /// Returns text such as `3,7`.
-pub(crate) fn join_servers(servers: &[ServerId]) -> String {
-    servers.iter().map(ServerId::to_string).collect::<Vec<_>>().join(",")
+pub(crate) fn join_servers(servers: &[impl ToString]) -> String {
+    servers.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
 }
 
 /// Aligns the tab-separated columns of `table`.

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use indicatif::HumanCount;
 use serde::Serialize;
 use varve_client::{Client, Error};
-use varve_proto::{Activity, InodeId, Node, RequestSample, ServerId, ServerSet};
+use varve_proto::{Activity, InodeId, Node, RequestSample, ShardId, ShardSet};
 
 use crate::client::ClientArgs;
 use crate::text::{VarvePath, align_columns, join_servers, write_json, write_stdout};
@@ -78,7 +78,7 @@ struct Report {
     users: Vec<Row<User>>,
     directories: Vec<Row<Directory>>,
     /// The servers whose requests the report leaves out.
-    unreachable_servers: Vec<ServerId>,
+    unreachable_servers: Vec<ShardId>,
 }
 
 pub(crate) fn run_top(args: TopArgs) -> anyhow::Result<()> {
@@ -104,7 +104,7 @@ async fn collect_report(
     // The statuses reveal added servers, and spare the wait for those that are down.
     let statuses = client.get_cluster_status().await;
     let client = &client.with_timeout(QUERY_TIMEOUT);
-    let servers = ServerSet::from_count(statuses.len()).iter();
+    let servers = ShardSet::from_count(statuses.len()).iter();
     let results = join_all(servers.clone().zip(statuses).map(async |(server, status)| {
         status?;
         client.get_server_activity(server).await

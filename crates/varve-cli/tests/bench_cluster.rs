@@ -7,7 +7,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use varve_cluster::PortRange;
 use varve_cluster::testing::{CommandOutput, TEST_PORTS, TestCluster, wait_until};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
 
@@ -78,7 +78,7 @@ fn climate_survives_the_crash_of_one_server_and_of_all() {
     );
     let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("jobs have linked results", || count_entries(&cluster, "/index") > 1500);
-    for servers in [vec![ServerId(1).into()], cluster.list_servers().unwrap()] {
+    for servers in [vec![MetadataServerId(1).into()], cluster.list_servers().unwrap()] {
         cluster.kill_servers(&servers).unwrap();
         cluster.start_all().unwrap();
         std::thread::sleep(std::time::Duration::from_secs(1));
@@ -95,9 +95,9 @@ fn a_paused_cluster_shows_in_the_latency_of_an_open_loop() {
     command.args("bench create --processes 1 --rate 50 --warm-up 0 --duration 8 --json".split(' '));
     let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("the load runs", || count_entries(&cluster, "/bench") > 5);
-    cluster.signal_server(ServerId(0), varve_cluster::Signal::STOP).unwrap();
+    cluster.signal_server(MetadataServerId(0), varve_cluster::Signal::STOP).unwrap();
     std::thread::sleep(std::time::Duration::from_secs(2));
-    cluster.signal_server(ServerId(0), varve_cluster::Signal::CONT).unwrap();
+    cluster.signal_server(MetadataServerId(0), varve_cluster::Signal::CONT).unwrap();
     let report = CommandOutput::from(child.wait_with_output().unwrap()).expect_json();
     // One of 400 operations was in flight during the pause, but 100 were due.
     let create = &report["operations"]["create"];

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
-use varve_client::proto::{Errno, LayoutRequest, ServerId, ServerSet};
+use varve_client::proto::{Errno, LayoutRequest, ShardId, ShardSet};
 use varve_client::{Client, Error, OpenOptions};
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_net::{ClusterConfig, ServerAddress};
@@ -19,13 +19,13 @@ fn create_client(runtime: &Runtime, config_path: &std::path::Path) -> Client {
 }
 
 /// Returns the servers that a new directory with `layout` gets.
-async fn probe_placement(client: &Client, layout: LayoutRequest) -> Result<ServerSet, Error> {
-    let servers = client.mkdir("/probe", 0o755, layout).await?.handle.servers;
+async fn probe_placement(client: &Client, layout: LayoutRequest) -> Result<ShardSet, Error> {
+    let servers = client.mkdir("/probe", 0o755, layout).await?.handle.shards;
     client.rmdir("/probe").await?;
     Ok(servers)
 }
 
-fn wait_for_placement(runtime: &Runtime, client: &Client, expected: ServerSet) {
+fn wait_for_placement(runtime: &Runtime, client: &Client, expected: ShardSet) {
     wait_until("new directories use the expected servers", || {
         runtime.block_on(probe_placement(client, ALL_STRIPES)).unwrap() == expected
     });
@@ -41,7 +41,7 @@ async fn run_jobs(
     for job in 0.. {
         let (run, archived) =
             (format!("/scratch/{process}-{job}"), format!("/archive/{process}-{job}"));
-        let servers = client.mkdir(&run, 0o755, ALL_STRIPES).await.unwrap().handle.servers;
+        let servers = client.mkdir(&run, 0o755, ALL_STRIPES).await.unwrap().handle.shards;
         for index in 0..6 {
             client.create(format!("{run}/{index}.tmp"), 0o644).await.unwrap();
             client.rename(format!("{run}/{index}.tmp"), format!("{run}/{index}")).await.unwrap();
@@ -93,17 +93,17 @@ fn running_client_uses_added_metadata_servers_without_an_error() {
 fn servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server() {
     let (cluster, runtime) = (TestCluster::start(VARVE, 3, 0), Runtime::new().unwrap());
     let (path, old_config) = (cluster.get_config_path(), cluster.load_config().unwrap());
-    let (absent, added) = (ServerId(2), ServerId(3));
-    cluster.kill_server(absent).unwrap();
+    let (absent, added) = (ShardId(2), ShardId(3));
+    cluster.kill_server(absent.to_unreplicated_server()).unwrap();
     let address = format!("127.0.0.1:{}", cluster.get_spare_port(0));
     cluster.run_successfully(["grow", "--metadata-servers", &address]);
-    cluster.format_server(added).unwrap();
-    cluster.start_server(added).unwrap();
+    cluster.format_server(added.to_unreplicated_server()).unwrap();
+    cluster.start_server(added.to_unreplicated_server()).unwrap();
     cluster.run_successfully(["mkdir", "--servers", "3", "/on-added"]);
 
     let new_config = ClusterConfig::load_file(&path).unwrap();
     old_config.save_file(&path).unwrap();
-    cluster.start_server(absent).unwrap();
+    cluster.start_server(absent.to_unreplicated_server()).unwrap();
     cluster.run_successfully(["mkdir", "--servers", "2", "/on-absent"]);
     let client = create_client(&runtime, &path);
     runtime.block_on(async {
@@ -122,9 +122,9 @@ fn servers_and_clients_with_the_old_cluster_file_learn_of_an_added_server() {
     cluster.start_all().unwrap();
     let client = create_client(&runtime, &path);
     let statistics = runtime.block_on(client.statfs()).unwrap();
-    assert_eq!(statistics.unreachable_servers, added.into());
+    assert_eq!(statistics.unreachable_shards, added.into());
     new_config.save_file(&path).unwrap();
-    cluster.start_server(added).unwrap();
+    cluster.start_server(added.to_unreplicated_server()).unwrap();
     runtime.block_on(client.stat("/on-added/file")).unwrap();
     cluster.run_successfully(["fsck"]);
 }
@@ -172,24 +172,24 @@ fn running_client_stores_new_files_on_an_added_data_server() {
 fn closed_server_takes_no_new_directory_even_after_a_restart() {
     let (cluster, runtime) = (TestCluster::start(VARVE, 3, 0), Runtime::new().unwrap());
     let client = create_client(&runtime, &cluster.get_config_path());
-    let (closed, open_servers) = (ServerId(2), ServerSet::from_count(2));
+    let (closed, open_servers) = (ShardId(2), ShardSet::from_count(2));
     cluster.run_successfully(["mkdir", "--servers", "2", "/existing"]);
     cluster.run_successfully(["close-server", "2"]);
     wait_for_placement(&runtime, &client, open_servers);
-    cluster.kill_server(closed).unwrap();
-    cluster.start_server(closed).unwrap();
+    cluster.kill_server(closed.to_unreplicated_server()).unwrap();
+    cluster.start_server(closed.to_unreplicated_server()).unwrap();
 
     runtime.block_on(async {
         assert!(client.get_server_status(closed).await.unwrap().is_closed);
         client.create("/existing/file", 0o644).await.unwrap();
         for index in 0..20 {
             let created = client.mkdir(format!("/existing/{index}"), 0o755, LayoutRequest::Default);
-            assert!(open_servers.contains_all(created.await.unwrap().handle.servers));
+            assert!(open_servers.contains_all(created.await.unwrap().handle.shards));
         }
         for layout in [LayoutRequest::Servers(closed.into()), LayoutRequest::StripeCount(3)] {
             assert_eq!(probe_placement(&client, layout).await.unwrap_err(), Errno::ENOSPC);
         }
     });
     cluster.run_successfully(["open-server", "2"]);
-    wait_for_placement(&runtime, &client, ServerSet::from_count(3));
+    wait_for_placement(&runtime, &client, ShardSet::from_count(3));
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use varve_client::proto::{Credentials, Errno, LayoutRequest, ServerId, XattrChange, codec};
+use varve_client::proto::{
+    Credentials, Errno, LayoutRequest, MetadataServerId, ShardId, XattrChange, codec,
+};
 use varve_client::{Client, ClientOptions, Connector, Error, PathChange, Request};
 use varve_cluster::Signal;
 use varve_cluster::testing::TestCluster;
@@ -17,7 +19,7 @@ fn create_client(cluster: &TestCluster) -> Client {
 }
 
 fn select_server(index: u8) -> LayoutRequest {
-    LayoutRequest::Servers(ServerId(index).into())
+    LayoutRequest::Servers(ShardId(index).into())
 }
 
 #[tokio::test]
@@ -75,7 +77,7 @@ async fn thousands_of_callers_share_a_client_through_a_crash() -> Result<(), Err
     let client = create_client(&cluster);
     client.mkdir("/shared", 0o755, LayoutRequest::StripeCount(3)).await?;
     // The paused server guarantees that the crash catches requests in flight.
-    cluster.signal_server(ServerId(2), Signal::STOP).unwrap();
+    cluster.signal_server(MetadataServerId(2), Signal::STOP).unwrap();
     let callers = (0..CALLER_COUNT).map(|caller| {
         let client = client.clone();
         tokio::spawn(async move {
@@ -87,7 +89,7 @@ async fn thousands_of_callers_share_a_client_through_a_crash() -> Result<(), Err
         })
     });
     let callers: Vec<_> = callers.collect();
-    cluster.kill_servers(&[ServerId(1).into(), ServerId(2).into()]).unwrap();
+    cluster.kill_servers(&[MetadataServerId(1).into(), MetadataServerId(2).into()]).unwrap();
     cluster.start_all().unwrap();
     try_join_all(callers).await.unwrap();
 
@@ -108,14 +110,14 @@ async fn request_applies_once_across_clients_and_restarts() -> Result<(), Error>
     let first_result = client.submit_request(&request).await?;
     client.rmdir("/once").await?;
     client.close().await;
-    cluster.kill_server(ServerId(0)).unwrap();
+    cluster.kill_server(MetadataServerId(0)).unwrap();
     cluster.start_all().unwrap();
 
     let client = create_client(&cluster);
     let request: Request = codec::decode_value(&codec::encode_value(&request)).unwrap();
     assert_eq!(client.submit_request(&request).await?, first_result);
     client.acknowledge_request(&request).await?;
-    assert_eq!(client.submit_request(&request).await, Err(Error::Expired { server: ServerId(0) }));
+    assert_eq!(client.submit_request(&request).await, Err(Error::Expired { shard: ShardId(0) }));
     assert_eq!(client.stat("/once").await.unwrap_err(), Errno::ENOENT);
     Ok(())
 }
@@ -129,10 +131,10 @@ async fn paths_resolve_while_either_root_replica_is_paused() -> Result<(), Error
     let options = ClientOptions { cache_capacity: 0, silence_timeout, ..ClientOptions::default() };
     let client = connector.create_client(options).with_credentials(Credentials::default());
     client.mkdir("/healthy", 0o755, select_server(2)).await?;
-    for replica in [ServerId(0), ServerId(1)] {
-        cluster.signal_server(replica, Signal::STOP).unwrap();
+    for replica in [ShardId(0), ShardId(1)] {
+        cluster.signal_server(replica.to_unreplicated_server(), Signal::STOP).unwrap();
         client.create(format!("/healthy/{replica}"), 0o644).await?;
-        cluster.signal_server(replica, Signal::CONT).unwrap();
+        cluster.signal_server(replica.to_unreplicated_server(), Signal::CONT).unwrap();
     }
     Ok(())
 }
@@ -143,7 +145,7 @@ async fn wrong_cluster_file_is_rejected_with_the_cause() {
     let mut config = cluster.load_config().unwrap();
     config.metadata_servers.reverse();
     let client = Connector::new(config).unwrap().create_client(ClientOptions::default());
-    let error = client.get_server_status(ServerId(0)).await.unwrap_err();
+    let error = client.get_server_status(ShardId(0)).await.unwrap_err();
     assert!(error.to_string().contains("belongs to metadata server 1"), "{error}");
     assert!(!error.is_retryable());
 }

@@ -129,7 +129,7 @@ fn list_boundary_changes(parent: DirectoryHandle) -> Vec<Change> {
         changes.push(Change::Create { parent, name: names.next().unwrap(), file, mode: 0 });
     }
     let counts = [-2, 0, SERVER_COUNT as i16, SERVER_COUNT as i16 + 1, 128, 129];
-    let server_sets = [ServerSet::EMPTY, ServerId(SERVER_COUNT as u8).into()];
+    let server_sets = [ShardSet::EMPTY, ShardId(SERVER_COUNT as u8).into()];
     for layout in counts
         .map(LayoutRequest::StripeCount)
         .into_iter()

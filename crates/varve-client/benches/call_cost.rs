@@ -1,9 +1,10 @@
 //! CPU time of the client's own code per call on a cached path, without sockets or TLS.
 //!
-//! Run it with `cargo bench -p varve-client`. The time of the mock servers is left out.
+//! Run it with `cargo bench -p varve-client`. The time of the mock shards is left out.
 
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
+use varve_proto::{ShardId, ShardIncarnation, ShardSet};
 
 use varve_client::engine::{ConnectionId, DriverEvent, Engine, EngineConfig};
 use varve_client::proto::codec::{append_encoded, decode_next};
@@ -13,7 +14,7 @@ use varve_client::{BootClock, Client};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SERVER_COUNT: usize = 16;
+const SHARD_COUNT: usize = 16;
 const CALLER_COUNT: usize = 256;
 const CALLS_PER_CALLER: usize = 1000;
 const RUN_COUNT: usize = 9;
@@ -23,9 +24,9 @@ fn answer_query(query: &Query) -> QueryOutput {
     let time = Timestamp(1 << 60);
     match query {
         Query::Lookup { name, .. } => {
-            let (inode, servers) =
-                (InodeId(name.get_hash() >> 20), ServerSet::from_count(SERVER_COUNT));
-            let node = Node::Directory(DirectoryHandle { inode, servers, initial_rank: time.0 });
+            let (inode, shards) =
+                (InodeId(name.get_hash() >> 20), ShardSet::from_count(SHARD_COUNT));
+            let node = Node::Directory(DirectoryHandle { inode, shards, initial_rank: time.0 });
             QueryOutput::Entry { node, lease: None }
         }
         _ => QueryOutput::Attributes(Attributes {
@@ -43,9 +44,9 @@ fn answer_query(query: &Query) -> QueryOutput {
     }
 }
 
-fn answer_frame(shard: ServerId, sequence: u64, mut frame: &[u8], output: &mut Vec<u8>) {
-    let attachment = Attachment { epoch: 1, connection: 1 };
-    let create_update = |tag, grants| ServerMessage::Leased {
+fn answer_frame(shard: ShardId, sequence: u64, mut frame: &[u8], output: &mut Vec<u8>) {
+    let attachment = Attachment { incarnation: ShardIncarnation(1), connection: 1 };
+    let create_update = |tag, grants| ShardMessage::Leased {
         tag: Some(tag),
         update: LeaseUpdate {
             shard,
@@ -60,7 +61,7 @@ fn answer_frame(shard: ServerId, sequence: u64, mut frame: &[u8], output: &mut V
         let reply = match decode_next(&mut frame).unwrap() {
             ClientMessage::Change { tag, .. } => {
                 let reply = ChangeReply { result: Ok(ChangeOutput::Done), participant_count: 2 };
-                ServerMessage::Changed { tag, reply }
+                ShardMessage::Changed { tag, reply }
             }
             ClientMessage::Query { tag, query, .. } => {
                 let result = answer_query(&query);
@@ -81,16 +82,16 @@ fn answer_frame(shard: ServerId, sequence: u64, mut frame: &[u8], output: &mut V
                     ];
                     append_encoded(&create_update(tag, grants), output);
                 }
-                ServerMessage::Answered { tag, result: Ok(result) }
+                ShardMessage::Answered { tag, result: Ok(result) }
             }
             ClientMessage::OpenSession { tag } => {
-                ServerMessage::SessionOpened { tag, session: SessionId(1) }
+                ShardMessage::SessionOpened { tag, session: SessionId(1) }
             }
             ClientMessage::RenewLease { tag } => {
                 append_encoded(&create_update(tag, Vec::new()), output);
-                ServerMessage::LeaseRenewed { tag }
+                ShardMessage::LeaseRenewed { tag }
             }
-            ClientMessage::Attach { .. } => ServerMessage::Attached(attachment),
+            ClientMessage::Attach { .. } => ShardMessage::Attached(attachment),
             _ => continue,
         };
         append_encoded(&reply, output);
@@ -99,7 +100,7 @@ fn answer_frame(shard: ServerId, sequence: u64, mut frame: &[u8], output: &mut V
 
 /// Returns the time per call.
 fn measure_calls(call: &impl AsyncFn(&Client, &str, &str)) -> Duration {
-    let engine = Engine::new(EngineConfig::new(SERVER_COUNT, 1), BootClock);
+    let engine = Engine::new(EngineConfig::new(SHARD_COUNT, 1), BootClock);
     let client = Client::from_engine(engine.clone());
     let run_caller = async |caller| {
         let directory = format!("/scratch/project-{}/run-{caller:028}", caller % 50);
@@ -112,7 +113,7 @@ fn measure_calls(call: &impl AsyncFn(&Client, &str, &str)) -> Duration {
         (0..CALLER_COUNT).map(|caller| Box::pin(run_caller(caller))).collect();
     let mut connections = Vec::<ConnectionId>::new();
     let (mut request, mut reply) = (Vec::new(), Vec::new());
-    let (start, mut server_time) = (Instant::now(), Duration::ZERO);
+    let (start, mut shard_time) = (Instant::now(), Duration::ZERO);
     let mut frame_count = 0;
     while !callers.is_empty() {
         let mut context = Context::from_waker(Waker::noop());
@@ -123,17 +124,17 @@ fn measure_calls(call: &impl AsyncFn(&Client, &str, &str)) -> Duration {
         }
         for &connection in &connections {
             while engine.take_frame(connection, &mut request) {
-                let server_start = Instant::now();
+                let shard_start = Instant::now();
                 frame_count += 1;
-                answer_frame(connection.server, frame_count, &request, &mut reply);
-                server_time += server_start.elapsed();
+                answer_frame(connection.shard, frame_count, &request, &mut reply);
+                shard_time += shard_start.elapsed();
                 engine.handle_frame(connection, &reply).unwrap();
                 request.clear();
                 reply.clear();
             }
         }
     }
-    (start.elapsed() - server_time) / (CALLER_COUNT * CALLS_PER_CALLER) as u32
+    (start.elapsed() - shard_time) / (CALLER_COUNT * CALLS_PER_CALLER) as u32
 }
 
 fn report_calls(name: &str, call: impl AsyncFn(&Client, &str, &str)) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::Either;
 use varve_proto::{
     Change, ChangeOutput, ClientId, Credentials, DirectoryHandle, Errno, FileHandle, MonotonicTime,
-    Node, Permissions, Query, QueryOutput, ServerSet, Timestamp,
+    Node, Permissions, Query, QueryOutput, ShardSet, Timestamp,
 };
 
 use crate::engine::{CallRequest, CallResponse, ClientCounters, Engine, PendingCall};
@@ -182,13 +182,13 @@ impl Client {
     }
 
     /// Returns the count of metadata servers that this client knows of.
-    pub fn get_server_count(&self) -> usize {
-        self.get_engine().get_server_count()
+    pub fn get_shard_count(&self) -> usize {
+        self.get_engine().get_shard_count()
     }
 
     /// Returns the servers whose connection has failed or whose replies are overdue.
-    pub fn get_unreachable_servers(&self) -> ServerSet {
-        self.get_engine().get_unreachable_servers()
+    pub fn get_unreachable_shards(&self) -> ShardSet {
+        self.get_engine().get_unreachable_shards()
     }
 
     pub fn get_counters(&self) -> ClientCounters {

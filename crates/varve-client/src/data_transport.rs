@@ -15,7 +15,7 @@ use varve_net::{
     BulkFrame, ConnectError, Purpose, ServerAddress, ServerTable, TlsStream, read_bulk_frame,
     write_bulk_frames,
 };
-use varve_proto::{ClientId, DataRequest, MonotonicTime, Timestamp};
+use varve_proto::{ClientId, DataRequest, DataServerId, MonotonicTime, Timestamp};
 
 use crate::data_engine::{DataConnectionId, DataDriver, DataEngine, DataEngineConfig};
 use crate::engine::{Clock, Disconnection};
@@ -53,7 +53,7 @@ struct TokioDriver {
     runtime: Handle,
     connection_runtime: Handle,
     /// The latest connection of each server.
-    connections: Mutex<BTreeMap<u16, Connection>>,
+    connections: Mutex<BTreeMap<DataServerId, Connection>>,
     tick_requests: Arc<Notify>,
     timer_task: OnceLock<RemoteHandle<()>>,
 }
@@ -100,7 +100,7 @@ impl DataDriver for TokioDriver {
         let servers = self.servers.clone();
         let timeout = self.silence_timeout;
         let task = spawn_owned_task(&self.connection_runtime, async move {
-            let server = ServerAddress::from_data_index(id.server);
+            let server = ServerAddress::from_data_index(id.server.0);
             let error = match servers.connect_server(server, Purpose::Data, timeout).await {
                 Ok(connection) => ConnectError::Io(
                     transfer_frames(&engine, id, connection.stream, frame_receiver).await,
@@ -110,7 +110,7 @@ impl DataDriver for TokioDriver {
             let config = servers.get_config();
             let address = config.get_server(server).map_or("unknown address", |it| &it.address);
             let reason = format!("{address}: {error}").into();
-            tracing::debug!(server = id.server, %reason, "data connection ended");
+            tracing::debug!(server = id.server.0, %reason, "data connection ended");
             let cause = match error.is_misconfiguration() {
                 true => Disconnection::Rejected(reason),
                 false => Disconnection::Failed(reason),

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{Errno, ServerId};
+use varve_proto::{DataServerId, Errno, ShardId};
 
 /// Why a call did not succeed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -13,20 +13,20 @@ pub enum Error {
     #[error(transparent)]
     Errno(#[from] Errno),
     /// Nothing changed, and the call may be repeated. Reads fail only this way.
-    #[error("not applied: metadata server {server} {cause}")]
-    NotApplied { server: ServerId, cause: Cause },
+    #[error("not applied: metadata server {shard} {cause}")]
+    NotApplied { shard: ShardId, cause: Cause },
     /// The change may have been applied, or may be applied later. Only a [`crate::Request`] can be
     /// submitted again without the risk of applying it twice.
-    #[error("outcome unknown: metadata server {server} {cause}")]
-    OutcomeUnknown { server: ServerId, cause: Cause },
+    #[error("outcome unknown: metadata server {shard} {cause}")]
+    OutcomeUnknown { shard: ShardId, cause: Cause },
     /// The request was acknowledged or its session expired. It may have been applied, and it is
     /// never executed again.
-    #[error("outcome unknown: the request ID has expired on metadata server {server}")]
-    Expired { server: ServerId },
+    #[error("outcome unknown: the request ID has expired on metadata server {shard}")]
+    Expired { shard: ShardId },
     /// A read got no data, buffered writes are not durable yet, or a write or truncation of a
     /// write-shared file has an unknown outcome. The call may be repeated.
     #[error("data server {server} {cause}")]
-    DataUnavailable { server: u16, cause: Cause },
+    DataUnavailable { server: DataServerId, cause: Cause },
     /// Nothing changed, and a retry cannot succeed: wrong credentials, a wrong cluster file, a
     /// request that was altered, or a data server whose disk has failed or was replaced.
     #[error("{0}")]
@@ -69,12 +69,12 @@ impl Error {
         )
     }
 
-    /// Returns the metadata server that blocked the call.
-    pub fn get_server(&self) -> Option<ServerId> {
+    /// Returns the shard that blocked the call.
+    pub fn get_shard(&self) -> Option<ShardId> {
         match self {
-            Self::NotApplied { server, .. }
-            | Self::OutcomeUnknown { server, .. }
-            | Self::Expired { server } => Some(*server),
+            Self::NotApplied { shard, .. }
+            | Self::OutcomeUnknown { shard, .. }
+            | Self::Expired { shard } => Some(*shard),
             _ => None,
         }
     }
@@ -100,8 +100,8 @@ impl Error {
     /// Converts the error of a preparatory change, whose outcome does not matter to the caller.
     pub(crate) fn into_not_applied(self) -> Self {
         match self {
-            Self::OutcomeUnknown { server, cause } => Self::NotApplied { server, cause },
-            Self::Expired { server } => Self::NotApplied { server, cause: Cause::Timeout },
+            Self::OutcomeUnknown { shard, cause } => Self::NotApplied { shard, cause },
+            Self::Expired { shard } => Self::NotApplied { shard, cause: Cause::Timeout },
             error => error,
         }
     }

@@ -29,7 +29,7 @@ struct Stripe {
 /// The entries of a directory at one instant, without `.` and `..`, in the order of [`Name`].
 ///
 /// It holds at most two pages per stripe. After a retryable error, reading again continues at the
-/// same entry. `ESTALE` means that a server lost its snapshot and the directory has changed since;
+/// same entry. `ESTALE` means that a shard lost its snapshot and the directory has changed since;
 /// [`Self::into_resumable`] avoids it. Dropping the reader releases the snapshots.
 pub struct DirectoryReader {
     client: Client,
@@ -63,7 +63,7 @@ impl Client {
             Some(connection) => connection.close_listing(listing),
             None => self
                 .get_engine()
-                .send_message(listing.server, &ClientMessage::CloseListing { listing }),
+                .send_message(listing.shard, &ClientMessage::CloseListing { listing }),
         }
     }
 }
@@ -137,7 +137,7 @@ impl DirectoryReader {
         Ok(reader)
     }
 
-    /// Returns a reader that never gives `ESTALE`. If a server loses its snapshot, it continues in
+    /// Returns a reader that never gives `ESTALE`. If a shard loses its snapshot, it continues in
     /// a newer one after the last name. As with POSIX `readdir`, it returns each name at most once,
     /// and may omit only names that were added or removed since the first snapshot.
     #[must_use]

@@ -59,7 +59,7 @@ impl Client {
     }
 
     /// Submits `request`, with the credentials that it holds. [`Error::NotApplied`] means that the
-    /// server had applied no submission when it refused this one.
+    /// shard had applied no submission when it refused this one.
     pub async fn submit_request(&self, request: &Request) -> Result<Changed, Error> {
         self.check_cluster(request)?;
         let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
@@ -67,7 +67,7 @@ impl Client {
         client.run_call(call, self.compute_deadline(), CallResponse::into_changed).await
     }
 
-    /// Lets the server discard the stored result. Later submissions give [`Error::Expired`].
+    /// Lets the shard discard the stored result. Later submissions give [`Error::Expired`].
     pub async fn acknowledge_request(&self, request: &Request) -> Result<(), Error> {
         self.check_cluster(request)?;
         if self.is_local() {
@@ -75,7 +75,7 @@ impl Client {
             return self.run_local_call(call, self.compute_deadline()).await.map(drop);
         }
         let call =
-            CallRequest::Acknowledge { server: request.change.get_coordinator(), id: request.id };
+            CallRequest::Acknowledge { shard: request.change.get_coordinator(), id: request.id };
         self.run_call(call, self.compute_deadline(), |_| Ok(())).await
     }
 

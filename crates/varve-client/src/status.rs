@@ -1,16 +1,16 @@
-//! The state of the servers.
+//! The state of the shards.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use varve_proto::{
-    Activity, DirectoryHandle, InodeId, Query, QueryOutput, ServerId, ServerSet, ServerStatus,
+    Activity, DirectoryHandle, InodeId, Query, QueryOutput, ShardId, ShardSet, ShardStatus,
 };
 
 use crate::engine::CallRequest;
 use crate::{Client, Error};
 
-/// Bound on the wait for one silent server when all are asked.
+/// Bound on the wait for one silent shard when all are asked.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Sums over the metadata servers that answered.
@@ -20,11 +20,11 @@ pub struct FileSystemStatistics {
     pub directory_count: u64,
     pub free_bytes: u64,
     pub total_bytes: u64,
-    /// The servers that the sums leave out.
-    pub unreachable_servers: ServerSet,
+    /// The shards that the sums leave out.
+    pub unreachable_shards: ShardSet,
 }
 
-fn extract_status(output: QueryOutput) -> Result<ServerStatus, Error> {
+fn extract_status(output: QueryOutput) -> Result<ShardStatus, Error> {
     match output {
         QueryOutput::Status(status) => Ok(*status),
         output => Err(Error::from_unexpected_reply(output)),
@@ -32,14 +32,14 @@ fn extract_status(output: QueryOutput) -> Result<ServerStatus, Error> {
 }
 
 impl Client {
-    /// Returns the status of `server`, retrying until the timeout.
-    pub async fn get_server_status(&self, server: ServerId) -> Result<ServerStatus, Error> {
-        extract_status(self.query(Query::GetStatus { server }).await?)
+    /// Returns the status of `shard`, retrying until the timeout.
+    pub async fn get_server_status(&self, shard: ShardId) -> Result<ShardStatus, Error> {
+        extract_status(self.query(Query::GetStatus { shard }).await?)
     }
 
-    /// Returns samples of the requests that `server` has received in the last few seconds.
-    pub async fn get_server_activity(&self, server: ServerId) -> Result<Activity, Error> {
-        match self.query(Query::GetActivity { server }).await? {
+    /// Returns samples of the requests that `shard` has received in the last few seconds.
+    pub async fn get_server_activity(&self, shard: ShardId) -> Result<Activity, Error> {
+        match self.query(Query::GetActivity { shard }).await? {
             QueryOutput::Activity(activity) => Ok(*activity),
             output => Err(Error::from_unexpected_reply(output)),
         }
@@ -59,31 +59,31 @@ impl Client {
         }
     }
 
-    /// Asks all metadata servers at once, and returns their results in index order. A server fails
+    /// Asks all metadata servers at once, and returns their results in index order. A shard fails
     /// when one connection attempt does, or after two seconds of silence.
-    pub async fn get_cluster_status(&self) -> Vec<Result<ServerStatus, Error>> {
-        let probe_server = |server| self.probe_server(server);
+    pub async fn get_cluster_status(&self) -> Vec<Result<ShardStatus, Error>> {
+        let probe_shard = |shard| self.probe_shard(shard);
         let mut results = Vec::new();
-        // The answers may reveal servers that were added after this client started.
-        while results.len() < self.get_server_count() {
-            let servers = ServerSet::from_count(self.get_server_count()).iter().skip(results.len());
-            results.extend(join_all(servers.map(probe_server)).await);
-            let counts = results.iter().flatten().map(|status| status.server_count);
-            self.get_engine().raise_server_count(counts.max().unwrap_or(0));
+        // The answers may reveal shards that were added after this client started.
+        while results.len() < self.get_shard_count() {
+            let shards = ShardSet::from_count(self.get_shard_count()).iter().skip(results.len());
+            results.extend(join_all(shards.map(probe_shard)).await);
+            let counts = results.iter().flatten().map(|status| status.shard_count);
+            self.get_engine().raise_shard_count(counts.max().unwrap_or(0));
         }
         results
     }
 
-    pub(crate) async fn probe_server(&self, server: ServerId) -> Result<ServerStatus, Error> {
+    pub(crate) async fn probe_shard(&self, shard: ShardId) -> Result<ShardStatus, Error> {
         let now = self.get_engine().get_time();
         let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
-        self.run_call(CallRequest::Probe(server), deadline, |response| {
+        self.run_call(CallRequest::Probe(shard), deadline, |response| {
             extract_status(response.into_output()?)
         })
         .await
     }
 
-    /// Returns inode counts and metadata space. Fails only if no server answers.
+    /// Returns inode counts and metadata space. Fails only if no shard answers.
     pub async fn statfs(&self) -> Result<FileSystemStatistics, Error> {
         let results = self.get_cluster_status().await;
         if results.iter().all(Result::is_err)
@@ -94,7 +94,7 @@ impl Client {
         let mut sums = FileSystemStatistics::default();
         for (index, result) in results.into_iter().enumerate() {
             let Ok(status) = result else {
-                sums.unreachable_servers.insert(ServerId(index as u8));
+                sums.unreachable_shards.insert(ShardId(index as u8));
                 continue;
             };
             sums.file_count += status.file_count;

@@ -85,8 +85,8 @@ impl Connector {
         let cluster = self.servers.get_config();
         let config = EngineConfig {
             cluster_id: cluster.cluster_id.0,
-            initial_server_count: cluster.initial_server_count,
-            server_count: cluster.get_shard_count(),
+            initial_shard_count: cluster.initial_server_count,
+            shard_count: cluster.get_shard_count(),
             root_squash: cluster.root_squash,
             seed: ClusterId::generate_random().0,
             options: options.clone(),
@@ -108,7 +108,7 @@ impl Connector {
             while let Some(event) = engine.pop_event() {
                 match event {
                     DriverEvent::Connect(id) => router.open_channel(id),
-                    DriverEvent::Disconnect(id) => router.remove_channel(id.server),
+                    DriverEvent::Disconnect(id) => router.remove_channel(id.shard),
                     DriverEvent::Stop => return Poll::Ready(()),
                 }
             }

@@ -8,8 +8,8 @@ use varve_net::{
 };
 use varve_proto::codec::{decode_next, encode_value};
 use varve_proto::{
-    ChannelHeader, ClientMessage, Credentials, Query, QueryOutput, SectionKind, ServerId,
-    ServerMessage,
+    ChannelHeader, ClientMessage, Credentials, Query, QueryOutput, SectionKind, ShardId,
+    ShardMessage,
 };
 
 /// Bound on one probe, after which the caller checks again that the process lives.
@@ -21,7 +21,7 @@ pub(crate) async fn probe_server(
     config: &ClusterConfig,
     credentials: &TlsCredentials,
     server: ServerAddress,
-) -> anyhow::Result<Vec<ServerId>> {
+) -> anyhow::Result<Vec<ShardId>> {
     let address = &config.get_servers(server.kind)[usize::from(server.index)].address;
     let purpose = match server.kind {
         ServerKind::Metadata => Purpose::Client,
@@ -33,8 +33,8 @@ pub(crate) async fn probe_server(
         if server.kind == ServerKind::Data {
             return Ok(Vec::new());
         }
-        let shard = ServerId(server.index as u8);
-        let query = Query::GetStatus { server: shard };
+        let shard = ShardId(server.index as u8);
+        let query = Query::GetStatus { shard };
         let message = ClientMessage::from_query(0, Credentials::default(), query);
         for (kind, body) in
             [(SectionKind::Open, Vec::new()), (SectionKind::Data, encode_value(&message))]
@@ -46,7 +46,7 @@ pub(crate) async fn probe_server(
         anyhow::ensure!(header.kind == SectionKind::Opened, "{server} does not lead shard {shard}");
         let (_, mut body) = ChannelHeader::split_frame(connection.read_required_frame().await?)?;
         match decode_next(&mut body)? {
-            ServerMessage::Answered { result: Ok(QueryOutput::Status(status)), .. } => {
+            ShardMessage::Answered { result: Ok(QueryOutput::Status(status)), .. } => {
                 Ok(status.unreachable_peers)
             }
             message => anyhow::bail!("unexpected answer {message:?}"),

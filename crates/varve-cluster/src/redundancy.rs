@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use varve_net::{ClusterConfig, TlsCredentials, query_host};
+use varve_net::{ClusterConfig, TlsCredentials, query_server};
 use varve_proto::codec::decode_value;
-use varve_proto::{HostId, SectionKind};
+use varve_proto::{MetadataServerId, SectionKind};
 use varve_replica::{ClusterMap, GroupId, ReplicaRole, ReplicaStatus, ReplicationStatus};
 
 /// Bound on the wait for one silent server.
@@ -15,9 +15,9 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) async fn fetch_replication_status(
     config: &ClusterConfig,
     credentials: &TlsCredentials,
-    host: HostId,
+    server: MetadataServerId,
 ) -> anyhow::Result<Option<ReplicationStatus>> {
-    let query = query_host(config, credentials, host, SectionKind::ReplicationStatus);
+    let query = query_server(config, credentials, server, SectionKind::ReplicationStatus);
     let Ok(body) = tokio::time::timeout(QUERY_TIMEOUT, query).await else {
         anyhow::bail!("no reply within {QUERY_TIMEOUT:?}");
     };
@@ -39,13 +39,13 @@ pub struct Redundancy {
 pub struct ShardRedundancy {
     pub shard: GroupId,
     /// `None` unless a leader serves.
-    pub leader: Option<HostId>,
+    pub leader: Option<MetadataServerId>,
     /// The servers with a current copy, including the leader.
-    pub in_sync: Vec<HostId>,
+    pub in_sync: Vec<MetadataServerId>,
     /// The servers that fetch a full copy or the missing log.
-    pub catching_up: Vec<HostId>,
+    pub catching_up: Vec<MetadataServerId>,
     /// The servers that should hold a copy. The first should lead.
-    pub targets: Vec<HostId>,
+    pub targets: Vec<MetadataServerId>,
     /// Log bytes that the slowest follower lacks.
     pub lag_bytes: u64,
 }
@@ -56,10 +56,10 @@ impl Redundancy {
         config: &ClusterConfig,
         credentials: &TlsCredentials,
     ) -> Option<Self> {
-        let hosts = (0..=u8::MAX).map(HostId).zip(&config.metadata_servers);
-        let statuses = join_all(hosts.map(async |(host, entry)| {
+        let servers = (0..=u8::MAX).map(MetadataServerId).zip(&config.metadata_servers);
+        let statuses = join_all(servers.map(async |(server, entry)| {
             anyhow::ensure!(!entry.is_removed, "it was removed");
-            let status = fetch_replication_status(config, credentials, host).await?;
+            let status = fetch_replication_status(config, credentials, server).await?;
             status.ok_or_else(|| anyhow::anyhow!("it has not received the cluster map"))
         }))
         .await;
@@ -72,9 +72,9 @@ impl Redundancy {
     pub fn iterate_replicas(
         &self,
         shard: GroupId,
-    ) -> impl Iterator<Item = (HostId, &ReplicaStatus)> {
+    ) -> impl Iterator<Item = (MetadataServerId, &ReplicaStatus)> {
         self.statuses.iter().flatten().filter_map(move |status| {
-            Some((status.host, status.replicas.iter().find(|replica| replica.group == shard)?))
+            Some((status.server, status.replicas.iter().find(|replica| replica.group == shard)?))
         })
     }
 
@@ -89,15 +89,15 @@ impl Redundancy {
                 targets: entry.targets.clone(),
                 lag_bytes: 0,
             };
-            for (host, replica) in self.iterate_replicas(shard) {
-                let member = varve_replica::Member { host, incarnation: replica.incarnation };
+            for (server, replica) in self.iterate_replicas(shard) {
+                let member = varve_replica::Member { server, incarnation: replica.incarnation };
                 if entry.members.contains(&member) && replica.is_listed {
-                    summary.in_sync.push(host);
-                } else if entry.involves_host(host) {
-                    summary.catching_up.push(host);
+                    summary.in_sync.push(server);
+                } else if entry.involves_server(server) {
+                    summary.catching_up.push(server);
                 }
-                if replica.role == ReplicaRole::Leader && entry.leader == host {
-                    summary.leader = Some(host);
+                if replica.role == ReplicaRole::Leader && entry.leader == server {
+                    summary.leader = Some(server);
                     summary.lag_bytes = replica.lag_bytes;
                 }
             }
@@ -108,7 +108,7 @@ impl Redundancy {
 
     /// Returns whether the map lists all servers, and each shard has a leader that serves.
     pub fn is_serving(&self) -> bool {
-        self.map.hosts.len() >= self.statuses.len()
+        self.map.servers.len() >= self.statuses.len()
             && self.list_shards().iter().all(|shard| shard.leader.is_some())
     }
 
@@ -123,7 +123,7 @@ impl Redundancy {
             && self.has_all_copies()
             && self.map.groups.iter().all(|entry| {
                 entry.targets.first() == Some(&entry.leader)
-                    && entry.members.iter().all(|member| entry.targets.contains(&member.host))
+                    && entry.members.iter().all(|member| entry.targets.contains(&member.server))
                     && entry.members.len() == self.map.replica_count
             })
     }

@@ -12,7 +12,7 @@ use varve_net::{
     AdminConnection, AdminRequest, AdminResponse, ClusterConfig, Role, ServerAddress, ServerKind,
     TlsCredentials,
 };
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 
 use crate::local_cluster::run_for_each_server;
 use crate::probe::probe_server;
@@ -200,7 +200,7 @@ async fn probe_process(
     credentials: &TlsCredentials,
     server: ServerAddress,
 ) -> anyhow::Result<()> {
-    let host = HostId(server.index as u8);
+    let host = MetadataServerId(server.index as u8);
     if server.kind == ServerKind::Data
         || fetch_replication_status(config, credentials, host).await?.is_none()
     {

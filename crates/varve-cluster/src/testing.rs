@@ -2,12 +2,12 @@
 //!
 //! ```no_run
 //! # use varve_cluster::testing::TestCluster;
-//! # use varve_proto::ServerId;
+//! # use varve_proto::MetadataServerId;
 //! # let program = "varve";
 //! // In varve-cli's tests, `program` is `env!("CARGO_BIN_EXE_varve")`.
 //! let cluster = TestCluster::start(program, 3, 0);
 //! cluster.run_successfully(["mkdir", "/run"]);
-//! cluster.kill_server(ServerId(1)).unwrap();
+//! cluster.kill_server(MetadataServerId(1)).unwrap();
 //! cluster.start_all().unwrap();
 //! assert_eq!(cluster.run_successfully(["ls", "/"]), "run\n");
 //! ```

@@ -20,7 +20,7 @@ pub(crate) struct ActivitySampler {
     samples: Vec<RequestSample>,
     previous_window: Duration,
     previous_samples: Vec<RequestSample>,
-    /// Separate from the server's, so that sampling changes no other decision.
+    /// Separate from the shard's, so that sampling changes no other decision.
     random: fastrand::Rng,
 }
 

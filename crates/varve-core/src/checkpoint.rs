@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Generation, InodeCounts, StoreKey, StoreReader, Stripe, WriteBatch};
 use varve_proto::codec::{append_encoded, decode_next, decode_value};
-use varve_proto::{InodeId, LogPosition, MonotonicTime, ServerId, SessionId, Timestamp};
+use varve_proto::{InodeId, LogPosition, MonotonicTime, SessionId, ShardId, Timestamp};
 use varve_txn::EngineRecord;
 
 use crate::RootCopy;
@@ -17,12 +17,12 @@ use crate::session::{SessionChanges, Sessions, Slots};
 use crate::store::Completion;
 use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult};
 
-/// The version of `ServerState` that this program writes. It reads all earlier ones.
+/// The version of `ShardState` that this program writes. It reads all earlier ones.
 pub(crate) const STATE_VERSION: u32 = 2;
 
 /// The part of a checkpoint other than the namespace and the sessions.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ServerState {
+pub struct ShardState {
     /// First, so that every later version can read it.
     disk_version: u32,
     /// The checkpoint holds the effects of exactly the records before this position.
@@ -37,7 +37,7 @@ pub struct ServerState {
     pub records: Vec<u8>,
 }
 
-impl ServerState {
+impl ShardState {
     pub(crate) fn create_empty() -> Self {
         Self {
             disk_version: STATE_VERSION,
@@ -52,7 +52,7 @@ impl ServerState {
 
     pub fn read_from_store(store: &dyn StoreReader) -> Result<Self, StartError> {
         let bytes = store
-            .get_value(&StoreKey::ServerState.encode())?
+            .get_value(&StoreKey::ShardState.encode())?
             .ok_or(StartError::MissingCheckpoint)?;
         match decode_next(&mut bytes.as_slice())? {
             1..=STATE_VERSION => Ok(decode_value(&bytes)?),
@@ -74,38 +74,38 @@ impl ServerState {
 
 /// Returns the contents of a newly formatted store. The log starts at position 0.
 pub fn create_initial_writes(
-    server: ServerId,
-    initial_server_count: usize,
+    shard: ShardId,
+    initial_shard_count: usize,
     time: Timestamp,
 ) -> WriteBatch {
     let mut batch = WriteBatch::default();
-    let root = Stripe::create_root(initial_server_count, time);
-    if root.handle.servers.contains(server) {
+    let root = Stripe::create_root(initial_shard_count, time);
+    if root.handle.shards.contains(shard) {
         batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(&root));
     }
-    let directory_count = u64::from(server == InodeId::ROOT.get_home());
-    let state = ServerState {
+    let directory_count = u64::from(shard == InodeId::ROOT.get_home());
+    let state = ShardState {
         counts: InodeCounts { file_count: 0, directory_count },
-        ..ServerState::create_empty()
+        ..ShardState::create_empty()
     };
-    batch.push_write(&StoreKey::ServerState, Some(&state));
+    batch.push_write(&StoreKey::ShardState, Some(&state));
     batch
 }
 
 /// Returns the contents of a store that takes the place of a lost one. Without `root` it has no root
 /// replica, which would claim that the root is empty; fsck restores that.
 pub fn create_replacement_writes(
-    server: ServerId,
+    shard: ShardId,
     replacement: Replacement,
     root: Option<&RootCopy>,
 ) -> WriteBatch {
-    let mut state = ServerState::create_empty();
+    let mut state = ShardState::create_empty();
     state.last_session_id = replacement.first_sequence;
     state
         .incarnations
         .begin_incarnation(replacement.incarnation, replacement.get_log_version().position);
     let next_sequence = EngineRecord::NextSequence(replacement.first_sequence);
-    for record in [next_sequence, replacement.create_settled_record(server)] {
+    for record in [next_sequence, replacement.create_settled_record(shard)] {
         append_encoded(&LogRecord::Engine(record), &mut state.records);
     }
     let mut batch = WriteBatch::default();
@@ -114,9 +114,9 @@ pub fn create_replacement_writes(
             batch.push_write(&StoreKey::Entry(InodeId::ROOT, name.clone()), Some(node));
         }
         batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(stripe));
-        state.counts.directory_count = u64::from(server == InodeId::ROOT.get_home());
+        state.counts.directory_count = u64::from(shard == InodeId::ROOT.get_home());
     }
-    batch.push_write(&StoreKey::ServerState, Some(&state));
+    batch.push_write(&StoreKey::ShardState, Some(&state));
     batch
 }
 
@@ -124,7 +124,7 @@ pub fn create_replacement_writes(
 pub struct Checkpoint {
     generation: Arc<Generation>,
     sessions: SessionChanges,
-    state: Box<ServerState>,
+    state: Box<ShardState>,
 }
 
 impl Checkpoint {
@@ -149,7 +149,7 @@ impl Checkpoint {
         for record in context.leases.registry.export_records() {
             append_encoded(&record, &mut records);
         }
-        let state = Box::new(ServerState {
+        let state = Box::new(ShardState {
             disk_version: STATE_VERSION,
             position: context.outbox.get_end_position(),
             counts: namespace.get_counts(),
@@ -173,7 +173,7 @@ impl Checkpoint {
         for (id, slots) in &self.sessions {
             batch.push_write(&StoreKey::Session(*id), slots.as_ref());
         }
-        batch.push_write(&StoreKey::ServerState, Some(&self.state));
+        batch.push_write(&StoreKey::ShardState, Some(&self.state));
         batch
     }
 

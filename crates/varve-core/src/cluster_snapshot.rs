@@ -1,6 +1,6 @@
-//! Checkpoints on all servers that form a consistent snapshot, without pausing any operation.
+//! Checkpoints on all shards that form a consistent snapshot, without pausing any operation.
 //!
-//! This is Chandy and Lamport's algorithm. A server starts its checkpoint before it handles any
+//! This is Chandy and Lamport's algorithm. A shard starts its checkpoint before it handles any
 //! message that a peer sent after starting its own. A transaction that one checkpoint has applied
 //! is therefore applied or prepared in the checkpoint of each participant.
 
@@ -10,13 +10,13 @@ use varve_namespace::{
     InodeCounts, LoadedValue, Namespace, StoreReader, ValidationContext, WriteBatch,
 };
 use varve_proto::codec::decode_next;
-use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
+use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 use varve_txn::{EngineRecord, Outcome, SendPolicy};
 
 use crate::checkpoint::Checkpointer;
 use crate::context::Context;
 use crate::outbox::Outbox;
-use crate::{LogRecord, PeerMessage, ServerState, Settings, StartError, TransactionRecord};
+use crate::{LogRecord, PeerMessage, Settings, ShardState, StartError, TransactionRecord};
 
 /// A snapshot delays other checkpoints, so it is cancelled after this time, or when the changes since
 /// the last checkpoint reach this multiple of their limit.
@@ -29,7 +29,7 @@ pub enum ClusterSnapshotState {
     Absent,
     /// An earlier checkpoint is in progress.
     Waiting,
-    /// Once this holds on all servers, call [`crate::Server::take_cluster_snapshot`] on each.
+    /// Once this holds on all shards, call [`crate::ShardStateMachine::take_cluster_snapshot`] on each.
     Ready,
     Writing,
     /// The store holds the snapshot's checkpoint, and does not change while this state lasts.
@@ -78,7 +78,7 @@ impl ClusterSnapshots {
     /// Records that the checkpoint of snapshot `id` has started, and sends its marker to all peers.
     pub(crate) fn mark_taken(&mut self, context: &mut Context, id: u64) {
         self.last_taken_id = Some(id);
-        let peers = context.membership.get_all_servers() - context.id.into();
+        let peers = context.membership.get_all_shards() - context.id.into();
         self.send_marker(peers, &mut context.outbox);
     }
 
@@ -87,7 +87,7 @@ impl ClusterSnapshots {
     }
 
     /// On a new connection, the marker must precede every transaction message.
-    pub(crate) fn send_marker(&self, peers: ServerSet, outbox: &mut Outbox) {
+    pub(crate) fn send_marker(&self, peers: ShardSet, outbox: &mut Outbox) {
         if let Some(id) = self.last_taken_id {
             outbox.send_to_peers(peers, &PeerMessage::SnapshotMarker { id }, SendPolicy::Immediate);
         }
@@ -111,7 +111,7 @@ pub struct CheckpointSummary {
 
 impl CheckpointSummary {
     pub fn read_from_store(store: &dyn StoreReader) -> Result<Self, StartError> {
-        let state = ServerState::read_from_store(store)?;
+        let state = ShardState::read_from_store(store)?;
         let mut summary =
             Self { counts: state.counts, prepared: Vec::new(), committed: Vec::new() };
         let mut records = state.records.as_slice();
@@ -133,15 +133,15 @@ impl CheckpointSummary {
     /// make. A step whose precondition fails in a damaged store is left out.
     pub fn compute_writes(
         &self,
-        server: ServerId,
+        shard: ShardId,
         ids: &[TransactionId],
         store: &dyn StoreReader,
     ) -> std::io::Result<WriteBatch> {
-        let mut namespace = Namespace::new(server, self.counts);
+        let mut namespace = Namespace::new(shard, self.counts);
         for record in self.prepared.iter().filter(|it| ids.binary_search(&it.header.id).is_ok()) {
             let context = ValidationContext { caller: &record.caller, is_full: false };
             let mut actions = Vec::new();
-            for (_, step) in record.iterate_steps(server) {
+            for (_, step) in record.iterate_steps(shard) {
                 loop {
                     match namespace.validate_step(step, context) {
                         Ok(failure) => {
@@ -155,7 +155,7 @@ impl CheckpointSummary {
                     }
                 }
             }
-            for action in record.iterate_updates(server).filter(|it| actions.contains(it)) {
+            for action in record.iterate_updates(shard).filter(|it| actions.contains(it)) {
                 namespace.apply_action(action, record.header.id, record.time);
             }
         }

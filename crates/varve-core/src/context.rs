@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use varve_namespace::StoreKey;
-use varve_proto::{MonotonicTime, ServerCounters, ServerId, Timestamp, TransactionId};
+use varve_proto::{MonotonicTime, ShardCounters, ShardId, Timestamp, TransactionId};
 use varve_txn::{Conflict, LockMode, LockSet, SendPolicy, WaiterId};
 
 use crate::database::Database;
@@ -24,7 +24,7 @@ pub struct Now {
 
 /// The argument of every request handler. State that only one part uses belongs to that part.
 pub(crate) struct Context {
-    pub(crate) id: ServerId,
+    pub(crate) id: ShardId,
     pub(crate) settings: Settings,
     pub(crate) now: Now,
     pub(crate) database: Database,
@@ -33,7 +33,7 @@ pub(crate) struct Context {
     pub(crate) tasks: Tasks,
     pub(crate) outbox: Outbox,
     pub(crate) store_requests: VecDeque<StoreRequest>,
-    pub(crate) counters: ServerCounters,
+    pub(crate) counters: ShardCounters,
     pub(crate) latencies: Latencies,
 }
 
@@ -105,13 +105,13 @@ impl Context {
         self.database.locks.add_waiter(conflict.key, waiter, reserved_until);
     }
 
-    /// Returns the server to report if a task must stop waiting for `conflict`: at `deadline`, or
+    /// Returns the shard to report if a task must stop waiting for `conflict`: at `deadline`, or
     /// once a transaction with an unreachable participant has held the key for `request_timeout`.
-    pub(crate) fn find_blocking_server(
+    pub(crate) fn find_blocking_shard(
         &mut self,
         conflict: &Conflict,
         deadline: MonotonicTime,
-    ) -> Option<ServerId> {
+    ) -> Option<ShardId> {
         let is_timed_out = self.now.monotonic >= deadline;
         let holder = conflict.first_holder;
         let is_holder_blocked = conflict.reserved_until.is_none()
@@ -122,8 +122,8 @@ impl Context {
         self.find_unreachable_participant(holder.id).or(is_timed_out.then_some(self.id))
     }
 
-    /// Returns `None` also if transaction `id` is not prepared on this server.
-    pub(crate) fn find_unreachable_participant(&mut self, id: TransactionId) -> Option<ServerId> {
+    /// Returns `None` also if transaction `id` is not prepared on this shard.
+    pub(crate) fn find_unreachable_participant(&mut self, id: TransactionId) -> Option<ShardId> {
         let participants = self.database.engine.get_prepared(id)?.record.header.participants;
         (participants - self.membership.get_reachable()).get_first()
     }

@@ -9,7 +9,7 @@ use varve_namespace::{
 };
 use varve_proto::{
     ChangeBody, ChangeOutput, ChangeReply, Errno, LeaseRequest, LeaseScope, MonotonicTime, Refusal,
-    RequestId, ServerId, ServerMessage, ServerSet, Timestamp, TransactionId,
+    RequestId, ShardId, ShardMessage, ShardSet, Timestamp, TransactionId,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, SlabMap};
@@ -39,7 +39,7 @@ pub(crate) struct ChangeTask {
     pub(crate) deadline: MonotonicTime,
     pub(crate) retry_count: u32,
     /// The participant that aborted the last attempt, and its reason.
-    abort_vote: Option<(ServerId, AbortReason)>,
+    abort_vote: Option<(ShardId, AbortReason)>,
     /// What the participants of the current attempt have granted.
     lease_updates: Vec<EncodedLeaseUpdate>,
 }
@@ -98,10 +98,10 @@ pub(crate) struct Coordinator {
 
 type ChangeResult = Result<ChangeReply, Refusal>;
 
-fn create_response(tag: u64, result: ChangeResult) -> ServerMessage {
+fn create_response(tag: u64, result: ChangeResult) -> ShardMessage {
     match result {
-        Ok(reply) => ServerMessage::Changed { tag, reply },
-        Err(refusal) => ServerMessage::Refused { tag, refusal },
+        Ok(reply) => ShardMessage::Changed { tag, reply },
+        Err(refusal) => ShardMessage::Refused { tag, refusal },
     }
 }
 
@@ -197,7 +197,7 @@ impl Coordinator {
         );
     }
 
-    /// Grants the keys that `record` writes on this server. Returns them with the reply target.
+    /// Grants the keys that `record` writes on this shard. Returns them with the reply target.
     #[inline]
     fn collect_grants<'a>(
         &self,
@@ -218,7 +218,7 @@ impl Coordinator {
             self.collect_grants(context, record).and_then(|(mut builder, connection, tag)| {
                 Some((
                     connection,
-                    ServerMessage::Leased { tag: Some(tag), update: builder.take_update()? },
+                    ShardMessage::Leased { tag: Some(tag), update: builder.take_update()? },
                 ))
             });
         context.database.commit_local(record, locks, &mut context.outbox);
@@ -303,12 +303,12 @@ impl Coordinator {
         &mut self,
         context: &mut Context,
         task: &ChangeTask,
-        server: ServerId,
+        shard: ShardId,
     ) {
         self.complete_request(
             context,
             task.id,
-            Err(Refusal::Unavailable { server }),
+            Err(Refusal::Unavailable { shard }),
             SendPolicy::Immediate,
         );
     }
@@ -331,7 +331,7 @@ impl Coordinator {
             },
             hints: &task.hints,
             placement: &mut Placer {
-                server: context.id,
+                shard: context.id,
                 membership: &context.membership,
                 topology: context.database.engine.get_topology(),
                 window_usage: context.database.engine.get_window_usage(),
@@ -345,8 +345,8 @@ impl Coordinator {
         if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)
         {
             let deadline = task.deadline;
-            return match context.find_blocking_server(&conflict, deadline) {
-                Some(server) => self.refuse_change(context, &task, server),
+            return match context.find_blocking_shard(&conflict, deadline) {
+                Some(shard) => self.refuse_change(context, &task, shard),
                 None => context.wait_for_lock(Task::Change(task), &conflict, deadline),
             };
         }
@@ -354,23 +354,23 @@ impl Coordinator {
             Ok(output) => Ok(output),
             Err(PlanError::Errno(errno)) => Err(errno),
             Err(PlanError::Miss(key)) => return context.wait_for_load(Task::Change(task), key),
-            Err(PlanError::Unavailable(server)) => {
-                return self.refuse_change(context, &task, server);
+            Err(PlanError::Unavailable(shard)) => {
+                return self.refuse_change(context, &task, shard);
             }
             Err(PlanError::RankTooLow { moved, parent, rank }) => {
                 return RankUpdateTask::start_update(context, self, task, moved, parent, rank);
             }
         };
         let participants =
-            steps.iter().fold(ServerSet::from(context.id), |servers, step| servers | step.servers);
+            steps.iter().fold(ShardSet::from(context.id), |shards, step| shards | step.shards);
         let header = match context.database.engine.create_header(participants) {
             Ok(header) => header,
             // A refusal would discard what earlier attempts learned, and they occupy the window too.
-            Err(server) if task.retry_count > 0 => {
+            Err(shard) if task.retry_count > 0 => {
                 record_mark("replan_waited_for_window");
-                return self.retry_change(context, task, server);
+                return self.retry_change(context, task, shard);
             }
-            Err(server) => return self.refuse_change(context, &task, server),
+            Err(shard) => return self.refuse_change(context, &task, shard),
         };
         let record = task.create_record(context.now.wall, header, steps, result);
         if let Some(wait) = context.revoke_leases(&record) {
@@ -436,7 +436,7 @@ impl Coordinator {
                 self.complete_request(
                     context,
                     request.id,
-                    Err(Refusal::Unavailable { server: blocker }),
+                    Err(Refusal::Unavailable { shard: blocker }),
                     SendPolicy::Immediate,
                 );
             }
@@ -449,8 +449,8 @@ impl Coordinator {
             {
                 (peer, step_index, failure)
             }
-            Some((_, AbortReason::Busy { server })) => {
-                return self.retry_change(context, task, server);
+            Some((_, AbortReason::Busy { shard })) => {
+                return self.retry_change(context, task, shard);
             }
             Some((peer, _)) => return self.retry_change(context, task, peer),
             None => return self.retry_change(context, task, blocker),
@@ -479,7 +479,7 @@ impl Coordinator {
         &mut self,
         context: &mut Context,
         mut task: Box<ChangeTask>,
-        blocker: ServerId,
+        blocker: ShardId,
     ) {
         if task.retry_count >= 3 {
             return self.retry_change(context, task, blocker);
@@ -489,12 +489,7 @@ impl Coordinator {
     }
 
     /// Plans again after a randomized exponential backoff, or reports `blocker` at the deadline.
-    fn retry_change(
-        &mut self,
-        context: &mut Context,
-        mut task: Box<ChangeTask>,
-        blocker: ServerId,
-    ) {
+    fn retry_change(&mut self, context: &mut Context, mut task: Box<ChangeTask>, blocker: ShardId) {
         if context.now.monotonic >= task.deadline || !context.membership.is_reachable(blocker) {
             return self.refuse_change(context, &task, blocker);
         }
@@ -523,7 +518,7 @@ pub(crate) fn handle_lease_update(
 /// Aborts transaction `id`, on which `peer` has voted to abort.
 pub(crate) fn handle_refusal(
     context: &mut Context,
-    peer: ServerId,
+    peer: ShardId,
     id: TransactionId,
     cause: AbortReason,
 ) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use varve_namespace::{Action, InodeCounts, Namespace, Step};
-use varve_proto::{Credentials, LogPosition, MonotonicTime, ServerId, Timestamp};
+use varve_proto::{Credentials, LogPosition, MonotonicTime, ShardId, Timestamp};
 use varve_txn::{Engine, EngineSettings, Header, LockHolder, LockSet, LockTable, WaiterId};
 
 use crate::TransactionRecord;
@@ -32,7 +32,7 @@ impl Prepared {
 }
 
 pub(crate) struct Database {
-    server: ServerId,
+    shard: ShardId,
     now: MonotonicTime,
     pub(crate) namespace: Namespace,
     pub(crate) engine: Engine<Box<Prepared>>,
@@ -41,17 +41,17 @@ pub(crate) struct Database {
     recent_writes: RecentWrites,
     /// Running estimate of the median time from a prepare to its outcome.
     median_lock_time: Duration,
-    /// Actions applied since the checkpoint from which the server started.
+    /// Actions applied since the checkpoint from which the shard started.
     update_count: u64,
 }
 
 impl Database {
-    pub(crate) fn new(server: ServerId, counts: InodeCounts, settings: EngineSettings) -> Self {
+    pub(crate) fn new(shard: ShardId, counts: InodeCounts, settings: EngineSettings) -> Self {
         Self {
-            server,
+            shard,
             now: MonotonicTime::default(),
-            namespace: Namespace::new(server, counts),
-            engine: Engine::new(server, settings),
+            namespace: Namespace::new(shard, counts),
+            engine: Engine::new(shard, settings),
             locks: LockTable::default(),
             watches: Watches::default(),
             recent_writes: RecentWrites::default(),
@@ -94,10 +94,10 @@ impl Database {
     }
 
     pub(crate) fn create_local_header(&self) -> Header {
-        Header { id: self.engine.get_next_id(), participants: self.server.into(), witness: None }
+        Header { id: self.engine.get_next_id(), participants: self.shard.into(), witness: None }
     }
 
-    /// Returns a one-server transaction that performs `action` as root, and answers no request.
+    /// Returns a one-shard transaction that performs `action` as root, and answers no request.
     pub(crate) fn create_internal_record(
         &self,
         action: Action,
@@ -109,7 +109,7 @@ impl Database {
             age: 0,
             request: None,
             caller: Credentials::default(),
-            steps: vec![Step { servers: self.server.into(), action, expected_errno: None }],
+            steps: vec![Step { shards: self.shard.into(), action, expected_errno: None }],
         }
     }
 
@@ -128,7 +128,7 @@ impl Database {
         self.engine.add_prepared(prepared.record.header, prepared, outbox);
     }
 
-    /// Appends and applies a one-server transaction. `locks` must be free, and is not acquired.
+    /// Appends and applies a one-shard transaction. `locks` must be free, and is not acquired.
     #[inline]
     pub(crate) fn commit_local(
         &mut self,
@@ -141,16 +141,16 @@ impl Database {
         self.engine.consume_id(record.header.id);
         self.apply_updates(record);
         outbox.mark_transaction_end();
-        if record.iterate_updates(self.server).next().is_some() {
+        if record.iterate_updates(self.shard).next().is_some() {
             self.recent_writes.record_write(locks, outbox.get_end_position());
             self.watches.record_write(locks);
         }
     }
 
-    /// Applies this server's updates of a committed transaction.
+    /// Applies this shard's updates of a committed transaction.
     #[inline]
     fn apply_updates(&mut self, record: &TransactionRecord) {
-        for action in record.iterate_updates(self.server) {
+        for action in record.iterate_updates(self.shard) {
             self.apply_update(record, action);
         }
     }

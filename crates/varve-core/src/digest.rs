@@ -8,7 +8,7 @@ use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, create_decode_error}
 use varve_proto::codec::{DecodeError, decode_value, encode_value};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{CheckpointSummary, ServerState, StartError};
+use crate::{CheckpointSummary, ShardState, StartError};
 
 /// Hashes the namespace, file locks, inode counts, sessions and prepared transactions in `store`.
 ///
@@ -27,7 +27,7 @@ pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> 
         })?;
         result?;
     }
-    let mut state = ServerState::read_from_store(store)?;
+    let mut state = ShardState::read_from_store(store)?;
     let sessions = state.load_sessions(store)?;
     let mut prepared = CheckpointSummary::read_from_store(store)?.prepared;
     prepared.sort_unstable_by_key(|record| record.header.id);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use varve_proto::{
     ACCESS_READ, DirectoryHandle, Errno, InodeId, Listing, MonotonicTime, Permissions, Query,
-    QueryOutput, ServerId, ServerSet, merge_stripes,
+    QueryOutput, ShardId, ShardSet, merge_stripes,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockMode, SendPolicy, WaiterId};
@@ -40,12 +40,12 @@ enum Phase {
 /// The rounds that the concurrent readers of one directory share.
 struct DirectoryRead {
     directory: DirectoryHandle,
-    servers: ServerSet,
+    shards: ShardSet,
     phase: Phase,
     round_start: MonotonicTime,
-    awaited: ServerSet,
+    awaited: ShardSet,
     /// The responses of this round, with their senders and round-trip times.
-    responses: Vec<(ServerId, Duration, StripeResponse)>,
+    responses: Vec<(ShardId, Duration, StripeResponse)>,
     /// The readers that this `Collect` round serves. They arrived before it began.
     served_readers: Vec<QueryTask>,
     waiting_readers: Vec<QueryTask>,
@@ -53,7 +53,7 @@ struct DirectoryRead {
     freeze_timeout: Option<Duration>,
     freeze_duration: Duration,
     failure_count: u32,
-    blocker: ServerId,
+    blocker: ShardId,
 }
 
 impl QueryTask {
@@ -77,8 +77,8 @@ fn find_median(durations: impl Iterator<Item = Duration>) -> Duration {
 }
 
 impl DirectoryRead {
-    /// Returns the oldest pending transaction's age and the blocking server, if there is one.
-    fn find_oldest_pending(&self) -> Option<(Duration, ServerId)> {
+    /// Returns the oldest pending transaction's age and the blocking shard, if there is one.
+    fn find_oldest_pending(&self) -> Option<(Duration, ShardId)> {
         let ages = self.responses.iter().filter_map(|(_, _, response)| match response {
             StripeResponse::Version { pending, .. } => *pending,
             _ => None,
@@ -86,7 +86,7 @@ impl DirectoryRead {
         ages.max()
     }
 
-    /// Sets `freeze_timeout` from the probe's responses. It uses medians, so that one slow server
+    /// Sets `freeze_timeout` from the probe's responses. It uses medians, so that one slow shard
     /// never lengthens the freeze of the others; it makes the reader wait instead.
     fn plan_freeze(&mut self, minimum: Duration) {
         let lock_time = find_median(self.responses.iter().map(|(_, _, response)| match response {
@@ -94,8 +94,8 @@ impl DirectoryRead {
             _ => Duration::ZERO,
         }));
         let round_trips =
-            self.responses.iter().map(|&(server, round_trip, _)| (round_trip * 2, server));
-        // The first response is this server's own, whose round-trip time is zero.
+            self.responses.iter().map(|&(shard, round_trip, _)| (round_trip * 2, shard));
+        // The first response is this shard's own, whose round-trip time is zero.
         let remote_round_trips = self.responses.iter().skip(usize::from(self.responses.len() > 1));
         let timeout = minimum.max(
             lock_time
@@ -107,7 +107,7 @@ impl DirectoryRead {
             .max()
             .filter(|&(delay, _)| delay > timeout);
         self.freeze_timeout = slowest.is_none().then_some(timeout);
-        self.blocker = slowest.map_or(self.blocker, |(_, server)| server);
+        self.blocker = slowest.map_or(self.blocker, |(_, shard)| shard);
     }
 }
 
@@ -130,9 +130,9 @@ impl DirectoryReads {
         reader: QueryTask,
         directory: &DirectoryHandle,
     ) {
-        let servers =
-            if directory.inode == InodeId::ROOT { context.id.into() } else { directory.servers };
-        if servers.len() == 1 && get_pending_age(context, directory.inode).is_none() {
+        let shards =
+            if directory.inode == InodeId::ROOT { context.id.into() } else { directory.shards };
+        if shards.len() == 1 && get_pending_age(context, directory.inode).is_none() {
             let contents =
                 collect_stripe(context, listings, directory, u32::from(reader.is_listing()));
             let policy =
@@ -146,11 +146,11 @@ impl DirectoryReads {
             context,
             DirectoryRead {
                 directory: *directory,
-                servers,
+                shards,
                 phase: Phase::Probe,
                 round_start: context.now.monotonic,
-                awaited: ServerSet::EMPTY,
-                responses: Vec::with_capacity(servers.len()),
+                awaited: ShardSet::EMPTY,
+                responses: Vec::with_capacity(shards.len()),
                 served_readers: Vec::new(),
                 waiting_readers: vec![reader],
                 freeze_timeout: None,
@@ -163,7 +163,7 @@ impl DirectoryReads {
 
     /// Starts an attempt for the readers that can still be served, or ends `read`.
     fn start_probe(&mut self, context: &mut Context, mut read: DirectoryRead) {
-        let unreachable = (read.servers - context.membership.get_reachable()).get_first();
+        let unreachable = (read.shards - context.membership.get_reachable()).get_first();
         let now = context.now.monotonic;
         for reader in read
             .waiting_readers
@@ -188,7 +188,7 @@ impl DirectoryReads {
         let directory = read.directory;
         read.phase = phase;
         read.round_start = context.now.monotonic;
-        read.awaited = read.servers;
+        read.awaited = read.shards;
         read.responses.clear();
         self.reads.insert(directory.inode, read);
         context
@@ -204,11 +204,11 @@ impl DirectoryReads {
         phase: Phase,
         operation: StripeOperation,
     ) {
-        let (servers, request) =
-            (read.servers, StripeRequest { directory: read.directory, operation });
+        let (shards, request) =
+            (read.shards, StripeRequest { directory: read.directory, operation });
         let tag = self.begin_round(context, read, phase, context.settings.request_timeout / 2);
         context.outbox.send_to_peers(
-            servers,
+            shards,
             &PeerMessage::StripeRequest { tag, request },
             SendPolicy::Immediate,
         );
@@ -223,10 +223,10 @@ impl DirectoryReads {
             .iter()
             .filter_map(|reader| reader.origin.find_lease_client(context))
             .collect();
-        let peers = read.servers - context.id.into();
+        let peers = read.shards - context.id.into();
         let phase = Phase::Collect { is_frozen: read.phase == Phase::Freeze };
         let tag = self.begin_round(context, read, phase, context.settings.request_timeout);
-        for (server, _, response) in responses {
+        for (shard, _, response) in responses {
             let StripeResponse::Version { version, .. } = response else {
                 unreachable!("every stripe sent its version")
             };
@@ -235,7 +235,7 @@ impl DirectoryReads {
                 operation: StripeOperation::Collect { version, listing_count },
             };
             context.outbox.send_to_peers(
-                server,
+                shard,
                 &PeerMessage::StripeRequest { tag, request },
                 SendPolicy::Immediate,
             );
@@ -259,7 +259,7 @@ impl DirectoryReads {
     pub(crate) fn handle_stripe_response(
         &mut self,
         context: &mut Context,
-        sender: ServerId,
+        sender: ShardId,
         round: WaiterId,
         response: StripeResponse,
     ) {
@@ -289,7 +289,7 @@ impl DirectoryReads {
         };
         let failed = read.responses.iter().find(|(_, _, response)| !is_expected(response)).map(
             |(sender, _, response)| match response {
-                StripeResponse::Busy { server } => *server,
+                StripeResponse::Busy { shard } => *shard,
                 _ => *sender,
             },
         );
@@ -298,7 +298,7 @@ impl DirectoryReads {
         }
         match (read.phase, read.awaited.get_first().or(failed)) {
             (Phase::Pause, _) => self.start_probe(context, read),
-            (_, Some(server)) => self.handle_failed_round(context, read, server),
+            (_, Some(shard)) => self.handle_failed_round(context, read, shard),
             (Phase::Probe, None) => {
                 read.plan_freeze(context.settings.freeze_timeout);
                 if read.find_oldest_pending().is_some() {
@@ -344,16 +344,16 @@ impl DirectoryReads {
         &mut self,
         context: &mut Context,
         mut read: DirectoryRead,
-        server: ServerId,
+        shard: ShardId,
     ) {
-        read.blocker = server;
+        read.blocker = shard;
         let reader_count = count_listings(&read.served_readers);
         read.waiting_readers.append(&mut read.served_readers);
-        for (server, _, response) in &read.responses {
+        for (shard, _, response) in &read.responses {
             match response {
                 StripeResponse::Contents(contents) if let Some(listing) = contents.listing => {
                     context.outbox.send_to_peers(
-                        *server,
+                        *shard,
                         &PeerMessage::CloseListing { listing, reader_count },
                         SendPolicy::Immediate,
                     );
@@ -373,7 +373,7 @@ impl DirectoryReads {
         }
         if read.phase == Phase::Freeze {
             context.outbox.send_to_peers(
-                read.servers,
+                read.shards,
                 &PeerMessage::Thaw { directory: read.directory.inode },
                 SendPolicy::Immediate,
             );

@@ -1,7 +1,7 @@
-//! Errors that end a connection, a start or the server.
+//! Errors that end a connection, a start or the shard.
 
 use varve_proto::codec::DecodeError;
-use varve_proto::{LogPosition, ServerId, ServerSet, TransactionId};
+use varve_proto::{LogPosition, ShardId, ShardSet, TransactionId};
 
 use crate::checkpoint::STATE_VERSION;
 
@@ -10,12 +10,12 @@ use crate::checkpoint::STATE_VERSION;
 pub enum ProtocolError {
     #[error(transparent)]
     Malformed(#[from] DecodeError),
-    #[error("a request for another server reached metadata server {0}")]
-    WrongServer(ServerId),
+    #[error("a request for another shard reached metadata server {0}")]
+    WrongShard(ShardId),
     #[error("{name} is {value}, above the limit of {limit}")]
     LimitExceeded { name: &'static str, value: usize, limit: usize },
-    #[error("transaction {id} came from server {peer}, but its participants are {participants:?}")]
-    MisroutedRecord { id: TransactionId, peer: ServerId, participants: ServerSet },
+    #[error("transaction {id} came from shard {peer}, but its participants are {participants:?}")]
+    MisroutedRecord { id: TransactionId, peer: ShardId, participants: ShardSet },
     #[error("step {step_index} of transaction {id} has an action that only a coordinator performs")]
     CoordinatorOnlyStep { id: TransactionId, step_index: usize },
     #[error("invalid message: {0}")]
@@ -38,22 +38,22 @@ pub enum StartError {
     Store(#[from] std::io::Error),
 }
 
-/// Evidence that a disk has lost acknowledged changes. The server must stop.
+/// Evidence that a disk has lost acknowledged changes. The shard must stop.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum FatalError {
     #[error(
         "this disk is empty, foreign or an old copy: metadata server {peer} has seen incarnation \
-         {incarnation:#x} of this server, which the disk does not record"
+         {incarnation:#x} of this shard, which the disk does not record"
     )]
-    UnknownIncarnation { peer: ServerId, incarnation: u64 },
+    UnknownIncarnation { peer: ShardId, incarnation: u64 },
     #[error(
         "this disk is an old copy: metadata server {peer} has seen log position {}, but that \
          incarnation ends at position {} on the disk", .seen.0, .end.0
     )]
-    LogTooShort { peer: ServerId, seen: LogPosition, end: LogPosition },
+    LogTooShort { peer: ShardId, seen: LogPosition, end: LogPosition },
     #[error(
-        "metadata server {peer} reports another outcome of transaction {id} than this server has \
+        "metadata server {peer} reports another outcome of transaction {id} than this shard has \
          logged: one of the two disks is damaged or an old copy"
     )]
-    ConflictingOutcome { peer: ServerId, id: TransactionId },
+    ConflictingOutcome { peer: ShardId, id: TransactionId },
 }

@@ -1,13 +1,13 @@
-//! Detection of an old or empty disk, from what peers remember of this server.
+//! Detection of an old or empty disk, from what peers remember of this shard.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{LogPosition, ServerId};
+use varve_proto::{LogPosition, ShardId};
 
 use crate::FatalError;
 
-/// A point in a server's history that was durable.
+/// A point in a shard's history that was durable.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogVersion {
     pub incarnation: u64,
@@ -16,10 +16,10 @@ pub struct LogVersion {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Incarnations {
-    /// Each incarnation of this server with the position at which it began, oldest first.
+    /// Each incarnation of this shard with the position at which it began, oldest first.
     history: Vec<LogVersion>,
     /// The latest logged version of each peer.
-    peer_versions: BTreeMap<ServerId, LogVersion>,
+    peer_versions: BTreeMap<ShardId, LogVersion>,
 }
 
 impl Incarnations {
@@ -46,23 +46,23 @@ impl Incarnations {
         })
     }
 
-    pub(crate) fn get_peer_version(&self, peer: ServerId) -> Option<LogVersion> {
+    pub(crate) fn get_peer_version(&self, peer: ShardId) -> Option<LogVersion> {
         self.peer_versions.get(&peer).copied()
     }
 
     /// Returns one more than the highest index of a peer that has a logged version.
-    pub(crate) fn get_seen_server_count(&self) -> usize {
+    pub(crate) fn get_seen_shard_count(&self) -> usize {
         self.peer_versions.last_key_value().map_or(0, |(peer, _)| peer.to_index() + 1)
     }
 
-    pub(crate) fn set_peer_version(&mut self, peer: ServerId, version: LogVersion) {
+    pub(crate) fn set_peer_version(&mut self, peer: ShardId, version: LogVersion) {
         self.peer_versions.insert(peer, version);
     }
 
     /// Checks that this disk holds the state that `peer` has seen.
     pub(crate) fn check_version(
         &self,
-        peer: ServerId,
+        peer: ShardId,
         version: LogVersion,
     ) -> Result<(), FatalError> {
         let index = self.history.iter().rposition(|start| start.incarnation == version.incarnation);

@@ -76,7 +76,7 @@ impl RequestTimer {
     }
 }
 
-/// The latencies of the answered requests of one kind, since the server started.
+/// The latencies of the answered requests of one kind, since the shard started.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct LatencyHistogram {
     pub operation: &'static str,

@@ -17,8 +17,8 @@ use std::time::Duration;
 use varve_namespace::Action;
 use varve_proto::limits::{LEASE_TERM, add_drift_margin};
 use varve_proto::{
-    Attachment, ClientId, Grant, GrantId, LeaseKey, LeaseUpdate, MonotonicTime, Revocation,
-    ServerId, ServerMessage,
+    Attachment, ClientId, ConnectionGeneration, Grant, GrantId, LeaseKey, LeaseUpdate,
+    MonotonicTime, Revocation, ShardId, ShardIncarnation, ShardMessage,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{PrefetchStage, SendPolicy, WaiterId};
@@ -34,7 +34,7 @@ use crate::{ConnectionId, ProtocolError, TransactionRecord};
 
 /// A reply without grants carries a renewal if the last one is this old.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
-/// How often a change checks whether the clients of an earlier epoch have attached.
+/// How often a change checks whether the clients of an earlier incarnation have attached.
 const ATTACH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Evicted keys are revoked in batches of this fraction of the capacity, so that a client gets
 /// few messages.
@@ -43,14 +43,14 @@ const EVICTION_BATCH_DIVISOR: usize = 16;
 /// When to check a revocation again: at `deadline`, or when `holder` confirms one.
 pub(crate) struct RevocationWait {
     pub(crate) deadline: MonotonicTime,
-    /// `None` while the shard waits for the leases of an earlier epoch.
+    /// `None` while the shard waits for the leases of an earlier incarnation.
     pub(crate) send_time: Option<MonotonicTime>,
     holder: Option<HolderIndex>,
 }
 
 pub(crate) struct Leases {
-    shard: ServerId,
-    epoch: u64,
+    shard: ShardId,
+    incarnation: ShardIncarnation,
     /// The number of the latest grant or revocation.
     last_sequence: u64,
     holders: Holders,
@@ -79,7 +79,7 @@ impl Holder {
         self.last_revocation = revocation.sequence;
         outbox.send_to_client(
             self.connection,
-            &ServerMessage::Revoke(revocation),
+            &ShardMessage::Revoke(revocation),
             SendPolicy::Immediate,
         );
     }
@@ -89,8 +89,8 @@ impl Leases {
     /// `capacity` is the count of granted keys above which some are evicted.
     pub(crate) fn new(capacity: usize) -> Self {
         Self {
-            shard: ServerId::default(),
-            epoch: 0,
+            shard: ShardId::default(),
+            incarnation: ShardIncarnation(0),
             last_sequence: 0,
             holders: Holders::default(),
             table: GrantTable::new(capacity),
@@ -102,13 +102,13 @@ impl Leases {
         }
     }
 
-    pub(crate) fn start_epoch(&mut self, shard: ServerId, epoch: u64) {
-        assert_eq!(self.last_sequence, 0, "a client has attached in the previous epoch");
+    pub(crate) fn start_incarnation(&mut self, shard: ShardId, incarnation: ShardIncarnation) {
+        assert_eq!(self.last_sequence, 0, "a client has attached in the previous incarnation");
         self.shard = shard;
-        self.epoch = epoch;
+        self.incarnation = incarnation;
     }
 
-    /// Makes changes wait for the timers that an earlier epoch may have renewed until `now`.
+    /// Makes changes wait for the timers that an earlier incarnation may have renewed until `now`.
     pub(crate) fn wait_for_earlier_leases(&mut self, now: MonotonicTime) {
         self.registry.set_earlier_leases_end(now + add_drift_margin(LEASE_TERM));
     }
@@ -138,7 +138,7 @@ impl Leases {
         &mut self,
         connection: ConnectionId,
         client: ClientId,
-        generation: u64,
+        generation: ConnectionGeneration,
         outbox: &mut Outbox,
     ) -> Result<(), ProtocolError> {
         if self.find_holder(connection).is_some() {
@@ -147,10 +147,10 @@ impl Leases {
         self.registry.mark_attached(client);
         let first_sequence = self.allocate_sequence();
         self.holders.add_holder(connection, client, generation, first_sequence);
-        let attachment = Attachment { epoch: self.epoch, connection: connection.0 };
+        let attachment = Attachment { incarnation: self.incarnation, connection: connection.0 };
         outbox.send_to_client(
             connection,
-            &ServerMessage::Attached(attachment),
+            &ShardMessage::Attached(attachment),
             SendPolicy::Immediate,
         );
         Ok(())
@@ -163,7 +163,7 @@ impl Leases {
         woken: &mut VecDeque<WaiterId>,
     ) {
         let connection = ConnectionId(attachment.connection);
-        if attachment.epoch == self.epoch
+        if attachment.incarnation == self.incarnation
             && let Some(holder) =
                 self.holders.iterate_mut().find(|holder| holder.connection == connection)
         {
@@ -210,13 +210,13 @@ impl Leases {
             if let (update, SendPolicy::Immediate) =
                 self.create_update(holder, Vec::new(), LEASE_TERM, now, outbox)
             {
-                let message = ServerMessage::Leased { tag: Some(tag), update };
+                let message = ShardMessage::Leased { tag: Some(tag), update };
                 outbox.send_to_client(connection, &message, SendPolicy::Immediate);
             }
         }
         outbox.send_to_client(
             connection,
-            &ServerMessage::LeaseRenewed { tag },
+            &ShardMessage::LeaseRenewed { tag },
             SendPolicy::Immediate,
         );
     }
@@ -254,7 +254,10 @@ impl Leases {
         }
         let update = LeaseUpdate {
             shard: self.shard,
-            attachment: Attachment { epoch: self.epoch, connection: holder.connection.0 },
+            attachment: Attachment {
+                incarnation: self.incarnation,
+                connection: holder.connection.0,
+            },
             sequence,
             last_revocation: holder.last_revocation,
             term_milliseconds: term.as_millis() as u16,
@@ -263,11 +266,11 @@ impl Leases {
         (update, policy)
     }
 
-    /// Forgets those of `grants` that this shard has made in its current epoch.
+    /// Forgets those of `grants` that this shard has made in its current incarnation.
     #[inline]
     pub(crate) fn release_grants(&mut self, grants: &[GrantId]) {
         for grant in grants {
-            if grant.shard == self.shard && grant.epoch == self.epoch {
+            if grant.shard == self.shard && grant.incarnation == self.incarnation {
                 self.table.release_grant(grant.key, grant.sequence);
             }
         }
@@ -344,8 +347,12 @@ impl Leases {
             // A client whose timer has run out is told too, because it may renew the timer.
             let expiry = holder.expiry;
             let needs_confirmation = now < expiry;
-            let revocation =
-                Revocation { epoch: self.epoch, sequence, keys: vec![key], needs_confirmation };
+            let revocation = Revocation {
+                incarnation: self.incarnation,
+                sequence,
+                keys: vec![key],
+                needs_confirmation,
+            };
             holder.send_revocation(revocation, outbox);
             self.revocation_count += 1;
             if needs_confirmation {
@@ -381,8 +388,12 @@ impl Leases {
         let sequence = self.allocate_sequence();
         for holder in self.holders.iterate_mut().filter(|holder| !holder.evicted_keys.is_empty()) {
             let keys = std::mem::take(&mut holder.evicted_keys);
-            let revocation =
-                Revocation { epoch: self.epoch, sequence, keys, needs_confirmation: false };
+            let revocation = Revocation {
+                incarnation: self.incarnation,
+                sequence,
+                keys,
+                needs_confirmation: false,
+            };
             holder.send_revocation(revocation, outbox);
         }
         self.table.mark_batch_revoked(now + add_drift_margin(LEASE_TERM));

@@ -1,9 +1,9 @@
 //! The metadata server as a deterministic state machine: events in, effects out.
 //!
 //! It has no I/O, clock, thread or unseeded randomness, so the real runtime and the simulator
-//! drive the same code. [`Replay`] restores a [`Server`], whose documentation states the contract.
+//! drive the same code. [`Replay`] restores a [`ShardStateMachine`], whose documentation states the contract.
 //!
-//! `Server` only dispatches events. Each part owns its state, and takes the shared `Context` and
+//! `ShardStateMachine` only dispatches events. Each part owns its state, and takes the shared `Context` and
 //! any other part that it needs as arguments.
 
 mod activity;
@@ -32,15 +32,15 @@ mod rank_update;
 mod recall;
 mod record;
 mod replay;
-mod server;
 mod session;
 mod settings;
+mod shard;
 mod store;
 mod stripe_read;
 mod task;
 mod watch;
 
-pub use checkpoint::{Checkpoint, ServerState, create_initial_writes, create_replacement_writes};
+pub use checkpoint::{Checkpoint, ShardState, create_initial_writes, create_replacement_writes};
 pub use cluster_snapshot::{CheckpointSummary, ClusterSnapshotState};
 pub use context::Now;
 pub use digest::compute_state_digest;
@@ -52,8 +52,8 @@ pub use message::PeerMessage;
 pub use outbox::{ConnectionId, Destination};
 pub use record::{LogRecord, RequestRecord, TransactionRecord};
 pub use replay::Replay;
-pub use server::Server;
 pub use settings::{Config, Settings};
+pub use shard::ShardStateMachine;
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 pub use varve_namespace::{CacheLimits, ScanVisitor, StoreReader, WriteBatch, scan_queue};
 pub use varve_txn::EngineSettings;

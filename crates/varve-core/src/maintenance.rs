@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Action, Stripe, ValidationContext};
-use varve_proto::{LogPosition, Name, Node, ServerId};
+use varve_proto::{LogPosition, Name, Node, ShardId};
 use varve_txn::{EngineRecord, SettledRange};
 
 use crate::LogVersion;
@@ -31,15 +31,15 @@ impl Replacement {
         LogVersion { incarnation: self.incarnation, position: LogPosition::default() }
     }
 
-    /// Returns the record that makes a server forget the lost disk's transactions.
-    pub(crate) fn create_settled_record(&self, server: ServerId) -> EngineRecord {
+    /// Returns the record that makes a shard forget the lost disk's transactions.
+    pub(crate) fn create_settled_record(&self, shard: ShardId) -> EngineRecord {
         let announcement =
             SettledRange { start: 0, end: self.first_sequence, exceptions: Vec::new() };
-        EngineRecord::Settled { coordinator: server, announcement }
+        EngineRecord::Settled { coordinator: shard, announcement }
     }
 }
 
-/// The surviving replica of the root. With it, a replaced server answers root lookups correctly.
+/// The surviving replica of the root. With it, a replaced shard answers root lookups correctly.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootCopy {
     pub stripe: Stripe,
@@ -47,17 +47,17 @@ pub struct RootCopy {
     pub entries: Vec<(Name, Node)>,
 }
 
-/// What a surviving server knows of a lost one.
+/// What a surviving shard knows of a lost one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostPeerStatus {
     pub is_connected: bool,
-    /// Transactions without an outcome for which the lost server is an acceptor.
+    /// Transactions without an outcome for which the lost shard is an acceptor.
     pub undecided_count: u64,
-    /// Above every sequence number of the lost server that this one has seen.
+    /// Above every sequence number of the lost shard that this one has seen.
     pub sequence_bound: u64,
 }
 
-/// Commits `action` on this server alone, as root.
+/// Commits `action` on this shard alone, as root.
 pub(crate) fn attempt_repair(context: &mut Context, action: &Action) -> RepairStatus {
     let record = context.database.create_internal_record(action.clone(), context.now.wall);
     let locks = record.collect_locks(context.id);
@@ -80,11 +80,11 @@ pub(crate) fn attempt_repair(context: &mut Context, action: &Action) -> RepairSt
     RepairStatus::Applied
 }
 
-pub(crate) fn get_lost_peer_status(context: &Context, peer: ServerId) -> LostPeerStatus {
+pub(crate) fn get_lost_peer_status(context: &Context, peer: ShardId) -> LostPeerStatus {
     let engine = &context.database.engine;
     let undecided = engine
         .iterate_prepared()
-        .filter(|prepared| prepared.record.header.get_queried_servers().contains(peer));
+        .filter(|prepared| prepared.record.header.get_queried_shards().contains(peer));
     LostPeerStatus {
         is_connected: context.membership.is_connected(peer),
         undecided_count: undecided.count() as u64,

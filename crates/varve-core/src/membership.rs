@@ -1,10 +1,10 @@
-//! Which peers are reachable, and the check that a server passes before it serves.
+//! Which peers are reachable, and the check that a shard passes before it serves.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{MonotonicTime, ServerId, ServerSet};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{MonotonicTime, ShardId, ShardSet};
 use varve_txn::SendPolicy;
 use varve_txn::coverage::record_mark;
 
@@ -15,7 +15,7 @@ use crate::{Config, Destination, FatalError, LogRecord, LogVersion, PeerMessage,
 /// Period of logging a peer's log version, and of measuring the request rate.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A server is slow if a log write is pending, and the latency is at least this, at each of
+/// A shard is slow if a log write is pending, and the latency is at least this, at each of
 /// `SLOW_SAMPLE_COUNT` consecutive heartbeats.
 const SLOW_LOG_LATENCY: Duration = Duration::from_millis(50);
 const SLOW_SAMPLE_COUNT: u32 = 6;
@@ -26,7 +26,7 @@ pub struct Usage {
     pub request_rate: u64,
     pub free_bytes: u64,
     pub is_full: bool,
-    /// An administrator has closed the server to new directories.
+    /// An administrator has closed the shard to new directories.
     pub is_closed: bool,
     /// Its log writes have been slow for some time.
     pub is_slow: bool,
@@ -53,28 +53,28 @@ struct Peer {
 }
 
 pub(crate) struct Membership {
-    server: ServerId,
+    shard: ShardId,
     heartbeat_interval: Duration,
     peer_timeout: Duration,
     start_timeout: Duration,
     incarnations: Incarnations,
-    /// Servers 0 to the highest index that is configured or has ever connected. It only grows, and
-    /// may lag behind a growing cluster, so a server outside it counts as unreachable.
-    all_servers: ServerSet,
-    /// The servers with which this one exchanges work, itself included. Empty unless it is serving.
-    reachable: ServerSet,
-    connected: ServerSet,
+    /// Shards 0 to the highest index that is configured or has ever connected. It only grows, and
+    /// may lag behind a growing cluster, so a shard outside it counts as unreachable.
+    all_shards: ShardSet,
+    /// The shards with which this one exchanges work, itself included. Empty unless it is serving.
+    reachable: ShardSet,
+    connected: ShardSet,
     /// Connected peers whose `Heartbeat::last_seen_version` has passed `check_version`.
-    verified: ServerSet,
+    verified: ShardSet,
     /// Verified peers that are serving.
-    serving: ServerSet,
-    /// By server index. This server's own element holds its usage.
+    serving: ShardSet,
+    /// By shard index. This shard's own element holds its usage.
     peers: Vec<Peer>,
     total_bytes: u64,
-    /// When a starting server stops waiting for unresponsive peers.
+    /// When a starting shard stops waiting for unresponsive peers.
     start_deadline: MonotonicTime,
-    /// Peers for which a starting server does not wait.
-    absent: ServerSet,
+    /// Peers for which a starting shard does not wait.
+    absent: ShardSet,
     next_heartbeat: MonotonicTime,
     /// The time and the request count of the last rate sample.
     rate_sample: (MonotonicTime, u64),
@@ -84,22 +84,20 @@ pub(crate) struct Membership {
 impl Membership {
     pub(crate) fn new(config: &Config, incarnations: Incarnations) -> Self {
         Self {
-            server: config.server,
+            shard: config.shard,
             heartbeat_interval: config.settings.heartbeat_interval,
             peer_timeout: config.settings.peer_timeout,
             start_timeout: config.settings.start_timeout,
             incarnations,
-            all_servers: ServerSet::from_count(
-                config.server_count.max(config.server.to_index() + 1),
-            ),
-            reachable: ServerSet::EMPTY,
-            connected: ServerSet::EMPTY,
-            verified: ServerSet::EMPTY,
-            serving: ServerSet::EMPTY,
-            peers: vec![Peer::default(); MAX_SERVER_COUNT],
+            all_shards: ShardSet::from_count(config.shard_count.max(config.shard.to_index() + 1)),
+            reachable: ShardSet::EMPTY,
+            connected: ShardSet::EMPTY,
+            verified: ShardSet::EMPTY,
+            serving: ShardSet::EMPTY,
+            peers: vec![Peer::default(); MAX_SHARD_COUNT],
             total_bytes: 0,
             start_deadline: MonotonicTime::NEVER,
-            absent: ServerSet::EMPTY,
+            absent: ShardSet::EMPTY,
             next_heartbeat: MonotonicTime::default(),
             rate_sample: Default::default(),
             slow_sample_count: 0,
@@ -107,30 +105,30 @@ impl Membership {
     }
 
     #[inline]
-    pub(crate) fn get_all_servers(&self) -> ServerSet {
-        self.all_servers
+    pub(crate) fn get_all_shards(&self) -> ShardSet {
+        self.all_shards
     }
 
     #[inline]
-    pub(crate) fn get_reachable(&self) -> ServerSet {
+    pub(crate) fn get_reachable(&self) -> ShardSet {
         self.reachable
     }
 
     #[inline]
-    pub(crate) fn is_reachable(&self, server: ServerId) -> bool {
-        self.reachable.contains(server)
+    pub(crate) fn is_reachable(&self, shard: ShardId) -> bool {
+        self.reachable.contains(shard)
     }
 
     #[inline]
     pub(crate) fn is_serving(&self) -> bool {
-        self.is_reachable(self.server)
+        self.is_reachable(self.shard)
     }
 
-    pub(crate) fn get_serving_peers(&self) -> ServerSet {
+    pub(crate) fn get_serving_peers(&self) -> ShardSet {
         self.serving
     }
 
-    pub(crate) fn is_connected(&self, peer: ServerId) -> bool {
+    pub(crate) fn is_connected(&self, peer: ShardId) -> bool {
         self.connected.contains(peer)
     }
 
@@ -143,16 +141,16 @@ impl Membership {
         &mut self.incarnations
     }
 
-    pub(crate) fn get_last_frame_time(&self, peer: ServerId) -> MonotonicTime {
+    pub(crate) fn get_last_frame_time(&self, peer: ShardId) -> MonotonicTime {
         self.peers[peer.to_index()].last_frame_time
     }
 
-    pub(crate) fn get_usage(&self, server: ServerId) -> Usage {
-        self.peers[server.to_index()].usage
+    pub(crate) fn get_usage(&self, shard: ShardId) -> Usage {
+        self.peers[shard.to_index()].usage
     }
 
     fn get_own_usage(&mut self) -> &mut Usage {
-        &mut self.peers[self.server.to_index()].usage
+        &mut self.peers[self.shard.to_index()].usage
     }
 
     pub(crate) fn get_total_bytes(&self) -> u64 {
@@ -160,8 +158,8 @@ impl Membership {
     }
 
     #[inline]
-    pub(crate) fn is_full(&self, server: ServerId) -> bool {
-        self.get_usage(server).is_full
+    pub(crate) fn is_full(&self, shard: ShardId) -> bool {
+        self.get_usage(shard).is_full
     }
 
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
@@ -180,27 +178,27 @@ impl Membership {
         self.send_heartbeats(self.connected, outbox);
     }
 
-    pub(crate) fn raise_server_count(&mut self, server_count: usize) {
-        self.all_servers = self.all_servers | ServerSet::from_count(server_count);
+    pub(crate) fn raise_shard_count(&mut self, shard_count: usize) {
+        self.all_shards = self.all_shards | ShardSet::from_count(shard_count);
     }
 
-    pub(crate) fn set_absent_peers(&mut self, peers: ServerSet) {
+    pub(crate) fn set_absent_peers(&mut self, peers: ShardSet) {
         self.absent = peers - self.connected;
     }
 
-    pub(crate) fn connect_peer(&mut self, peer: ServerId, outbox: &mut Outbox) {
+    pub(crate) fn connect_peer(&mut self, peer: ShardId, outbox: &mut Outbox) {
         assert!(
-            peer != self.server && peer.to_index() < MAX_SERVER_COUNT,
-            "server {peer} is not a peer"
+            peer != self.shard && peer.to_index() < MAX_SHARD_COUNT,
+            "shard {peer} is not a peer"
         );
-        self.raise_server_count(peer.to_index() + 1);
+        self.raise_shard_count(peer.to_index() + 1);
         self.connected.insert(peer);
         self.absent.remove(peer);
         outbox.set_connected(Destination::Peer(peer), true);
         self.send_heartbeats(peer.into(), outbox);
     }
 
-    pub(crate) fn disconnect_peer(&mut self, peer: ServerId, outbox: &mut Outbox) {
+    pub(crate) fn disconnect_peer(&mut self, peer: ShardId, outbox: &mut Outbox) {
         self.connected.remove(peer);
         self.verified.remove(peer);
         self.serving.remove(peer);
@@ -210,7 +208,7 @@ impl Membership {
     #[inline]
     pub(crate) fn record_frame(
         &mut self,
-        peer: ServerId,
+        peer: ShardId,
         now: MonotonicTime,
     ) -> Result<(), ProtocolError> {
         if !self.connected.contains(peer) {
@@ -221,7 +219,7 @@ impl Membership {
     }
 
     /// Recomputes whether `peer` is reachable, and returns whether that has changed.
-    pub(crate) fn update_reachability(&mut self, peer: ServerId, now: MonotonicTime) -> bool {
+    pub(crate) fn update_reachability(&mut self, peer: ShardId, now: MonotonicTime) -> bool {
         let was_reachable = self.is_reachable(peer);
         let is_reachable = self.is_serving()
             && self.serving.contains(peer)
@@ -239,7 +237,7 @@ impl Membership {
             .get_own_version(outbox.get_durable_position(), outbox.get_last_transaction_end())
     }
 
-    fn send_heartbeats(&self, peers: ServerSet, outbox: &mut Outbox) {
+    fn send_heartbeats(&self, peers: ShardSet, outbox: &mut Outbox) {
         let own_version = self.get_own_version(outbox);
         for peer in peers.iter() {
             let logged_version = self.incarnations.get_peer_version(peer);
@@ -247,7 +245,7 @@ impl Membership {
                 last_seen_version: self.peers[peer.to_index()].version.or(logged_version),
                 version: own_version.filter(|_| self.is_serving() && self.verified.contains(peer)),
                 is_serving: self.is_serving(),
-                usage: self.get_usage(self.server),
+                usage: self.get_usage(self.shard),
             };
             outbox.send_to_peers(peer, &PeerMessage::Heartbeat(heartbeat), SendPolicy::Immediate);
         }
@@ -279,10 +277,10 @@ impl Membership {
         true
     }
 
-    /// Fails if `heartbeat` proves that this server's disk is old.
+    /// Fails if `heartbeat` proves that this shard's disk is old.
     pub(crate) fn handle_heartbeat(
         &mut self,
-        peer: ServerId,
+        peer: ShardId,
         heartbeat: &Heartbeat,
         now: MonotonicTime,
         outbox: &mut Outbox,
@@ -316,7 +314,7 @@ impl Membership {
     /// Logs a new incarnation at once, and a new position at most once per `SAMPLE_INTERVAL`.
     fn record_peer_version(
         &mut self,
-        peer: ServerId,
+        peer: ShardId,
         version: LogVersion,
         now: MonotonicTime,
         outbox: &mut Outbox,
@@ -334,7 +332,7 @@ impl Membership {
         }
     }
 
-    fn log_peer_version(&mut self, peer: ServerId, version: LogVersion, outbox: &mut Outbox) {
+    fn log_peer_version(&mut self, peer: ShardId, version: LogVersion, outbox: &mut Outbox) {
         self.incarnations.set_peer_version(peer, version);
         outbox.append_record(&LogRecord::PeerSeen { peer, mark: version });
     }
@@ -342,11 +340,11 @@ impl Membership {
     /// Makes `version` the `last_seen_version` for `peer`. Returns false if `peer` is connected.
     pub(crate) fn fence_peer(
         &mut self,
-        peer: ServerId,
+        peer: ShardId,
         version: LogVersion,
         outbox: &mut Outbox,
     ) -> bool {
-        if peer == self.server || self.is_connected(peer) {
+        if peer == self.shard || self.is_connected(peer) {
             return false;
         }
         if let Some(state) = self.peers.get_mut(peer.to_index()) {
@@ -367,7 +365,7 @@ impl Membership {
         outbox.append_record(&LogRecord::Started { incarnation });
         outbox.mark_transaction_end();
         outbox.request_flush();
-        self.raise_server_count(self.incarnations.get_seen_server_count());
+        self.raise_shard_count(self.incarnations.get_seen_shard_count());
         self.start_deadline = now + self.start_timeout;
         self.rate_sample.0 = now;
     }
@@ -379,20 +377,20 @@ impl Membership {
             return false;
         }
         if now >= self.start_deadline
-            || (self.verified | self.absent | self.server.into()).contains_all(self.all_servers)
+            || (self.verified | self.absent | self.shard.into()).contains_all(self.all_shards)
         {
             self.start_deadline = MonotonicTime::NEVER;
         }
         if self.start_deadline != MonotonicTime::NEVER || self.get_own_version(outbox).is_none() {
             return false;
         }
-        self.reachable.insert(self.server);
+        self.reachable.insert(self.shard);
         self.send_heartbeats(self.connected, outbox);
         true
     }
 
     pub(crate) fn stop_serving(&mut self) {
-        self.reachable = ServerSet::EMPTY;
+        self.reachable = ShardSet::EMPTY;
     }
 }
 
@@ -405,16 +403,16 @@ mod tests {
     fn start_waits_for_every_peer_that_is_not_absent() {
         let is_waiting = |absent: &[u8], connected: &[u8]| {
             let config =
-                Config { server: ServerId(0), server_count: 3, settings: Settings::default() };
+                Config { shard: ShardId(0), shard_count: 3, settings: Settings::default() };
             let now = MonotonicTime::default();
-            let mut outbox = Outbox::new(config.server, Default::default(), &config.settings);
+            let mut outbox = Outbox::new(config.shard, Default::default(), &config.settings);
             let mut membership = Membership::new(&config, Incarnations::default());
             membership.start_incarnation(1, now, &mut outbox);
             let position = outbox.take_log_batch(&mut Vec::new());
             outbox.set_durable_position(position);
-            membership.set_absent_peers(absent.iter().copied().map(ServerId).collect());
+            membership.set_absent_peers(absent.iter().copied().map(ShardId).collect());
             for &peer in connected {
-                membership.connect_peer(ServerId(peer), &mut outbox);
+                membership.connect_peer(ShardId(peer), &mut outbox);
             }
             !membership.try_start_serving(now, &mut outbox)
         };

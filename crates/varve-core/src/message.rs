@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use varve_namespace::{PreconditionFailure, RankRequest, RankResponse};
 use varve_proto::{
     Attributes, ClientId, DirectoryHandle, Errno, InodeId, LeaseRequest, LeaseUpdate, ListingId,
-    Node, ServerId,
+    Node, ShardId,
 };
 use varve_txn::EngineMessage;
 
@@ -20,9 +20,9 @@ pub enum AbortReason {
         step_index: usize,
         failure: PreconditionFailure,
     },
-    /// A key is locked or the participant is overloaded, because of `server`.
+    /// A key is locked or the participant is overloaded, because of `shard`.
     Busy {
-        server: ServerId,
+        shard: ShardId,
     },
     /// Clients hold leases, which the participant has begun to revoke.
     Revoking,
@@ -32,7 +32,7 @@ pub enum AbortReason {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadFailure {
     Errno(Errno),
-    Unavailable(ServerId),
+    Unavailable(ShardId),
 }
 
 /// The part of a client's lease request that concerns one participant.

@@ -1,4 +1,4 @@
-//! Everything that leaves the server: log records and messages.
+//! Everything that leaves the shard: log records and messages.
 //!
 //! The output rule is enforced here: a message waits until the log is durable through every
 //! record that it depends on.
@@ -9,8 +9,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use varve_proto::codec::append_encoded;
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{LogPosition, MonotonicTime, ServerId, ServerMessage, ServerSet};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{LogPosition, MonotonicTime, ShardId, ShardMessage, ShardSet};
 use varve_txn::{Effects, EngineMessage, EngineRecord, SendPolicy};
 
 use crate::{LogRecord, PeerMessage, Settings, TransactionRecord};
@@ -18,21 +18,21 @@ use crate::{LogRecord, PeerMessage, Settings, TransactionRecord};
 /// Queries are refused while their connection has this many bytes that the driver has not taken.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
 
-/// A client's connection. The number is not reused while the server runs.
+/// A client's connection. The number is not reused while the shard runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Destination {
-    Peer(ServerId),
+    Peer(ShardId),
     Client(ConnectionId),
 }
 
 #[derive(Clone, Copy)]
 enum Recipients {
-    Peers(ServerSet),
+    Peers(ShardSet),
     /// Peers, for a transaction record.
-    Voters(ServerSet),
+    Voters(ShardSet),
     Client(ConnectionId),
 }
 
@@ -56,9 +56,9 @@ struct Queue {
 
 /// The connections' queues, which hold only messages that may leave.
 struct Queues {
-    server: ServerId,
+    shard: ShardId,
     frame_bytes: usize,
-    /// `None` while the peer is not connected. This server's own queue is its loopback.
+    /// `None` while the peer is not connected. This shard's own queue is its loopback.
     peers: Vec<Option<Queue>>,
     clients: FxHashMap<ConnectionId, Queue>,
     ready: Vec<Destination>,
@@ -76,7 +76,7 @@ impl Queues {
     #[inline]
     fn push_message(&mut self, destination: Destination, write: impl FnOnce(&mut Queue)) {
         let (frame_bytes, is_loopback) =
-            (self.frame_bytes, destination == Destination::Peer(self.server));
+            (self.frame_bytes, destination == Destination::Peer(self.shard));
         let Some(queue) = self.get_queue(destination) else { return };
         write(queue);
         if is_loopback {
@@ -144,13 +144,13 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub(crate) fn new(server: ServerId, position: LogPosition, settings: &Settings) -> Self {
-        let peers = (0..MAX_SERVER_COUNT)
-            .map(|index| (index == server.to_index()).then(Queue::default))
+    pub(crate) fn new(shard: ShardId, position: LogPosition, settings: &Settings) -> Self {
+        let peers = (0..MAX_SHARD_COUNT)
+            .map(|index| (index == shard.to_index()).then(Queue::default))
             .collect();
         Self {
             queues: Queues {
-                server,
+                shard,
                 frame_bytes: settings.frame_bytes,
                 peers,
                 clients: FxHashMap::default(),
@@ -226,7 +226,7 @@ impl Outbox {
     pub(crate) fn ship_transaction(
         &mut self,
         record: &TransactionRecord,
-        preceding_messages: impl Iterator<Item = (ServerId, PeerMessage)>,
+        preceding_messages: impl Iterator<Item = (ShardId, PeerMessage)>,
     ) {
         let start = self.batch.len();
         self.append_transaction(record);
@@ -299,7 +299,7 @@ impl Outbox {
     #[inline]
     pub(crate) fn send_to_peers(
         &mut self,
-        peers: impl Into<ServerSet>,
+        peers: impl Into<ShardSet>,
         message: &PeerMessage,
         policy: SendPolicy,
     ) {
@@ -310,7 +310,7 @@ impl Outbox {
     pub(crate) fn send_to_client(
         &mut self,
         connection: ConnectionId,
-        message: &ServerMessage,
+        message: &ShardMessage,
         policy: SendPolicy,
     ) {
         self.send_message(Recipients::Client(connection), message, policy);
@@ -432,10 +432,10 @@ impl Outbox {
         output.len() > start
     }
 
-    /// Returns the messages that this server has sent to itself.
+    /// Returns the messages that this shard has sent to itself.
     #[inline]
     pub(crate) fn take_loopback(&mut self) -> Option<Vec<u8>> {
-        let queue = self.queues.peers[self.queues.server.to_index()].as_mut()?;
+        let queue = self.queues.peers[self.queues.shard.to_index()].as_mut()?;
         (!queue.frame.is_empty()).then(|| std::mem::take(&mut queue.frame))
     }
 }
@@ -449,10 +449,10 @@ impl Effects for Outbox {
     #[inline]
     fn send_engine_message(
         &mut self,
-        servers: ServerSet,
+        shards: ShardSet,
         message: EngineMessage,
         policy: SendPolicy,
     ) {
-        self.send_to_peers(servers, &PeerMessage::Engine(message), policy);
+        self.send_to_peers(shards, &PeerMessage::Engine(message), policy);
     }
 }

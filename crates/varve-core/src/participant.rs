@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use varve_namespace::{Action, PreconditionFailure, StoreKey, ValidationContext};
-use varve_proto::{Errno, MonotonicTime, ServerId, TransactionId};
+use varve_proto::{Errno, MonotonicTime, ShardId, TransactionId};
 use varve_txn::coverage::record_mark;
 use varve_txn::{Conflict, LockMode, LockSet, SendPolicy};
 
@@ -18,7 +18,7 @@ const MAX_STEP_COUNT: usize = 32;
 /// Prepares are refused when the changes that await a checkpoint reach this multiple of the limit.
 const OVERLOAD_BACKLOG_FACTOR: u64 = 4;
 
-/// A received transaction record on which this server has not voted.
+/// A received transaction record on which this shard has not voted.
 pub(crate) struct PrepareTask {
     record: TransactionRecord,
     arrival_time: MonotonicTime,
@@ -27,14 +27,14 @@ pub(crate) struct PrepareTask {
 
 /// Each peer's latest lease request, until the record that follows it arrives.
 #[derive(Default)]
-pub(crate) struct ForwardedLeaseRequests(FxHashMap<ServerId, ForwardedLeaseRequest>);
+pub(crate) struct ForwardedLeaseRequests(FxHashMap<ShardId, ForwardedLeaseRequest>);
 
 impl ForwardedLeaseRequests {
     #[inline]
     pub(crate) fn receive_request(
         &mut self,
         context: &mut Context,
-        peer: ServerId,
+        peer: ShardId,
         lease: ForwardedLeaseRequest,
     ) {
         context.leases.release_grants(&lease.request.released_grants);
@@ -56,11 +56,11 @@ enum PrepareError {
 }
 
 impl PrepareTask {
-    /// Fails if `record` is not one that `peer` could have planned for this server.
+    /// Fails if `record` is not one that `peer` could have planned for this shard.
     #[inline]
     pub(crate) fn new(
         context: &Context,
-        peer: ServerId,
+        peer: ShardId,
         record: TransactionRecord,
         lease: Option<ForwardedLeaseRequest>,
     ) -> Result<Self, ProtocolError> {
@@ -159,23 +159,23 @@ impl PrepareTask {
         // An unreachable coordinator sends no outcome, so the keys would stay locked until recovery.
         if !context.membership.is_reachable(self.record.header.id.coordinator) {
             record_mark("refused_for_dead_coordinator");
-            return Err(PrepareError::Abort(AbortReason::Busy { server: context.id }));
+            return Err(PrepareError::Abort(AbortReason::Busy { shard: context.id }));
         }
         if let Some(conflict) = context.database.locks.find_conflict(locks, context.now.monotonic) {
             let deadline = self.get_lock_deadline(context, &conflict);
-            let Some(server) = context.find_blocking_server(&conflict, deadline) else {
+            let Some(shard) = context.find_blocking_shard(&conflict, deadline) else {
                 return Err(PrepareError::Lock(conflict, deadline));
             };
             record_mark("refused_for_lock");
-            return Err(PrepareError::Abort(AbortReason::Busy { server }));
+            return Err(PrepareError::Abort(AbortReason::Busy { shard }));
         }
         if checkpointer.is_behind(context, OVERLOAD_BACKLOG_FACTOR) {
             record_mark("refused_for_overload");
-            return Err(PrepareError::Abort(AbortReason::Busy { server: context.id }));
+            return Err(PrepareError::Abort(AbortReason::Busy { shard: context.id }));
         }
         self.validate_steps(context)?;
         let Some(mut wait) = context.revoke_leases(&self.record) else { return Ok(()) };
-        // The transaction holds locks on other servers, so it waits only for a responsive client.
+        // The transaction holds locks on other shards, so it waits only for a responsive client.
         match wait.send_time.map(|send_time| send_time + context.get_drain_timeout()) {
             Some(deadline) if context.now.monotonic < deadline => {
                 wait.deadline = wait.deadline.min(deadline);
@@ -211,7 +211,7 @@ impl PrepareTask {
         }
     }
 
-    /// Applies wait-die: the transaction holds locks on other servers, so it waits long only if it
+    /// Applies wait-die: the transaction holds locks on other shards, so it waits long only if it
     /// is older than the holders. A younger one waits briefly, because the holder's outcome is
     /// usually in transit.
     fn get_lock_deadline(&self, context: &Context, conflict: &Conflict) -> MonotonicTime {
@@ -232,11 +232,11 @@ impl PrepareTask {
     }
 }
 
-/// Returns a step of `server` whose precondition an earlier step may invalidate.
+/// Returns a step of `shard` whose precondition an earlier step may invalidate.
 #[inline]
-fn find_interfering_step(record: &TransactionRecord, server: ServerId) -> Option<usize> {
-    record.iterate_steps(server).skip(1).find_map(|(index, step)| {
-        let mut earlier = record.iterate_steps(server).take_while(|&(other, _)| other < index);
+fn find_interfering_step(record: &TransactionRecord, shard: ShardId) -> Option<usize> {
+    record.iterate_steps(shard).skip(1).find_map(|(index, step)| {
+        let mut earlier = record.iterate_steps(shard).take_while(|&(other, _)| other < index);
         earlier.any(|(_, other)| other.action.interferes_with(&step.action)).then_some(index)
     })
 }

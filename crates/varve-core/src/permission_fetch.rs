@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use varve_namespace::ReadError;
 use varve_proto::{
-    ClientId, DirectoryHandle, LeaseScope, LeaseUpdate, Node, Query, QueryOutput, ServerId,
-    ServerMessage,
+    ClientId, DirectoryHandle, LeaseScope, LeaseUpdate, Node, Query, QueryOutput, ShardId,
+    ShardMessage,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{SendPolicy, WaiterId};
@@ -17,7 +17,7 @@ use crate::lease::GrantBuilder;
 use crate::query::{Origin, QueryTask};
 use crate::task::Task;
 
-/// The lookup does not depend on the stripe's server, so it then goes on without the grant.
+/// The lookup does not depend on the stripe's shard, so it then goes on without the grant.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// A lookup that has found `directory`, and waits for the grant of its inode.
@@ -41,12 +41,12 @@ impl PermissionFetch {
         context.outbox.send_to_peers(peer, &request, SendPolicy::Immediate);
     }
 
-    fn find_peer_and_client(&self, context: &Context) -> Option<(ServerId, ClientId)> {
+    fn find_peer_and_client(&self, context: &Context) -> Option<(ShardId, ClientId)> {
         let Query::Lookup { stats_file: true, .. } = self.task.query else { return None };
         let Origin::Client { connection, lease_scope: Some(_), .. } = self.task.origin else {
             return None;
         };
-        let stripes = self.directory.servers & context.membership.get_reachable();
+        let stripes = self.directory.shards & context.membership.get_reachable();
         let peer = stripes.get_first().filter(|_| !stripes.contains(context.id))?;
         Some((peer, context.leases.find_client(connection)?))
     }
@@ -57,9 +57,9 @@ impl PermissionFetch {
     }
 }
 
-/// `PeerMessage::PermissionRequest` from `peer`, on the server of a stripe.
+/// `PeerMessage::PermissionRequest` from `peer`, on the shard of a stripe.
 pub(crate) struct PermissionGrant {
-    pub(crate) peer: ServerId,
+    pub(crate) peer: ShardId,
     pub(crate) tag: u64,
     pub(crate) directory: DirectoryHandle,
     pub(crate) client: ClientId,
@@ -91,7 +91,7 @@ pub(crate) fn handle_permission_response(
     let Some(Task::PermissionFetch(fetch)) = task else { return };
     if let (Origin::Client { connection, tag, .. }, Some(update)) = (fetch.task.origin, update) {
         record_mark("permissions_relayed");
-        let message = ServerMessage::Leased { tag: Some(tag), update };
+        let message = ShardMessage::Leased { tag: Some(tag), update };
         context.outbox.send_to_client(connection, &message, SendPolicy::Immediate);
     }
     fetch.answer_lookup(context);

@@ -3,7 +3,7 @@
 use varve_namespace::{ReadError, get_entry_lock, get_inode_lock, get_position_lock};
 use varve_proto::{
     Attributes, ClientId, Credentials, DirectoryHandle, Errno, FileKind, LeaseScope, MonotonicTime,
-    Name, Node, Query, QueryOutput, Refusal, ServerId, ServerMessage,
+    Name, Node, Query, QueryOutput, Refusal, ShardId, ShardMessage,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockMode, LockSet, SendPolicy, WaiterId};
@@ -31,7 +31,7 @@ pub(crate) enum Origin {
         lease_scope: Option<LeaseScope>,
     },
     Peer {
-        server: ServerId,
+        shard: ShardId,
         tag: u64,
         lease_client: Option<ClientId>,
     },
@@ -78,23 +78,23 @@ impl Origin {
             Self::Client { connection, tag, timer, .. } => {
                 context.record_reply(timer, 1, policy);
                 let message = match result {
-                    Ok(output) => ServerMessage::Answered { tag, result: Ok(output) },
+                    Ok(output) => ShardMessage::Answered { tag, result: Ok(output) },
                     Err(ReadFailure::Errno(errno)) => {
-                        ServerMessage::Answered { tag, result: Err(errno) }
+                        ShardMessage::Answered { tag, result: Err(errno) }
                     }
-                    Err(ReadFailure::Unavailable(server)) => {
-                        ServerMessage::Refused { tag, refusal: Refusal::Unavailable { server } }
+                    Err(ReadFailure::Unavailable(shard)) => {
+                        ShardMessage::Refused { tag, refusal: Refusal::Unavailable { shard } }
                     }
                 };
                 context.outbox.send_to_client(connection, &message, policy);
             }
-            Self::Peer { server, tag, .. } => {
+            Self::Peer { shard, tag, .. } => {
                 let result = result.map(|output| match output {
                     QueryOutput::Attributes(attributes) => attributes,
                     _ => unreachable!("a peer asks only for attributes"),
                 });
                 context.outbox.send_to_peers(
-                    server,
+                    shard,
                     &PeerMessage::AttributesResponse { tag, result },
                     policy,
                 );
@@ -146,7 +146,7 @@ impl QueryTask {
 /// A stat by name that waits for the inode's home.
 pub(crate) struct RemoteStat {
     task: QueryTask,
-    pub(crate) home: ServerId,
+    pub(crate) home: ShardId,
     /// On the entry and on its directory's permissions.
     watch: Watch,
 }
@@ -215,10 +215,10 @@ impl Reads {
         if let Some(conflict) = context.database.locks.find_conflict(&locks, context.now.monotonic)
         {
             let deadline = task.deadline;
-            return match context.find_blocking_server(&conflict, deadline) {
-                Some(server) => task.origin.send_response(
+            return match context.find_blocking_shard(&conflict, deadline) {
+                Some(shard) => task.origin.send_response(
                     context,
-                    Err(ReadFailure::Unavailable(server)),
+                    Err(ReadFailure::Unavailable(shard)),
                     SendPolicy::Immediate,
                 ),
                 None => context.wait_for_lock(Task::Query(Box::new(task)), &conflict, deadline),
@@ -365,7 +365,7 @@ impl Reads {
                 }
             }
             Query::GetStatus { .. } | Query::GetActivity { .. } => {
-                unreachable!("`Server::receive_query` answers monitoring queries")
+                unreachable!("`ShardStateMachine::receive_query` answers monitoring queries")
             }
         };
         Ok(QueryStep::Done(output))
@@ -395,7 +395,7 @@ impl Reads {
         let RemoteStat { task, home, watch } = stat;
         let is_entry_stable = context.database.end_watch(&watch);
         let result = match result.unwrap_or(Err(ReadFailure::Unavailable(home))) {
-            Err(ReadFailure::Unavailable(server)) => Err(ReadFailure::Unavailable(server)),
+            Err(ReadFailure::Unavailable(shard)) => Err(ReadFailure::Unavailable(shard)),
             _ if !is_entry_stable && context.now.monotonic >= task.deadline => {
                 Err(ReadFailure::Unavailable(context.id))
             }
@@ -440,7 +440,7 @@ fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: 
             SendPolicy::Immediate,
         );
     }
-    // The home times out first, because it knows better which server blocks the read.
+    // The home times out first, because it knows better which shard blocks the read.
     let deadline =
         context.now.monotonic + context.settings.request_timeout + context.settings.peer_timeout;
     let lease_client = task.origin.find_lease_client(context);

@@ -4,7 +4,7 @@ use varve_namespace::{
     Action, RankProgress, RankRepair, RankRequest, RankResponse, ReadError, get_inode_lock,
     get_position_lock,
 };
-use varve_proto::{Change, Credentials, Errno, InodeId, MonotonicTime, ServerId};
+use varve_proto::{Change, Credentials, Errno, InodeId, MonotonicTime, ShardId};
 use varve_txn::{LockMode, LockSet, SendPolicy};
 
 use crate::PeerMessage;
@@ -21,7 +21,7 @@ pub(crate) struct RankUpdateTask {
     is_target_moved: bool,
     /// On the source entry: a cycle is an error only while that entry names the moved directory.
     watch: Watch,
-    pub(crate) callee: ServerId,
+    pub(crate) callee: ShardId,
 }
 
 impl RankUpdateTask {
@@ -56,7 +56,7 @@ impl RankUpdateTask {
         progress: RankProgress,
     ) {
         if let RankProgress::Call(request) = progress {
-            let callee = request.get_server();
+            let callee = request.get_shard();
             self.callee = callee;
             if !context.membership.is_reachable(callee) {
                 return self.cancel_update(context, coordinator);
@@ -104,16 +104,16 @@ impl RankUpdateTask {
     }
 }
 
-/// A `RankRequest` on the server that answers it.
+/// A `RankRequest` on the shard that answers it.
 pub(crate) struct RankCall {
-    caller: ServerId,
+    caller: ShardId,
     tag: u64,
     request: RankRequest,
     deadline: MonotonicTime,
 }
 
 impl RankCall {
-    pub(crate) fn new(context: &Context, caller: ServerId, tag: u64, request: RankRequest) -> Self {
+    pub(crate) fn new(context: &Context, caller: ShardId, tag: u64, request: RankRequest) -> Self {
         let deadline = context.now.monotonic + context.settings.prepare_timeout;
         Self { caller, tag, request, deadline }
     }

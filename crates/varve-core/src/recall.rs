@@ -137,7 +137,7 @@ impl WaitingQuery {
                 Notice::RequestReport { .. } => SendPolicy::Immediate,
                 _ => self.policy,
             };
-            let message = varve_proto::ServerMessage::Notice(self.notice);
+            let message = varve_proto::ShardMessage::Notice(self.notice);
             context.outbox.send_to_client(connection, &message, policy);
         }
     }

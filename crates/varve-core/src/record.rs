@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use varve_namespace::{Action, Step};
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    ChangeOutput, ChangeReply, ClientId, Credentials, Errno, RequestId, ServerId, SessionId,
+    ChangeOutput, ChangeReply, ClientId, Credentials, Errno, RequestId, SessionId, ShardId,
     Timestamp,
 };
 use varve_txn::{EngineRecord, Header, LockSet};
@@ -44,7 +44,7 @@ pub struct TransactionRecord {
 }
 
 impl TransactionRecord {
-    /// A one-server transaction is committed by its own record.
+    /// A one-shard transaction is committed by its own record.
     pub fn is_local(&self) -> bool {
         self.header.participants.len() == 1
     }
@@ -54,20 +54,20 @@ impl TransactionRecord {
         Timestamp(self.time.0.wrapping_sub(self.age))
     }
 
-    /// Returns the steps that `server` validates, with their indices.
-    pub(crate) fn iterate_steps(&self, server: ServerId) -> impl Iterator<Item = (usize, &Step)> {
-        self.steps.iter().enumerate().filter(move |(_, step)| step.servers.contains(server))
+    /// Returns the steps that `shard` validates, with their indices.
+    pub(crate) fn iterate_steps(&self, shard: ShardId) -> impl Iterator<Item = (usize, &Step)> {
+        self.steps.iter().enumerate().filter(move |(_, step)| step.shards.contains(shard))
     }
 
-    /// Returns the actions that `server` applies at commit. A failed request has none.
-    pub fn iterate_updates(&self, server: ServerId) -> impl Iterator<Item = &Action> {
+    /// Returns the actions that `shard` applies at commit. A failed request has none.
+    pub fn iterate_updates(&self, shard: ShardId) -> impl Iterator<Item = &Action> {
         let is_success = self.request.as_ref().is_none_or(|request| request.result.is_ok());
-        self.iterate_steps(server).filter(move |_| is_success).map(|(_, step)| &step.action)
+        self.iterate_steps(shard).filter(move |_| is_success).map(|(_, step)| &step.action)
     }
 
-    pub(crate) fn collect_locks(&self, server: ServerId) -> LockSet {
+    pub(crate) fn collect_locks(&self, shard: ShardId) -> LockSet {
         let mut locks = LockSet::default();
-        self.iterate_steps(server).for_each(|(_, step)| step.action.add_locks(&mut locks));
+        self.iterate_steps(shard).for_each(|(_, step)| step.action.add_locks(&mut locks));
         locks
     }
 
@@ -91,13 +91,13 @@ pub enum LogRecord {
     /// Must stay the first variant: see `TransactionRecord::append_tagged`.
     Transaction(TransactionRecord),
     Engine(EngineRecord),
-    /// A server process began here.
+    /// An incarnation of the shard began here.
     Started {
         incarnation: u64,
     },
     /// The latest durable state that `peer` is known to have had.
     PeerSeen {
-        peer: ServerId,
+        peer: ShardId,
         mark: LogVersion,
     },
     SessionOpened(SessionId),

@@ -2,8 +2,8 @@
 
 use varve_namespace::{Action, LoadedValue, StoreKey, StoreReader};
 use varve_proto::codec::decode_next;
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{LogPosition, ServerId, TransactionId};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{LogPosition, ShardId, TransactionId};
 use varve_txn::coverage::record_mark;
 use varve_txn::{EngineRecord, LockSet, Outcome};
 
@@ -17,10 +17,11 @@ use crate::membership::Membership;
 use crate::outbox::Outbox;
 use crate::session::Sessions;
 use crate::{
-    Checkpoint, Config, LogRecord, Now, Server, ServerState, StartError, TransactionRecord,
+    Checkpoint, Config, LogRecord, Now, ShardState, ShardStateMachine, StartError,
+    TransactionRecord,
 };
 
-/// A server that is being restored.
+/// A shard that is being restored.
 pub struct Replay {
     pub(crate) context: Box<Context>,
     pub(crate) sessions: Sessions,
@@ -29,17 +30,17 @@ pub struct Replay {
 
 impl Replay {
     pub fn load_checkpoint(config: Config, store: &dyn StoreReader) -> Result<Self, StartError> {
-        let mut state = ServerState::read_from_store(store)?;
+        let mut state = ShardState::read_from_store(store)?;
         let sessions = state.load_sessions(store)?;
-        let ServerState { position, counts, incarnations, records, .. } = state;
+        let ShardState { position, counts, incarnations, records, .. } = state;
         let context = Box::new(Context {
-            id: config.server,
+            id: config.shard,
             now: Now::default(),
-            database: Database::new(config.server, counts, config.settings.engine.clone()),
+            database: Database::new(config.shard, counts, config.settings.engine.clone()),
             membership: Membership::new(&config, incarnations),
             leases: Leases::new(config.settings.grant_count),
             tasks: Default::default(),
-            outbox: Outbox::new(config.server, position, &config.settings),
+            outbox: Outbox::new(config.shard, position, &config.settings),
             store_requests: Default::default(),
             counters: Default::default(),
             latencies: Latencies::new(),
@@ -54,12 +55,12 @@ impl Replay {
         Ok(replay)
     }
 
-    /// Visits the keys that `server` may read (`true`) or create (`false`) when it replays
+    /// Visits the keys that `shard` may read (`true`) or create (`false`) when it replays
     /// `records`, so that a driver can prefetch them. As a mere hint, it ignores malformed records.
-    pub fn visit_keys(server: ServerId, mut records: &[u8], mut visit: impl FnMut(StoreKey, bool)) {
+    pub fn visit_keys(shard: ShardId, mut records: &[u8], mut visit: impl FnMut(StoreKey, bool)) {
         while let Ok(record) = decode_next(&mut records) {
             let LogRecord::Transaction(record) = record else { continue };
-            for action in record.iterate_updates(server) {
+            for action in record.iterate_updates(shard) {
                 match action {
                     Action::PutInode { id, .. } => visit(StoreKey::Inode(*id), false),
                     Action::CreateDirectory(directory) => {
@@ -102,7 +103,7 @@ impl Replay {
         StartError::InapplicableRecord { position: self.get_position(), id, cause: cause.into() }
     }
 
-    /// Checks what the engine asserts of a live server's records.
+    /// Checks what the engine asserts of a live shard's records.
     fn check_record(&mut self, record: &LogRecord) -> Result<(), StartError> {
         let (id, is_first_record) = match *record {
             LogRecord::Transaction(ref record) => (record.header.id, true),
@@ -121,7 +122,7 @@ impl Replay {
             }
             _ => return Ok(()),
         };
-        if id.coordinator.to_index() >= MAX_SERVER_COUNT {
+        if id.coordinator.to_index() >= MAX_SHARD_COUNT {
             return Err(self.create_record_error(id, "has an invalid coordinator"));
         }
         if is_first_record && self.context.database.engine.is_prepared_or_decided(id) {
@@ -237,14 +238,14 @@ impl Replay {
         Ok(records)
     }
 
-    /// Begins the incarnation `incarnation`, a random number. The server waits for no peer to
+    /// Begins the incarnation `incarnation`, a random number. The shard waits for no peer to
     /// settle anything: the keys of in-doubt transactions are locked, and all others are served.
-    pub fn start_server(
+    pub fn start_shard(
         mut self,
         now: Now,
         incarnation: u64,
         store: &dyn StoreReader,
-    ) -> Result<Server, StartError> {
+    ) -> Result<ShardStateMachine, StartError> {
         let in_doubt = self.load_in_doubt(store)?;
         let mut context = *self.context;
         let mut coordinator = Coordinator::new(self.sessions, !incarnation);
@@ -265,6 +266,6 @@ impl Replay {
         context.counters.in_doubt_at_start_count = in_doubt.len() as u64;
         context.set_time(now);
         let checkpointer = Checkpointer::new(self.checkpoint_position, now.monotonic);
-        Ok(Server::start_incarnation(context, coordinator, checkpointer, incarnation))
+        Ok(ShardStateMachine::start_incarnation(context, coordinator, checkpointer, incarnation))
     }
 }

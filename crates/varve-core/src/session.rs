@@ -38,7 +38,7 @@ fn find_slot(slots: &Slots, index: u32) -> Result<usize, usize> {
 #[derive(Debug, Default)]
 struct Session {
     slots: Slots,
-    /// A restart resets it, so sessions age only while the server is serving.
+    /// A restart resets it, so sessions age only while the shard is serving.
     last_use: MonotonicTime,
     /// The session is in `Sessions::dirty_ids`.
     is_dirty: bool,

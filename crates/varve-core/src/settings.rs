@@ -1,15 +1,15 @@
-//! Configuration of one server.
+//! Configuration of one shard.
 
 use std::time::Duration;
 
 use varve_namespace::CacheLimits;
-use varve_proto::ServerId;
+use varve_proto::ShardId;
 use varve_txn::EngineSettings;
 
 #[derive(Debug, Clone)]
 pub struct Config {
-    pub server: ServerId,
-    pub server_count: usize,
+    pub shard: ShardId,
+    pub shard_count: usize,
     pub settings: Settings,
 }
 
@@ -23,7 +23,7 @@ pub struct Settings {
     pub heartbeat_interval: Duration,
     /// Silence after which a peer counts as down.
     pub peer_timeout: Duration,
-    /// How long a starting server waits for silent peers to report an old disk.
+    /// How long a starting shard waits for silent peers to report an old disk.
     pub start_timeout: Duration,
     /// How long a request waits for locks, leases and peers before it is refused as retryable.
     pub request_timeout: Duration,
@@ -52,9 +52,9 @@ pub struct Settings {
     pub listing_timeout: Duration,
     /// Sessions beyond this count expire, least recently used first.
     pub session_count: usize,
-    /// Idle time, while the server is serving, after which a session expires.
+    /// Idle time, while the shard is serving, after which a session expires.
     pub session_timeout: Duration,
-    /// Keys on which clients hold leases. Beyond it, the server evicts some.
+    /// Keys on which clients hold leases. Beyond it, the shard evicts some.
     pub grant_count: usize,
     /// Below this much free space, growth is refused with `ENOSPC`.
     pub reserve_bytes: u64,

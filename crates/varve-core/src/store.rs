@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use varve_namespace::{FilterScan, LoadedValue, NameFilter, StoreKey, StoreReader, StripeSnapshot};
 use varve_proto::codec::encode_value;
-use varve_proto::{ListingCursor, QueryOutput, ServerMessage};
+use varve_proto::{ListingCursor, QueryOutput, ShardMessage};
 
 use crate::latency::RequestTimer;
 use crate::{Checkpoint, ConnectionId};
@@ -26,7 +26,7 @@ pub enum StoreRequest {
     Release(Box<dyn Send>),
 }
 
-/// A completed [`StoreRequest`], for [`crate::Server::handle_store_result`].
+/// A completed [`StoreRequest`], for [`crate::ShardStateMachine::handle_store_result`].
 pub struct StoreResult(pub(crate) Completion);
 
 pub(crate) enum Completion {
@@ -130,7 +130,7 @@ impl PageRead {
 impl ListingPage {
     fn read_entries(self, snapshot: &dyn StoreReader) -> io::Result<StoreResult> {
         let (entries, is_last) = self.stripe.read_page(snapshot, &self.cursor, self.entry_count)?;
-        let message = ServerMessage::Answered {
+        let message = ShardMessage::Answered {
             tag: self.tag,
             result: Ok(QueryOutput::Page { entries, is_last }),
         };

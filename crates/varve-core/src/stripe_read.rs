@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use varve_namespace::{ReadError, get_inode_lock};
 use varve_proto::{
     ClientId, DirectoryEntry, DirectoryHandle, Errno, InodeId, LeaseScope, ListingId,
-    MonotonicTime, ServerId, StripeHeader, Timestamp, TransactionId,
+    MonotonicTime, ShardId, StripeHeader, Timestamp, TransactionId,
 };
 use varve_txn::{LockHolder, LockMode, LockSet, SendPolicy, WaiterId};
 
@@ -18,7 +18,7 @@ use crate::listing::Listings;
 use crate::task::Task;
 
 /// The holder of a freeze. No transaction has sequence number 0.
-const FREEZE_ID: TransactionId = TransactionId { coordinator: ServerId(0), sequence: 0 };
+const FREEZE_ID: TransactionId = TransactionId { coordinator: ShardId(0), sequence: 0 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StripeOperation {
@@ -49,20 +49,20 @@ pub struct StripeContents {
 pub enum StripeResponse {
     Version {
         version: u64,
-        /// The age of the oldest pending transaction, and the server that it waits for.
-        pending: Option<(Duration, ServerId)>,
+        /// The age of the oldest pending transaction, and the shard that it waits for.
+        pending: Option<(Duration, ShardId)>,
         typical_lock_time: Duration,
     },
     Contents(Box<StripeContents>),
-    /// The stripe has changed or is locked, because of `server`.
+    /// The stripe has changed or is locked, because of `shard`.
     Busy {
-        server: ServerId,
+        shard: ShardId,
     },
     Failed(Errno),
 }
 
 pub(crate) struct StripeTask {
-    reader: ServerId,
+    reader: ShardId,
     tag: u64,
     request: StripeRequest,
     deadline: MonotonicTime,
@@ -87,7 +87,7 @@ impl StripeReads {
         &mut self,
         context: &mut Context,
         listings: &mut Listings,
-        reader: ServerId,
+        reader: ShardId,
         tag: u64,
         request: StripeRequest,
     ) {
@@ -122,8 +122,8 @@ impl StripeReads {
         {
             let deadline = task.deadline;
             if context.now.monotonic >= deadline {
-                let server = find_stripe_blocker(context, directory.inode);
-                return send_stripe_response(context, &task, StripeResponse::Busy { server });
+                let shard = find_stripe_blocker(context, directory.inode);
+                return send_stripe_response(context, &task, StripeResponse::Busy { shard });
             }
             return context.wait_for_lock(Task::Stripe(Box::new(task)), &conflict, deadline);
         }
@@ -149,7 +149,7 @@ impl StripeReads {
                 )))
             }
             StripeOperation::Collect { .. } => {
-                StripeResponse::Busy { server: find_stripe_blocker(context, directory.inode) }
+                StripeResponse::Busy { shard: find_stripe_blocker(context, directory.inode) }
             }
             _ => StripeResponse::Version {
                 version,
@@ -185,7 +185,7 @@ impl StripeReads {
     }
 }
 
-/// Returns the age of the oldest prepared transaction on this server's stripe.
+/// Returns the age of the oldest prepared transaction on this shard's stripe.
 pub(crate) fn get_pending_age(context: &Context, directory: InodeId) -> Option<Duration> {
     let holder = context
         .database
@@ -195,8 +195,8 @@ pub(crate) fn get_pending_age(context: &Context, directory: InodeId) -> Option<D
     Some(context.now.monotonic - holder.since)
 }
 
-/// Returns an unreachable participant of the stripe's oldest transaction, or else this server.
-fn find_stripe_blocker(context: &mut Context, directory: InodeId) -> ServerId {
+/// Returns an unreachable participant of the stripe's oldest transaction, or else this shard.
+fn find_stripe_blocker(context: &mut Context, directory: InodeId) -> ShardId {
     let holder = context.database.locks.get_first_holder(get_inode_lock(directory));
     holder.and_then(|holder| context.find_unreachable_participant(holder.id)).unwrap_or(context.id)
 }
@@ -236,7 +236,7 @@ pub(crate) fn collect_stripe(
         Some(entries) => contents.entries = entries.clone(),
         None => {
             let listing =
-                ListingId { directory: *directory, server: context.id, version: stripe.version };
+                ListingId { directory: *directory, shard: context.id, version: stripe.version };
             let permissions = stripe.permissions;
             listings.open_listing(context, &listing, permissions, listing_count);
             contents.listing = Some(listing);

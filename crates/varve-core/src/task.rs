@@ -9,7 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_namespace::StoreKey;
-use varve_proto::{ClientId, DirectoryHandle, InodeId, MonotonicTime, ServerId};
+use varve_proto::{ClientId, DirectoryHandle, InodeId, MonotonicTime, ShardId};
 use varve_txn::{LockKey, LockTable, WaiterId};
 
 use crate::coordinator::ChangeTask;
@@ -76,11 +76,11 @@ impl Tasks {
     }
 
     /// Wakes the tasks that wait for a response from `peer`, which has become unreachable.
-    pub(crate) fn wake_callers(&mut self, peer: ServerId) {
+    pub(crate) fn wake_callers(&mut self, peer: ShardId) {
         let callers = self.waiting.iter().filter(|(_, (task, _))| match task {
             Task::RemoteStat(stat) => stat.home == peer,
             Task::RankUpdate(update) => update.callee == peer,
-            Task::DirectoryRead(directory) => directory.servers.contains(peer),
+            Task::DirectoryRead(directory) => directory.shards.contains(peer),
             _ => false,
         });
         let mut callers: Vec<_> = callers.map(|(&waiter, _)| waiter).collect();

@@ -8,8 +8,8 @@ use varve_txn::{LockKey, LockMode, LockSet};
 
 const SLOT_COUNT: usize = 8192;
 
-/// For each key, an upper bound on the log position of its last one-server change. Such a change
-/// is applied before it is durable, so a reply that shows it must wait. A multi-server change
+/// For each key, an upper bound on the log position of its last one-shard change. Such a change
+/// is applied before it is durable, so a reply that shows it must wait. A multi-shard change
 /// needs no entry, because it is applied only when no crash can undo it.
 pub(crate) struct RecentWrites(Box<[LogPosition]>);
 

@@ -10,14 +10,14 @@ use varve_namespace::{
 };
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    ChangeOutput, Credentials, DataLayout, DataState, DataStripe, DirectoryEntry, DirectoryHandle,
-    DiskId, DiskVersion, Errno, FileHandle, FileKind, InodeId, LogPosition, Name, Node,
-    Permissions, QueueReason, RequestId, ServerId, ServerSet, SessionId, Timestamp, TransactionId,
-    Truncation,
+    ChangeOutput, Credentials, DataEpoch, DataLayout, DataServerId, DataState, DataStripe,
+    DirectoryEntry, DirectoryHandle, DiskId, DiskVersion, Errno, FileHandle, FileKind, InodeId,
+    LogPosition, Name, Node, Permissions, QueueReason, RequestId, SessionId, ShardId, ShardSet,
+    Timestamp, TransactionId, Truncation,
 };
 use varve_txn::{Ballot, EngineRecord, Header, Outcome, SettledRange};
 
-const ID: TransactionId = TransactionId { coordinator: ServerId(1), sequence: 300 };
+const ID: TransactionId = TransactionId { coordinator: ShardId(1), sequence: 300 };
 const REQUEST_ID: RequestId = RequestId { session: SessionId(5), slot: 6, sequence: 7 };
 const FILE: FileHandle = FileHandle { inode: InodeId(70_001), kind: FileKind::Regular };
 const PARENT: InodeId = InodeId(50_002);
@@ -25,7 +25,7 @@ const PERMISSIONS: Permissions = Permissions { mode: 0o2750, uid: 1001, gid: 100
 const TIME: Timestamp = Timestamp(1_700_000_000_000_000_000);
 
 fn create_directory_handle() -> DirectoryHandle {
-    DirectoryHandle { inode: InodeId(60_001), servers: ServerSet::from_count(3), initial_rank: 99 }
+    DirectoryHandle { inode: InodeId(60_001), shards: ShardSet::from_count(3), initial_rank: 99 }
 }
 
 fn create_xattrs() -> Xattrs {
@@ -34,11 +34,14 @@ fn create_xattrs() -> Xattrs {
 
 fn create_data_state() -> DataState {
     let mut data = DataState {
-        layout: DataLayout::new(vec![DataStripe { server: 300, disk: DiskId(0xabcd) }]),
-        epoch: 9,
-        confirmed_epoch: 8,
-        forgotten_epoch: 2,
-        truncations: vec![Truncation { epoch: 9, size: 4000 }],
+        layout: DataLayout::new(vec![DataStripe {
+            server: DataServerId(300),
+            disk: DiskId(0xabcd),
+        }]),
+        epoch: DataEpoch(9),
+        confirmed_epoch: DataEpoch(8),
+        forgotten_epoch: DataEpoch(2),
+        truncations: vec![Truncation { epoch: DataEpoch(9), size: 4000 }],
         reserved_size: 5000,
         is_reclaiming: true,
         ..DataState::default()
@@ -155,10 +158,10 @@ fn create_transaction(
     result: Option<Result<ChangeOutput, Errno>>,
     action: Option<Action>,
 ) -> LogRecord {
-    let servers = ServerSet::from_count(2);
-    let step = action.map(|action| Step { servers, action, expected_errno: Some(Errno::EPERM) });
+    let shards = ShardSet::from_count(2);
+    let step = action.map(|action| Step { shards, action, expected_errno: Some(Errno::EPERM) });
     LogRecord::Transaction(TransactionRecord {
-        header: Header { id: ID, participants: servers, witness: Some(ServerId(100)) },
+        header: Header { id: ID, participants: shards, witness: Some(ShardId(100)) },
         time: TIME,
         age: 1234,
         request: result.map(|result| RequestRecord { id: REQUEST_ID, digest: 0xfeed, result }),
@@ -176,20 +179,20 @@ fn list_expected_records() -> Vec<LogRecord> {
         Ok(ChangeOutput::Reserved { offset: 23, readable_size: 22 }),
         Ok(ChangeOutput::SourceFound { node: Node::File(FILE) }),
     ];
-    let ballot = Ballot { round: 2, server: ServerId(3), incarnation: 4 };
+    let ballot = Ballot { round: 2, shard: ShardId(3), incarnation: 4 };
     let settled_range = SettledRange { start: 10, end: 400, exceptions: vec![300] };
     let engine_records = [
         EngineRecord::Outcome { id: ID, outcome: Outcome::Commit },
         EngineRecord::Promised { id: ID, ballot },
         EngineRecord::Accepted { id: ID, ballot, outcome: Outcome::Abort },
-        EngineRecord::Settled { coordinator: ServerId(1), announcement: settled_range },
-        EngineRecord::Decided { id: ID, outcome: Outcome::Commit, unconfirmed: ServerId(2).into() },
+        EngineRecord::Settled { coordinator: ShardId(1), announcement: settled_range },
+        EngineRecord::Decided { id: ID, outcome: Outcome::Commit, unconfirmed: ShardId(2).into() },
         EngineRecord::NextSequence(401),
     ];
     let version = LogVersion { incarnation: 62, position: LogPosition(63) };
     let mut records = vec![
         LogRecord::Started { incarnation: 61 },
-        LogRecord::PeerSeen { peer: ServerId(2), mark: version },
+        LogRecord::PeerSeen { peer: ShardId(2), mark: version },
         LogRecord::SessionOpened(SessionId(5)),
         LogRecord::SessionExpired(SessionId(5)),
         LogRecord::Acknowledged(REQUEST_ID),

@@ -12,7 +12,7 @@ use varve_log::server_directory::{
 use varve_log::{DirectoryStorage, LogHeader, format_log};
 use varve_net::{ClusterConfig, ClusterId};
 use varve_objects::create_initial_row;
-use varve_proto::DiskVersion;
+use varve_proto::{DataServerId, DiskVersion};
 
 use crate::incarnations::encode_record;
 use crate::index_store::IndexStore;
@@ -35,7 +35,7 @@ const INITIAL_SEGMENT_COUNT: u32 = 2;
 pub(crate) struct Identity {
     pub data_format_version: u32,
     cluster_id: ClusterId,
-    server: u16,
+    server: DataServerId,
     pub disk: u32,
 }
 
@@ -48,7 +48,7 @@ impl Identity {
     /// Fails unless `directory` has a known format, and belongs to `server` of `cluster_id`.
     pub(crate) fn read_file(
         cluster_id: ClusterId,
-        server: u16,
+        server: DataServerId,
         directory: &Path,
     ) -> anyhow::Result<Self> {
         let text = match fs::read_to_string(directory.join(IDENTITY_FILE_NAME)) {
@@ -87,19 +87,23 @@ impl Identity {
 /// Formats the empty or absent `directory` for data server `server`, with a new disk identity.
 pub fn format_data_server(
     config: &ClusterConfig,
-    server: u16,
+    server: DataServerId,
     directory: &Path,
 ) -> anyhow::Result<()> {
     let server_count = config.data_servers.len();
     ensure!(
-        usize::from(server) < server_count,
+        server.to_index() < server_count,
         "there is no data server {server}: the cluster file lists {server_count}"
     );
     create_files(config.cluster_id, server, directory)
         .with_context(|| format!("cannot format {directory:?} for data server {server}"))
 }
 
-fn create_files(cluster_id: ClusterId, server: u16, directory: &Path) -> anyhow::Result<()> {
+fn create_files(
+    cluster_id: ClusterId,
+    server: DataServerId,
+    directory: &Path,
+) -> anyhow::Result<()> {
     create_empty_directory(directory)?;
     let _lock = lock_directory(directory)?;
     for name in [OBJECTS_DIRECTORY_NAME, JOURNAL_DIRECTORY_NAME] {

@@ -14,7 +14,7 @@ use varve_log::DirectoryStorage;
 use varve_log::server_directory::lock_directory;
 use varve_net::{ClusterId, PAYLOAD_ALIGNMENT};
 use varve_objects::{Disk, DiskSpace, IndexWrite};
-use varve_proto::{DiskId, DiskVersion, InodeId};
+use varve_proto::{DataServerId, DiskId, DiskVersion, InodeId};
 
 use crate::directory::{
     FORMAT_VERSION, INCARNATIONS_FILE_NAME, INDEX_DIRECTORY_NAME, Identity, JOURNAL_DIRECTORY_NAME,
@@ -43,7 +43,11 @@ pub struct LocalDisk {
 
 impl LocalDisk {
     /// Converts a directory of an earlier format.
-    pub fn open_directory(cluster_id: ClusterId, server: u16, path: &Path) -> anyhow::Result<Self> {
+    pub fn open_directory(
+        cluster_id: ClusterId,
+        server: DataServerId,
+        path: &Path,
+    ) -> anyhow::Result<Self> {
         // The first read explains a missing directory. Only the second is stable.
         Identity::read_file(cluster_id, server, path)?;
         let directory = lock_directory(path)?;
@@ -114,8 +118,8 @@ impl Disk for LocalDisk {
         self.files.remove_object(inode)
     }
 
-    fn list_objects(&self, shard: u16) -> io::Result<Vec<InodeId>> {
-        self.files.list_objects(shard)
+    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<InodeId>> {
+        self.files.list_objects(bucket_index)
     }
 
     fn get_length(&self, file: &File) -> io::Result<u64> {
@@ -175,7 +179,7 @@ impl Disk for LocalDisk {
     }
 
     fn sync_object_name(&self, inode: InodeId) -> io::Result<()> {
-        self.files.get_shard_directory(inode).sync_all()
+        self.files.get_bucket_directory(inode).sync_all()
     }
 
     fn sync_all_objects(&self) -> io::Result<()> {

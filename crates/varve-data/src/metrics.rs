@@ -4,10 +4,13 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use varve_proto::DataServerStatus;
+use varve_proto::{DataServerId, DataServerStatus};
 
 /// Returns the metrics in the OpenMetrics text format.
-pub(crate) fn encode_metrics(server: u16, status: DataServerStatus) -> std::io::Result<String> {
+pub(crate) fn encode_metrics(
+    server: DataServerId,
+    status: DataServerStatus,
+) -> std::io::Result<String> {
     let labels = [("server".into(), server.to_string().into())];
     let mut registry = Registry::with_prefix_and_labels("varve_data", labels.into_iter());
     for (name, help, value) in [

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use serde::Deserialize;
 use varve_log::{DirectoryStorage, LogError, LogWriter};
 use varve_objects::{create_initial_row, create_legacy_row, visit_records};
-use varve_proto::{InodeId, LogPosition, OBJECT_SHARD_COUNT};
+use varve_proto::{DataEpoch, InodeId, LogPosition, OBJECT_BUCKET_COUNT};
 
 use crate::directory::{FORMAT_VERSION, INDEX_DIRECTORY_NAME, Identity, JOURNAL_DIRECTORY_NAME};
 use crate::index_store::IndexStore;
@@ -33,7 +33,7 @@ enum Record {
     },
     Truncate {
         inode: InodeId,
-        epoch: u64,
+        epoch: DataEpoch,
         size: u64,
     },
     Delete {
@@ -59,8 +59,9 @@ pub(crate) fn migrate_directory(
     }
     let index = &IndexStore::create_directory(index_directory)?;
     std::thread::scope(|scope| {
-        let start_thread = |shard| scope.spawn(move || index_shard(files, shard, index));
-        let threads: Vec<_> = (0..OBJECT_SHARD_COUNT).map(start_thread).collect();
+        let start_thread =
+            |bucket_index| scope.spawn(move || index_bucket(files, bucket_index, index));
+        let threads: Vec<_> = (0..OBJECT_BUCKET_COUNT).map(start_thread).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("the thread does not panic"))
     })?;
     index.write_rows(&[create_initial_row(position)])?;
@@ -102,7 +103,7 @@ fn replay_journal(directory: &Path, files: &ObjectFiles) -> anyhow::Result<u64> 
                 Ok(rustix::fs::fsetxattr(
                     file,
                     EPOCH_XATTR_NAME,
-                    &epoch.to_le_bytes(),
+                    &epoch.0.to_le_bytes(),
                     XattrFlags::empty(),
                 )?)
             }
@@ -114,7 +115,7 @@ fn replay_journal(directory: &Path, files: &ObjectFiles) -> anyhow::Result<u64> 
     Ok(writer.get_position().0)
 }
 
-fn index_shard(files: &ObjectFiles, shard: u16, index: &IndexStore) -> io::Result<()> {
+fn index_bucket(files: &ObjectFiles, bucket_index: u16, index: &IndexStore) -> io::Result<()> {
     let create_row = |&inode: &InodeId| {
         let file = files.open_object(inode)?.ok_or(io::ErrorKind::NotFound)?;
         let mut epoch = [0; 8];
@@ -122,9 +123,9 @@ fn index_shard(files: &ObjectFiles, shard: u16, index: &IndexStore) -> io::Resul
             Ok(_) | Err(Errno::NODATA) => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(create_legacy_row(inode, u64::from_le_bytes(epoch), file.metadata()?.len()))
+        Ok(create_legacy_row(inode, DataEpoch(u64::from_le_bytes(epoch)), file.metadata()?.len()))
     };
-    for inodes in files.list_objects(shard)?.chunks(BATCH_OBJECT_COUNT) {
+    for inodes in files.list_objects(bucket_index)?.chunks(BATCH_OBJECT_COUNT) {
         index.write_rows(&inodes.iter().map(create_row).collect::<io::Result<Vec<_>>>()?)?;
     }
     Ok(())

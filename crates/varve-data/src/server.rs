@@ -15,6 +15,7 @@ use varve_net::{
     TlsCredentials, answer_scrape, check_descriptor_reserve,
 };
 use varve_objects::{Scrubber, Store, StoreSettings};
+use varve_proto::DataServerId;
 
 use crate::connection::Service;
 use crate::disk::LocalDisk;
@@ -54,9 +55,10 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     let credentials = config.load_credentials(Role::Server)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-    let store = LocalDisk::open_directory(config.cluster_id, args.server, &args.directory)
-        .and_then(|disk| Store::open_disk(disk, StoreSettings::default()))
-        .with_context(|| format!("{server} cannot use {:?}", args.directory))?;
+    let store =
+        LocalDisk::open_directory(config.cluster_id, DataServerId(args.server), &args.directory)
+            .and_then(|disk| Store::open_disk(disk, StoreSettings::default()))
+            .with_context(|| format!("{server} cannot use {:?}", args.directory))?;
     let service = Arc::new(Service::new(store));
     std::thread::Builder::new().name("varve-scrub".into()).spawn({
         let service = service.clone();
@@ -73,7 +75,10 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
             let service = service.clone();
             let serve_scrape = move |socket, _| {
                 let status = service.get_status();
-                answer_scrape(socket, async move { encode_metrics(server.index, status) })
+                answer_scrape(
+                    socket,
+                    async move { encode_metrics(DataServerId(server.index), status) },
+                )
             };
             tokio::spawn(accept_connections(bind_listener(server, address)?, serve_scrape));
         }

@@ -13,9 +13,9 @@ use varve_net::{ClusterConfig, ServerEntry};
 use varve_objects::{Scrubber, Session, Store, StoreSettings};
 use varve_proto::codec::encode_value;
 use varve_proto::{
-    ClientId, DataError, DataOutput, DataRequest, DataServerStatus, DiskId, DiskVersion, InodeId,
-    LogPosition, OBJECT_SHARD_COUNT, ObjectRange, ObjectReference, Timestamp, Truncation,
-    compute_payload_checksum,
+    ClientId, DataEpoch, DataError, DataOutput, DataRequest, DataServerId, DataServerStatus,
+    DiskId, DiskVersion, InodeId, LogPosition, OBJECT_BUCKET_COUNT, ObjectRange, ObjectReference,
+    Timestamp, Truncation, compute_payload_checksum,
 };
 
 const INODE: InodeId = InodeId(1 << 20);
@@ -39,12 +39,13 @@ impl Fixture {
         let directory = TempDir::new().unwrap();
         let entries = |address| vec![ServerEntry::new(address)];
         let config = ClusterConfig::new(entries("127.0.0.1:1"), entries("127.0.0.1:2"));
-        format_data_server(&config, 0, directory.path()).unwrap();
+        format_data_server(&config, DataServerId(0), directory.path()).unwrap();
         Self::open_store(directory, config)
     }
 
     fn open_store(directory: TempDir, config: ClusterConfig) -> Self {
-        let disk = LocalDisk::open_directory(config.cluster_id, 0, directory.path()).unwrap();
+        let disk = LocalDisk::open_directory(config.cluster_id, DataServerId(0), directory.path())
+            .unwrap();
         let store = Store::open_disk(disk, StoreSettings::default()).unwrap();
         let session = store.attach_client(ClientId(1), 1);
         Self { directory, config, store, session }
@@ -56,12 +57,12 @@ impl Fixture {
     }
 
     fn get_object_path(&self) -> PathBuf {
-        let shards = fs::read_dir(self.directory.path().join("objects")).unwrap();
-        let mut paths = shards.map(|shard| shard.unwrap().path().join(INODE.to_string()));
+        let buckets = fs::read_dir(self.directory.path().join("objects")).unwrap();
+        let mut paths = buckets.map(|bucket| bucket.unwrap().path().join(INODE.to_string()));
         paths.find(|path| path.exists()).unwrap()
     }
 
-    fn get_object(&self, epoch: u64, truncations: &[(u64, u64)]) -> ObjectReference {
+    fn get_object(&self, epoch: DataEpoch, truncations: &[(DataEpoch, u64)]) -> ObjectReference {
         let truncations =
             truncations.iter().map(|&(epoch, size)| Truncation { epoch, size }).collect();
         ObjectReference {
@@ -69,7 +70,7 @@ impl Fixture {
             inode: INODE,
             epoch,
             truncations,
-            confirmed_epoch: 0,
+            confirmed_epoch: DataEpoch(0),
             version: None,
         }
     }
@@ -109,34 +110,37 @@ impl Fixture {
     }
 
     fn list_inodes(&self) -> Vec<InodeId> {
-        let list_shard = |shard| {
-            let request = DataRequest::List { shard, after: None };
+        let list_bucket = |bucket_index| {
+            let request = DataRequest::List { bucket_index, after: None };
             match self.send_request(request, &[]) {
                 Ok((DataOutput::Objects { objects, .. }, _)) => objects,
                 reply => panic!("unexpected reply {reply:?}"),
             }
         };
-        (0..OBJECT_SHARD_COUNT).flat_map(list_shard).map(|object| object.inode).collect()
+        (0..OBJECT_BUCKET_COUNT).flat_map(list_bucket).map(|object| object.inode).collect()
     }
 }
 
 #[test]
 fn journal_restores_small_writes_and_cuts_of_a_lost_object() {
     let fixture = Fixture::new();
-    fixture.write_bytes(fixture.get_object(0, &[]), 2, b"abcdef");
-    fixture.write_bytes(fixture.get_object(1, &[(1, 4)]), 6, b"x");
+    fixture.write_bytes(fixture.get_object(DataEpoch(0), &[]), 2, b"abcdef");
+    fixture.write_bytes(fixture.get_object(DataEpoch(1), &[(DataEpoch(1), 4)]), 6, b"x");
     fs::remove_file(fixture.get_object_path()).unwrap();
     let fixture = fixture.restart_store();
-    assert_eq!(fixture.read_bytes(fixture.get_object(1, &[(1, 4)])).unwrap(), b"\0\0ab\0\0x");
-    let stale_epoch = DataError::StaleEpoch { current: 1 };
-    assert_eq!(fixture.read_bytes(fixture.get_object(0, &[])), Err(stale_epoch));
+    assert_eq!(
+        fixture.read_bytes(fixture.get_object(DataEpoch(1), &[(DataEpoch(1), 4)])).unwrap(),
+        b"\0\0ab\0\0x"
+    );
+    let stale_epoch = DataError::StaleEpoch { current: DataEpoch(1) };
+    assert_eq!(fixture.read_bytes(fixture.get_object(DataEpoch(0), &[])), Err(stale_epoch));
 }
 
 #[test]
 fn replay_does_not_undo_a_later_large_write() {
     let fixture = Fixture::new();
-    let object = fixture.get_object(1, &[(1, 2)]);
-    fixture.write_bytes(fixture.get_object(0, &[]), 0, b"small");
+    let object = fixture.get_object(DataEpoch(1), &[(DataEpoch(1), 2)]);
+    fixture.write_bytes(fixture.get_object(DataEpoch(0), &[]), 0, b"small");
     fixture.write_bytes(object.clone(), 0, &vec![7; LARGE_BYTES]);
     fixture.write_bytes(object.clone(), 1, b"z");
     let fixture = fixture.restart_store();
@@ -148,15 +152,16 @@ fn replay_does_not_undo_a_later_large_write() {
 #[test]
 fn server_applies_only_the_cuts_that_it_missed() {
     let fixture = Fixture::new();
-    fixture.write_bytes(fixture.get_object(1, &[(1, 1)]), 0, b"abcdef");
-    let object = fixture.get_object(3, &[(1, 1), (2, 3), (3, 5)]);
+    fixture.write_bytes(fixture.get_object(DataEpoch(1), &[(DataEpoch(1), 1)]), 0, b"abcdef");
+    let object = fixture
+        .get_object(DataEpoch(3), &[(DataEpoch(1), 1), (DataEpoch(2), 3), (DataEpoch(3), 5)]);
     assert_eq!(fixture.read_bytes(object).unwrap(), b"abc");
 }
 
 #[test]
 fn deleted_object_stays_deleted_after_replay() {
     let fixture = Fixture::new();
-    fixture.write_bytes(fixture.get_object(0, &[]), 0, b"abc");
+    fixture.write_bytes(fixture.get_object(DataEpoch(0), &[]), 0, b"abc");
     assert_eq!(fixture.list_inodes(), [INODE]);
     let path = fixture.get_object_path();
     fixture.send_request(DataRequest::Delete { inodes: vec![INODE] }, &[]).unwrap();
@@ -167,7 +172,7 @@ fn deleted_object_stays_deleted_after_replay() {
 #[test]
 fn replaced_disk_refuses_only_the_objects_that_it_lost() {
     let fixture = Fixture::new();
-    let unwritten = ObjectReference { disk: DiskId(0), ..fixture.get_object(0, &[]) };
+    let unwritten = ObjectReference { disk: DiskId(0), ..fixture.get_object(DataEpoch(0), &[]) };
     assert_eq!(fixture.read_bytes(unwritten.clone()).unwrap(), b"");
     let version = Some(DiskVersion { position: 1, incarnation: 1 });
     let result = fixture.read_bytes(ObjectReference { version, ..unwritten.clone() });
@@ -176,7 +181,10 @@ fn replaced_disk_refuses_only_the_objects_that_it_lost() {
     assert_eq!(fixture.read_bytes(unwritten), Err(DataError::MissingObject));
     assert_eq!(fixture.run_scrub().damaged_object_count, 1);
 
-    let emptied = ObjectReference { disk: DiskId(0), ..fixture.get_object(1, &[(1, 0)]) };
+    let emptied = ObjectReference {
+        disk: DiskId(0),
+        ..fixture.get_object(DataEpoch(1), &[(DataEpoch(1), 0)])
+    };
     fixture.write_bytes(emptied.clone(), 0, b"new");
     assert_eq!(fixture.read_bytes(emptied).unwrap(), b"new");
     assert_eq!(fixture.store.get_status(Duration::ZERO).damaged_object_count, 0);
@@ -185,7 +193,7 @@ fn replaced_disk_refuses_only_the_objects_that_it_lost() {
 #[test]
 fn changed_byte_fails_reads_and_partial_overwrites_until_its_block_is_replaced() {
     let fixture = Fixture::new();
-    let object = fixture.get_object(0, &[]);
+    let object = fixture.get_object(DataEpoch(0), &[]);
     fixture.write_bytes(object.clone(), 0, &vec![7; LARGE_BYTES]);
     fixture.open_object_file().write_all_at(&[6], 9000).unwrap();
     assert_eq!(fixture.run_scrub().damaged_object_count, 1);
@@ -206,7 +214,7 @@ fn changed_byte_fails_reads_and_partial_overwrites_until_its_block_is_replaced()
 fn later_write_does_not_hide_a_truncated_or_missing_file() {
     for is_removed in [false, true] {
         let fixture = Fixture::new();
-        let object = fixture.get_object(0, &[]);
+        let object = fixture.get_object(DataEpoch(0), &[]);
         fixture.write_bytes(object.clone(), 0, &vec![7; LARGE_BYTES]);
         fixture.open_object_file().set_len(100).unwrap();
         if is_removed {
@@ -224,7 +232,7 @@ fn invalid_writes_are_refused() {
         [(0, 4, b"abc"), (u64::MAX, 3, b"abc"), (0, u32::MAX, b"abc"), (0, 3, b"abd")]
     {
         let result = fixture.send_request(
-            create_write(fixture.get_object(0, &[]), offset, length, b"abc"),
+            create_write(fixture.get_object(DataEpoch(0), &[]), offset, length, b"abc"),
             payload,
         );
         assert!(matches!(result, Err(DataError::Failed(_))), "{result:?}");
@@ -238,7 +246,7 @@ fn concurrent_writes_that_share_blocks_keep_all_bytes() {
     for length in [1000, 300_001] {
         let fixture = Fixture::new();
         let expected = Vec::from_iter((0..2 * LARGE_BYTES).map(|offset| (offset % 251) as u8));
-        let object = fixture.get_object(0, &[]);
+        let object = fixture.get_object(DataEpoch(0), &[]);
         let write_chunks = |first_index| {
             for (index, chunk) in
                 expected.chunks(length).enumerate().skip(first_index).step_by(THREAD_COUNT)
@@ -276,10 +284,10 @@ fn convert_format_1() -> Fixture {
 fn object_of_format_1_keeps_its_epoch_and_gains_checksums() {
     let fixture = convert_format_1();
     assert_eq!(
-        fixture.read_bytes(fixture.get_object(2, &[])),
-        Err(DataError::StaleEpoch { current: 3 })
+        fixture.read_bytes(fixture.get_object(DataEpoch(2), &[])),
+        Err(DataError::StaleEpoch { current: DataEpoch(3) })
     );
-    let object = fixture.get_object(3, &[]);
+    let object = fixture.get_object(DataEpoch(3), &[]);
     fixture.write_bytes(object.clone(), 10_001, b"x");
     assert!(fixture.read_bytes(object.clone()).unwrap() == [&[7; 10_000][..], b"\0x"].concat());
     assert_eq!(fixture.run_scrub().damaged_object_count, 0);
@@ -291,7 +299,7 @@ fn object_of_format_1_keeps_its_epoch_and_gains_checksums() {
 #[test]
 fn truncated_object_without_checksums_is_neither_read_nor_extended() {
     let fixture = convert_format_1();
-    let object = fixture.get_object(3, &[]);
+    let object = fixture.get_object(DataEpoch(3), &[]);
     fixture.open_object_file().set_len(9999).unwrap();
     let result = fixture.send_request(create_write(object.clone(), 50_000, 1, b"x"), b"x");
     assert_eq!(result.unwrap_err(), DataError::DamagedObject { offset: 9999 });
@@ -304,7 +312,7 @@ fn checkpoints_release_the_journal_under_concurrent_writes() {
     let fixture = Fixture::new();
     let get_object = |fixture: &Fixture, index| ObjectReference {
         inode: InodeId(index),
-        ..fixture.get_object(0, &[])
+        ..fixture.get_object(DataEpoch(0), &[])
     };
     std::thread::scope(|scope| {
         scope.spawn(|| fixture.store.run_checkpoints().unwrap());
@@ -335,15 +343,15 @@ fn unusable_directories_are_refused_with_the_cause() {
     let get_error = |server| {
         format!("{:#}", LocalDisk::open_directory(config.cluster_id, server, path).err().unwrap())
     };
-    assert!(get_error(0).contains("in use by another server"));
+    assert!(get_error(DataServerId(0)).contains("in use by another server"));
     drop(store);
-    assert!(get_error(1).contains("belongs to data server 0"));
-    let error = format_data_server(&config, 0, path).unwrap_err();
+    assert!(get_error(DataServerId(1)).contains("belongs to data server 0"));
+    let error = format_data_server(&config, DataServerId(0), path).unwrap_err();
     assert!(format!("{error:#}").contains("not empty"));
     fs::remove_dir(path.join("objects/05")).unwrap();
-    assert!(get_error(0).contains("objects/05"));
+    assert!(get_error(DataServerId(0)).contains("objects/05"));
     fs::write(path.join("identity.toml"), "data_format_version = 99").unwrap();
-    assert!(get_error(0).contains("format version 99"));
+    assert!(get_error(DataServerId(0)).contains("format version 99"));
     fs::remove_file(path.join("identity.toml")).unwrap();
-    assert!(get_error(0).contains("not formatted"));
+    assert!(get_error(DataServerId(0)).contains("not formatted"));
 }

@@ -1,7 +1,7 @@
-//! Finds the faults of one inode from all servers' facts about it.
+//! Finds the faults of one inode from all shards' facts about it.
 
 use varve_namespace::Stripe;
-use varve_proto::{DirectoryHandle, FileHandle, InodeId, Node, ServerSet, Timestamp};
+use varve_proto::{DirectoryHandle, FileHandle, InodeId, Node, ShardSet, Timestamp};
 use varve_scan::{Fact, Fault, SharedAttributes, StoredEntry, StoredStripe, summarize_stripe};
 
 /// `facts` are all the facts about one inode.
@@ -26,15 +26,15 @@ pub(crate) fn analyze_inode(facts: &[Fact], faults: &mut Vec<Fault>) {
         }
         is_valid
     });
-    entries.sort_by_key(|entry| (entry.directory.inode, &entry.name, entry.server));
+    entries.sort_by_key(|entry| (entry.directory.inode, &entry.name, entry.shard));
     let copies = entries
         .chunk_by(|left, right| (left.directory, &left.name) == (right.directory, &right.name));
     let (mut file_entries, mut directory_entries) = (Vec::new(), Vec::new());
     for copies in copies {
         let entry = copies[0];
-        let holders: ServerSet = copies.iter().map(|copy| copy.server).collect();
-        for server in (entry.directory.get_entry_servers(&entry.name) - holders).iter() {
-            faults.push(Fault::RootCopiesDiffer { entry: StoredEntry { server, ..entry.clone() } });
+        let holders: ShardSet = copies.iter().map(|copy| copy.shard).collect();
+        for shard in (entry.directory.get_entry_shards(&entry.name) - holders).iter() {
+            faults.push(Fault::RootCopiesDiffer { entry: StoredEntry { shard, ..entry.clone() } });
         }
         if entry.node.is_directory() { &mut directory_entries } else { &mut file_entries }
             .push(entry);
@@ -56,7 +56,7 @@ pub(crate) fn analyze_root(
     let replicas: Vec<_> = replicas.iter().collect();
     let new_root = summarize_stripe(
         root.inode.get_home(),
-        Stripe::create_root(root.servers.len(), Timestamp(0)),
+        Stripe::create_root(root.shards.len(), Timestamp(0)),
     );
     let reference = choose_reference_stripe(&replicas).unwrap_or(&new_root);
     let expected = SharedAttributes { handle: root, ..reference.attributes.clone() };
@@ -66,7 +66,7 @@ pub(crate) fn analyze_root(
 /// The home stripe decides, or else the first that survives.
 fn choose_reference_stripe<'a>(stripes: &[&'a StoredStripe]) -> Option<&'a StoredStripe> {
     let get_order =
-        |it: &&StoredStripe| (it.server != it.attributes.handle.inode.get_home(), it.server);
+        |it: &&StoredStripe| (it.shard != it.attributes.handle.inode.get_home(), it.shard);
     stripes.iter().copied().min_by_key(get_order)
 }
 
@@ -76,12 +76,12 @@ fn compare_stripes(
     parent: InodeId,
     faults: &mut Vec<Fault>,
 ) {
-    let holders: ServerSet = stripes.iter().map(|stripe| stripe.server).collect();
-    for server in (expected.handle.servers - holders).iter() {
-        faults.push(Fault::MissingStripe { server, attributes: expected.clone(), parent });
+    let holders: ShardSet = stripes.iter().map(|stripe| stripe.shard).collect();
+    for shard in (expected.handle.shards - holders).iter() {
+        faults.push(Fault::MissingStripe { shard, attributes: expected.clone(), parent });
     }
     for stripe in stripes.iter().filter(|stripe| stripe.attributes != *expected) {
-        faults.push(Fault::StripesDiffer { server: stripe.server, expected: expected.clone() });
+        faults.push(Fault::StripesDiffer { shard: stripe.shard, expected: expected.clone() });
     }
 }
 
@@ -108,7 +108,7 @@ fn analyze_directory(
     faults: &mut Vec<Fault>,
 ) {
     let directory = reference.attributes.handle;
-    let has_home = reference.server == directory.inode.get_home();
+    let has_home = reference.shard == directory.inode.get_home();
     let position = reference.position.filter(|_| has_home);
     let is_in_parent =
         |entry: &&StoredEntry| position.is_some_and(|it| it.parent == entry.directory.inode);

@@ -7,8 +7,8 @@ use varve_namespace::ParentLink;
 use varve_proto::{DirectoryHandle, InodeId, Name};
 use varve_scan::{Fault, RankBound, StoredEntry};
 
-use crate::servers::ScanConnection;
-use crate::servers::Servers;
+use crate::shards::ScanConnection;
+use crate::shards::Shards;
 
 #[derive(Default)]
 pub(crate) struct Ancestry {
@@ -22,7 +22,7 @@ pub(crate) struct Ancestry {
 impl Ancestry {
     /// Reads the ancestors of the locations of `faults` and of the children in `violations`.
     pub(crate) async fn read_ancestors(
-        servers: &mut Servers<'_, impl ScanConnection>,
+        shards: &mut Shards<'_, impl ScanConnection>,
         faults: &[Fault],
         violations: &[RankBound],
     ) -> Result<Self> {
@@ -44,7 +44,7 @@ impl Ancestry {
         let mut seen = BTreeSet::from([InodeId::ROOT]);
         while !unread.is_empty() {
             unread.retain(|directory| seen.insert(*directory));
-            for (directory, (handle, position)) in servers.read_positions(&unread).await? {
+            for (directory, (handle, position)) in shards.read_positions(&unread).await? {
                 ancestry.parents.insert(directory, position.parent);
                 ancestry.positions.insert(directory, (handle, position));
             }
@@ -54,7 +54,7 @@ impl Ancestry {
         let mut pairs: Vec<_> =
             ancestry.parents.iter().map(|(child, parent)| (*parent, *child)).collect();
         pairs.sort_unstable();
-        let entries = servers.find_entries(&pairs).await?;
+        let entries = shards.find_entries(&pairs).await?;
         ancestry.entries =
             entries.into_iter().map(|entry| (entry.node.get_inode(), entry)).collect();
         Ok(ancestry)

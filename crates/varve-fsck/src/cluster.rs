@@ -8,41 +8,41 @@ use futures::future::try_join_all;
 use varve_client::{Cause, Error};
 use varve_net::{AdminConnection, AdminRequest, AdminResponse, ClusterConfig, ClusterId, Role};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{DirectoryHandle, ServerId, ServerSet};
+use varve_proto::{DirectoryHandle, ShardId, ShardSet};
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
 use crate::driver::{FsckReport, Progress, check_namespace};
-use crate::servers::{ScanConnection, create_response_error};
+use crate::shards::{ScanConnection, create_response_error};
 
 const SNAPSHOT_ATTEMPT_COUNT: usize = 20;
 
-pub(crate) struct ServerConnection {
-    pub(crate) server: ServerId,
+pub(crate) struct ShardConnection {
+    pub(crate) shard: ShardId,
     connection: AdminConnection,
     timeout: Duration,
 }
 
-impl ServerConnection {
-    /// A server's own error is final; a broken or silent connection is retryable.
+impl ShardConnection {
+    /// A shard's own error is final; a broken or silent connection is retryable.
     async fn send_admin_request(
         &mut self,
         request: &AdminRequest,
         is_change: bool,
     ) -> Result<AdminResponse> {
-        let server = self.server;
+        let shard = self.shard;
         let cause =
             match tokio::time::timeout(self.timeout, self.connection.send_request(request)).await {
                 Ok(Ok(response)) => return Ok(response),
                 Ok(Err(error)) if error.kind() == ErrorKind::Other => {
-                    bail!("metadata server {server}: {error}")
+                    bail!("metadata server {shard}: {error}")
                 }
                 Ok(Err(error)) => Cause::Unreachable(error.to_string().into()),
                 Err(_) => Cause::Timeout,
             };
         bail!(if is_change {
-            Error::OutcomeUnknown { server, cause }
+            Error::OutcomeUnknown { shard, cause }
         } else {
-            Error::NotApplied { server, cause }
+            Error::NotApplied { shard, cause }
         })
     }
 
@@ -61,7 +61,7 @@ impl ServerConnection {
     }
 }
 
-impl ScanConnection for ServerConnection {
+impl ScanConnection for ShardConnection {
     async fn send_request(&mut self, request: ScanRequest) -> Result<ScanResponse> {
         match self.send_maintenance(&MaintenanceRequest::Scan(request)).await? {
             MaintenanceResponse::Scan(response) => Ok(response),
@@ -70,49 +70,49 @@ impl ScanConnection for ServerConnection {
     }
 }
 
-/// Connections to metadata servers. They need a server's credentials and a tokio runtime.
+/// Connections to metadata servers. They need a shard's credentials and a tokio runtime.
 pub struct Cluster {
-    pub(crate) connections: Vec<ServerConnection>,
+    pub(crate) connections: Vec<ShardConnection>,
     pub(crate) root: DirectoryHandle,
 }
 
 impl Cluster {
-    /// Connects to all servers except `excluded`. `timeout` bounds each request.
-    pub async fn connect_servers(
+    /// Connects to all shards except `excluded`. `timeout` bounds each request.
+    pub async fn connect_shards(
         config: &ClusterConfig,
-        excluded: ServerSet,
+        excluded: ShardSet,
         timeout: Duration,
     ) -> Result<Self> {
         let credentials = config.load_credentials(Role::Server)?;
-        let server_count = config.get_shard_count();
-        let connect_server = async |server| {
-            let attempt = AdminConnection::connect_shard(config, &credentials, server);
+        let shard_count = config.get_shard_count();
+        let connect_shard = async |shard| {
+            let attempt = AdminConnection::connect_shard(config, &credentials, shard);
             let connection = match tokio::time::timeout(timeout, attempt).await {
                 Ok(Ok(connection)) => connection,
                 Ok(Err(error)) if error.is_misconfiguration() => {
-                    bail!("metadata server {server}: {error}")
+                    bail!("metadata server {shard}: {error}")
                 }
                 Ok(Err(error)) => bail!(Error::NotApplied {
-                    server,
+                    shard,
                     cause: Cause::Unreachable(error.to_string().into())
                 }),
-                Err(_) => bail!(Error::NotApplied { server, cause: Cause::Timeout }),
+                Err(_) => bail!(Error::NotApplied { shard, cause: Cause::Timeout }),
             };
-            let mut connection = ServerConnection { server, connection, timeout };
+            let mut connection = ShardConnection { shard, connection, timeout };
             let response = connection.send_admin_request(&AdminRequest::GetStatus, false).await?;
-            // Inodes on a server that is left out would appear to be missing.
+            // Inodes on a shard that is left out would appear to be missing.
             if let AdminResponse::Status { status, .. } = response
-                && status.server_count > server_count
+                && status.shard_count > shard_count
             {
                 bail!(
-                    "the cluster file lists {server_count} metadata servers, but server {server} knows of {}",
-                    status.server_count
+                    "the cluster file lists {shard_count} metadata servers, but shard {shard} knows of {}",
+                    status.shard_count
                 );
             }
             Ok(connection)
         };
-        let servers = ServerSet::from_count(server_count) - excluded;
-        let connections = try_join_all(servers.iter().map(connect_server)).await?;
+        let shards = ShardSet::from_count(shard_count) - excluded;
+        let connections = try_join_all(shards.iter().map(connect_shard)).await?;
         Ok(Self { connections, root: config.get_root() })
     }
 
@@ -135,16 +135,16 @@ impl Cluster {
                 return Ok(());
             }
             self.broadcast_request(MaintenanceRequest::CancelSnapshot).await?;
-            // The delay is random, because another fsck may have taken some of the servers.
+            // The delay is random, because another fsck may have taken some of the shards.
             tokio::time::sleep(Duration::from_millis(id % (100 * (attempt_index as u64 + 1))))
                 .await;
         }
         bail!(
-            "no snapshot of all servers succeeded in {SNAPSHOT_ATTEMPT_COUNT} attempts: checkpoints are too slow"
+            "no snapshot of all shards succeeded in {SNAPSHOT_ATTEMPT_COUNT} attempts: checkpoints are too slow"
         )
     }
 
-    /// Checks the namespace as it is now. No server may have been excluded. Lists about
+    /// Checks the namespace as it is now. No shard may have been excluded. Lists about
     /// `max_fault_count` faults at most, and counts the others.
     pub async fn check_namespace(
         &mut self,

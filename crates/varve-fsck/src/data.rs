@@ -10,15 +10,16 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use varve_client::Client;
 use varve_proto::{
-    DataState, DataStripe, DiskVersion, Errno, InodeId, OBJECT_SHARD_COUNT, ObjectSummary,
+    DataServerId, DataState, DataStripe, DiskVersion, Errno, InodeId, OBJECT_BUCKET_COUNT,
+    ObjectSummary,
 };
 use varve_scan::{Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, get_bucket};
 
 use crate::ancestry::Ancestry;
-use crate::cluster::{Cluster, ServerConnection};
+use crate::cluster::{Cluster, ShardConnection};
 use crate::driver::{Finding, FsckReport};
-use crate::servers::Servers;
-use crate::servers::{ScanConnection, create_response_error};
+use crate::shards::Shards;
+use crate::shards::{ScanConnection, create_response_error};
 
 /// Queries in flight for one data server.
 const QUERY_COUNT: usize = 1024;
@@ -34,7 +35,7 @@ async fn read_data_state(client: &Client, inode: InodeId) -> Result<Option<DataS
 /// Returns those of the written `objects` of which data server `server` has lost bytes.
 pub(crate) async fn find_damaged_objects(
     client: &Client,
-    server: u16,
+    server: DataServerId,
     objects: &[(InodeId, Option<DiskVersion>)],
 ) -> Result<Vec<(InodeId, DataStripe)>> {
     let confirm_damage = async |inode| {
@@ -111,11 +112,12 @@ impl Cluster {
         let faults = parts.iter_mut().flat_map(|part| std::mem::take(&mut part.faults));
         let faults: Vec<_> = faults.take(max_fault_count).collect();
         let object_count = faults.len();
-        let findings = locate_files(Servers(&mut self.connections), faults).await?;
+        let findings = locate_files(Shards(&mut self.connections), faults).await?;
         report.fault_count += (findings.len() - object_count) as u64;
         report.findings.extend(findings.into_iter().take(max_fault_count));
         parts.extend(
-            try_join_all((0..data_server_count).map(|it| checker.check_objects(it))).await?,
+            try_join_all((0..data_server_count).map(|it| checker.check_objects(DataServerId(it))))
+                .await?,
         );
 
         let mut counts = DataCounts::default();
@@ -156,7 +158,7 @@ impl Checker<'_> {
     }
 
     /// Finds the written objects of one metadata server's inodes that are missing or damaged.
-    async fn check_inodes(&self, connection: &mut ServerConnection) -> Result<Results> {
+    async fn check_inodes(&self, connection: &mut ShardConnection) -> Result<Results> {
         let (mut results, mut next_inode) = (Results::default(), Some(InodeId(0)));
         while let Some(start) = next_inode {
             let ScanResponse::WrittenObjects(page) =
@@ -175,12 +177,13 @@ impl Checker<'_> {
     }
 
     /// Finds the objects of one data server that disagree with their inodes.
-    async fn check_objects(&self, server: u16) -> Result<Results> {
+    async fn check_objects(&self, server: DataServerId) -> Result<Results> {
         let mut results = Results::default();
-        for shard in 0..OBJECT_SHARD_COUNT {
+        for bucket_index in 0..OBJECT_BUCKET_COUNT {
             let mut after = None;
             loop {
-                let (stripe, objects) = self.client.list_objects(server, shard, after).await?;
+                let (stripe, objects) =
+                    self.client.list_objects(server, bucket_index, after).await?;
                 let Some(last) = objects.last() else { break };
                 after = Some(last.inode);
                 results.counts.object_count += objects.len() as u64;
@@ -236,7 +239,7 @@ impl Checker<'_> {
 
 /// Repeats each `LostData` for every entry of its file, with that path.
 async fn locate_files(
-    mut servers: Servers<'_, ServerConnection>,
+    mut servers: Shards<'_, ShardConnection>,
     faults: Vec<Fault>,
 ) -> Result<Vec<Finding>> {
     let get_inode = |fault: &Fault| match fault {

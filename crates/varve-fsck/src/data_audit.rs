@@ -9,7 +9,7 @@ use anyhow::Result;
 use tokio::time::Instant;
 use varve_client::Client;
 use varve_namespace::StoreReader;
-use varve_proto::InodeId;
+use varve_proto::{DataServerId, InodeId};
 use varve_scan::read_written_objects;
 
 use crate::data::find_damaged_objects;
@@ -29,10 +29,11 @@ struct Schedule {
 /// Audits each data server after each of its starts, forever. The data server records the damage
 /// that this finds, and reports it in its status.
 pub async fn audit_data_servers(client: &Client, store: &(dyn StoreReader + Sync)) -> Infallible {
-    let mut schedules = BTreeMap::<u16, Schedule>::new();
+    let mut schedules = BTreeMap::<DataServerId, Schedule>::new();
     loop {
         let mut due_servers = BTreeSet::new();
-        for (server, status) in (0..).zip(client.get_data_server_statuses().await) {
+        for (server, status) in (0..).map(DataServerId).zip(client.get_data_server_statuses().await)
+        {
             let Ok(status) = status else { continue };
             let now = Instant::now();
             let interval = match schedules.get(&server) {
@@ -59,7 +60,7 @@ pub async fn audit_data_servers(client: &Client, store: &(dyn StoreReader + Sync
 async fn audit_sample(
     client: &Client,
     store: &(dyn StoreReader + Sync),
-    servers: &BTreeSet<u16>,
+    servers: &BTreeSet<DataServerId>,
 ) -> Result<()> {
     let mut unread_inodes = 0..u64::MAX;
     let mut start = 0;

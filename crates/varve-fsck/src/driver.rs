@@ -1,20 +1,20 @@
-//! Runs the passes of a check and combines the servers' results.
+//! Runs the passes of a check and combines the shards' results.
 
 use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::Result;
-use varve_proto::{DirectoryHandle, InodeId, ServerSet};
+use varve_proto::{DirectoryHandle, InodeId, ShardSet};
 use varve_scan::{Fault, PassStep, RankBound, ScanCounts, ScanRequest, ScanResponse};
 
 use crate::analysis::{analyze_inode, analyze_root};
 use crate::ancestry::Ancestry;
-use crate::servers::Servers;
-use crate::servers::{ScanConnection, create_response_error};
+use crate::shards::Shards;
+use crate::shards::{ScanConnection, create_response_error};
 use crate::spool::Spool;
 
 const INODES_PER_BUCKET: u64 = 64;
-/// A server's digests then take 8 MiB.
+/// A shard's digests then take 8 MiB.
 const MAX_BUCKET_COUNT: u64 = 1 << 20;
 
 /// A fault, and the path that it is at.
@@ -28,7 +28,7 @@ pub struct Finding {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct FsckReport {
     pub counts: ScanCounts,
-    /// Transactions that the snapshots held as applied on some servers and prepared on others.
+    /// Transactions that the snapshots held as applied on some shards and prepared on others.
     pub half_applied_count: usize,
     /// Includes the faults that `findings` leaves out.
     pub fault_count: u64,
@@ -44,7 +44,7 @@ pub struct Progress {
 }
 
 struct Driver<'a, C> {
-    servers: Servers<'a, C>,
+    shards: Shards<'a, C>,
     report_progress: &'a mut dyn FnMut(Progress),
     total_item_count: u64,
     bucket_count: u32,
@@ -55,17 +55,17 @@ struct Driver<'a, C> {
 }
 
 /// Checks the snapshots behind `connections`, which must form a consistent cut and are in the
-/// order of servers. Lists about `max_fault_count` faults at most, and counts the others.
+/// order of shards. Lists about `max_fault_count` faults at most, and counts the others.
 pub(crate) async fn check_namespace(
     connections: &mut [impl ScanConnection],
     root: DirectoryHandle,
     max_fault_count: usize,
     report_progress: &mut dyn FnMut(Progress),
 ) -> Result<FsckReport> {
-    let mut servers = Servers(connections);
-    let (inode_count, half_applied_count) = complete_transactions(&mut servers).await?;
+    let mut shards = Shards(connections);
+    let (inode_count, half_applied_count) = complete_transactions(&mut shards).await?;
     let mut driver = Driver {
-        servers,
+        shards,
         report_progress,
         total_item_count: inode_count * 2,
         bucket_count: (inode_count / INODES_PER_BUCKET).clamp(1, MAX_BUCKET_COUNT) as u32,
@@ -74,16 +74,15 @@ pub(crate) async fn check_namespace(
         violations: Vec::new(),
         omitted_fault_count: 0,
     };
-    let select_root =
-        |server| Vec::from_iter(root.servers.contains(server).then_some(InodeId::ROOT));
-    analyze_root(root, &driver.servers.read_stripes(select_root).await?, &mut driver.faults);
+    let select_root = |shard| Vec::from_iter(root.shards.contains(shard).then_some(InodeId::ROOT));
+    analyze_root(root, &driver.shards.read_stripes(select_root).await?, &mut driver.faults);
     let (counts, differing_buckets) = driver.run_digest_pass().await?;
     if !differing_buckets.is_empty() {
         driver.run_detail_pass(differing_buckets).await?;
     }
 
-    let Driver { mut servers, mut faults, violations, omitted_fault_count, .. } = driver;
-    let ancestry = Ancestry::read_ancestors(&mut servers, &faults, &violations).await?;
+    let Driver { mut shards, mut faults, violations, omitted_fault_count, .. } = driver;
+    let ancestry = Ancestry::read_ancestors(&mut shards, &faults, &violations).await?;
     faults.extend(ancestry.explain_violations(&faults, &violations));
     let create_finding = |fault: Fault| Finding {
         path: fault.get_location().map(|(inode, name)| ancestry.build_path(inode, name)),
@@ -97,11 +96,11 @@ pub(crate) async fn check_namespace(
 /// Makes each scanner apply its prepared transactions that any snapshot shows as committed.
 /// Returns the counts of inodes and of those transactions.
 async fn complete_transactions(
-    servers: &mut Servers<'_, impl ScanConnection>,
+    shards: &mut Shards<'_, impl ScanConnection>,
 ) -> Result<(u64, usize)> {
     let (mut total_inode_count, mut all_prepared, mut all_committed) =
         (0, Vec::new(), BTreeSet::new());
-    for (_, response) in servers.send_requests(|_| [ScanRequest::ReadCheckpoint]).await? {
+    for (_, response) in shards.send_requests(|_| [ScanRequest::ReadCheckpoint]).await? {
         let ScanResponse::Checkpoint { inode_count, prepared, committed } = response else {
             return Err(create_response_error());
         };
@@ -110,9 +109,9 @@ async fn complete_transactions(
         all_committed.extend(committed);
     }
     all_prepared.iter_mut().for_each(|ids| ids.retain(|id| all_committed.contains(id)));
-    servers
-        .send_requests(|server| {
-            [ScanRequest::ApplyTransactions(all_prepared[server.to_index()].clone())]
+    shards
+        .send_requests(|shard| {
+            [ScanRequest::ApplyTransactions(all_prepared[shard.to_index()].clone())]
         })
         .await?;
     Ok((total_inode_count, all_prepared.iter().flatten().collect::<BTreeSet<_>>().len()))
@@ -127,7 +126,7 @@ impl<C: ScanConnection> Driver<'_, C> {
         self.violations.truncate(self.max_fault_count);
     }
 
-    /// Advances all servers one step at a time, and gives each step to `visit_step`.
+    /// Advances all shards one step at a time, and gives each step to `visit_step`.
     async fn run_pass(
         &mut self,
         selected_buckets: Option<Vec<u32>>,
@@ -135,20 +134,20 @@ impl<C: ScanConnection> Driver<'_, C> {
     ) -> Result<ScanCounts> {
         let is_detail_pass = selected_buckets.is_some();
         let request = ScanRequest::StartPass { bucket_count: self.bucket_count, selected_buckets };
-        self.servers.send_requests(|_| [request.clone()]).await?;
-        let mut running = ServerSet::from_count(self.servers.0.len());
+        self.shards.send_requests(|_| [request.clone()]).await?;
+        let mut running = ShardSet::from_count(self.shards.0.len());
         let mut counts = ScanCounts::default();
         while !running.is_empty() {
             let create_request =
-                |server| running.contains(server).then_some(ScanRequest::ContinuePass);
+                |shard| running.contains(shard).then_some(ScanRequest::ContinuePass);
             let mut rank_bounds = Vec::new();
-            for (server, response) in self.servers.send_requests(create_request).await? {
+            for (shard, response) in self.shards.send_requests(create_request).await? {
                 let ScanResponse::Step(step) = response else {
                     return Err(create_response_error());
                 };
                 visit_step(&step)?;
                 if step.digests.is_some() {
-                    running.remove(server);
+                    running.remove(shard);
                 }
                 counts.file_count += step.counts.file_count;
                 counts.directory_count += step.counts.directory_count;
@@ -170,7 +169,7 @@ impl<C: ScanConnection> Driver<'_, C> {
         bounds.sort_unstable();
         bounds.dedup_by_key(|bound| bound.parent);
         let parents: Vec<_> = bounds.iter().map(|bound| bound.parent).collect();
-        let positions = self.servers.read_positions(&parents).await?;
+        let positions = self.shards.read_positions(&parents).await?;
         // A parent without a position shows in the digests.
         bounds.retain(|it| {
             positions.get(&it.parent).is_some_and(|(_, parent)| parent.rank > it.bound)

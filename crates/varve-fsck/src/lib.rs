@@ -1,6 +1,6 @@
-//! Checks, and repairs, the namespace over all servers. `docs/fsck.md` describes the method.
+//! Checks, and repairs, the namespace over all shards. `docs/fsck.md` describes the method.
 //!
-//! [`check_stores`] checks stores in this process. [`Cluster`] does so through the servers, under
+//! [`check_stores`] checks stores in this process. [`Cluster`] does so through the shards, under
 //! load, and [`repair_cluster`] and [`retire_disk`] restore a damaged cluster.
 
 mod analysis;
@@ -11,12 +11,12 @@ mod data_audit;
 mod driver;
 mod repair;
 mod replacement;
-mod servers;
+mod shards;
 mod spool;
 
 use anyhow::Result;
 use varve_namespace::StoreReader;
-use varve_proto::{DirectoryHandle, ServerId};
+use varve_proto::{DirectoryHandle, ShardId};
 use varve_scan::{ScanRequest, ScanResponse, Scanner};
 
 pub use cluster::Cluster;
@@ -25,7 +25,7 @@ pub use data_audit::audit_data_servers;
 pub use driver::{Finding, FsckReport, Progress};
 pub use repair::{RepairReport, RepairSummary, repair_cluster};
 pub use replacement::retire_disk;
-use servers::ScanConnection;
+use shards::ScanConnection;
 pub use varve_scan::{Fault, ScanCounts, SharedAttributes, StoredEntry};
 
 struct LocalScanner<'a>(Scanner, &'a dyn StoreReader);
@@ -36,10 +36,10 @@ impl ScanConnection for LocalScanner<'_> {
     }
 }
 
-/// Checks the stores of all servers, in their order. The stores' checkpoints must form a
-/// consistent cut: see `Server::begin_cluster_snapshot`. Checkpoints that start at one instant do.
+/// Checks the stores of all shards, in their order. The stores' checkpoints must form a
+/// consistent cut: see `ShardStateMachine::begin_cluster_snapshot`. Checkpoints that start at one instant do.
 pub fn check_stores(stores: &[&dyn StoreReader], root: DirectoryHandle) -> Result<FsckReport> {
-    let create_scanner = |(index, store)| LocalScanner(Scanner::new(ServerId(index as u8)), store);
+    let create_scanner = |(index, store)| LocalScanner(Scanner::new(ShardId(index as u8)), store);
     let mut scanners: Vec<_> = stores.iter().copied().enumerate().map(create_scanner).collect();
     let mut ignore_progress = |_| {};
     let check = driver::check_namespace(&mut scanners, root, usize::MAX, &mut ignore_progress);

@@ -1,6 +1,6 @@
 //! Turns faults into repairs, and repeats check and repair until the namespace is consistent.
 //!
-//! Each repair is a one-server transaction with a precondition, so an interrupted or concurrent
+//! Each repair is a one-shard transaction with a precondition, so an interrupted or concurrent
 //! run leaves only damage that the next round finds.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use varve_client::Client;
 use varve_namespace::{Action, DirectoryChanges, ParentLink, Repair, Stripe};
 use varve_proto::{
-    Credentials, DirectoryHandle, Errno, InodeId, LayoutRequest, Name, Node, Permissions, ServerId,
-    ServerSet, Timestamp,
+    Credentials, DirectoryHandle, Errno, InodeId, LayoutRequest, Name, Node, Permissions, ShardId,
+    ShardSet, Timestamp,
 };
 use varve_scan::{Fault, MaintenanceRequest, MaintenanceResponse, SharedAttributes, StoredEntry};
 
@@ -31,7 +31,7 @@ const BATCH_LENGTH: usize = 8192;
 pub struct RepairSummary {
     /// Entries that are removed.
     pub lost_names: BTreeSet<Vec<u8>>,
-    /// Directories that lost entries whose names no server holds.
+    /// Directories that lost entries whose names no shard holds.
     pub incomplete_directories: BTreeSet<Vec<u8>>,
     /// The new path of each orphan, with the path of its former parent if that is known.
     pub recovered: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
@@ -40,14 +40,14 @@ pub struct RepairSummary {
 impl RepairSummary {
     /// Adds the consequences of repairing `findings`.
     pub fn add_findings(&mut self, findings: &[Finding], root: DirectoryHandle) {
-        let mut lost_root_copies = ServerSet::EMPTY;
+        let mut lost_root_copies = ShardSet::EMPTY;
         for Finding { fault, path } in findings {
             let path = path.clone().unwrap_or_default();
             let get_new_path =
                 |inode| format!("/{LOST_AND_FOUND}/{}", create_orphan_name(inode)).into_bytes();
             match fault {
-                Fault::MissingStripe { server, attributes, .. } if attributes.handle == root => {
-                    lost_root_copies.insert(*server);
+                Fault::MissingStripe { shard, attributes, .. } if attributes.handle == root => {
+                    lost_root_copies.insert(*shard);
                 }
                 Fault::MissingStripe { .. } => drop(self.incomplete_directories.insert(path)),
                 Fault::DanglingEntry { .. }
@@ -68,7 +68,7 @@ impl RepairSummary {
                 _ => {}
             }
         }
-        if lost_root_copies == root.servers {
+        if lost_root_copies == root.shards {
             self.incomplete_directories.insert(b"/".into());
         }
     }
@@ -99,11 +99,11 @@ pub async fn repair_cluster(
     let (mut lowest_fault_count, mut idle_round_count) = (u64::MAX, 0);
     while report.fault_count > 0 && idle_round_count < MAX_IDLE_ROUND_COUNT {
         let faults: Vec<_> = report.findings.iter().map(|finding| &finding.fault).collect();
-        if let Some(fault @ Fault::InvalidKey { server, .. }) =
+        if let Some(fault @ Fault::InvalidKey { shard, .. }) =
             faults.iter().find(|it| matches!(it, Fault::InvalidKey { .. }))
         {
             bail!(
-                "the store of metadata server {server} is corrupt, so replace its disk first: {fault}"
+                "the store of metadata server {shard} is corrupt, so replace its disk first: {fault}"
             );
         }
         report_findings(&report.findings)?;
@@ -116,31 +116,31 @@ pub async fn repair_cluster(
     Ok(RepairReport { final_report: report, applied_count: repairer.applied_count })
 }
 
-type Plan = Vec<(ServerId, Action)>;
+type Plan = Vec<(ShardId, Action)>;
 
 fn create_orphan_name(inode: InodeId) -> Name {
     Name::new(format!("#{inode}")).expect("the name is short and has no separator")
 }
 
-fn plan_repair(server: ServerId, repair: Repair) -> (ServerId, Action) {
-    (server, Action::Repair(Box::new(repair)))
+fn plan_repair(shard: ShardId, repair: Repair) -> (ShardId, Action) {
+    (shard, Action::Repair(Box::new(repair)))
 }
 
-fn plan_entry(entry: &StoredEntry, old: Option<Node>, new: Option<Node>) -> (ServerId, Action) {
+fn plan_entry(entry: &StoredEntry, old: Option<Node>, new: Option<Node>) -> (ShardId, Action) {
     let (directory, name) = (entry.directory, entry.name.clone());
-    (entry.server, Action::SetEntry { directory, name, old, new, is_owner_required: false })
+    (entry.shard, Action::SetEntry { directory, name, old, new, is_owner_required: false })
 }
 
 fn plan_parent(
     directory: DirectoryHandle,
     parent: InodeId,
     position: Option<ParentLink>,
-) -> (ServerId, Action) {
+) -> (ShardId, Action) {
     let move_count = position.map_or(0, |position| position.move_count);
     plan_repair(directory.inode.get_home(), Repair::SetParent { directory, parent, move_count })
 }
 
-fn plan_attributes(server: ServerId, attributes: &SharedAttributes) -> Plan {
+fn plan_attributes(shard: ShardId, attributes: &SharedAttributes) -> Plan {
     let directory = attributes.handle.inode;
     let changes = DirectoryChanges {
         permissions: attributes.permissions,
@@ -154,23 +154,23 @@ fn plan_attributes(server: ServerId, attributes: &SharedAttributes) -> Plan {
     [Action::SetDirectoryAttributes { directory, changes }]
         .into_iter()
         .chain(xattrs)
-        .map(|it| (server, it))
+        .map(|it| (shard, it))
         .collect()
 }
 
 /// Stripes come first, because the other repairs change their entries and counts.
 fn plan_stripe_repairs(fault: &Fault) -> Plan {
-    let (server, repair) = match *fault {
-        Fault::StrayEntry { server, directory, ref name } => {
-            (server, Repair::RemoveEntryKey { directory, name: name.clone() })
+    let (shard, repair) = match *fault {
+        Fault::StrayEntry { shard, directory, ref name } => {
+            (shard, Repair::RemoveEntryKey { directory, name: name.clone() })
         }
         Fault::WrongQueueEntry { inode } => (inode.get_home(), Repair::UpdateQueueEntry { inode }),
-        Fault::WrongStripeCounts { server, directory, version, actual, .. } => {
-            (server, Repair::SetCounts { directory, version, counts: actual })
+        Fault::WrongStripeCounts { shard, directory, version, actual, .. } => {
+            (shard, Repair::SetCounts { directory, version, counts: actual })
         }
-        Fault::MissingStripe { server, ref attributes, parent } => {
+        Fault::MissingStripe { shard, ref attributes, parent } => {
             let SharedAttributes { handle, permissions, default_stripe_count, .. } = *attributes;
-            let has_position = server == handle.inode.get_home() && handle.inode != InodeId::ROOT;
+            let has_position = shard == handle.inode.get_home() && handle.inode != InodeId::ROOT;
             let time = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_nanos() as i64);
             let stripe = Stripe {
                 default_stripe_count,
@@ -179,33 +179,33 @@ fn plan_stripe_repairs(fault: &Fault) -> Plan {
                 xattrs: attributes.xattrs.clone().unwrap_or_default(),
                 ..Stripe::new(handle, permissions, Timestamp(time))
             };
-            (server, Repair::CreateStripe(stripe))
+            (shard, Repair::CreateStripe(stripe))
         }
         _ => return Vec::new(),
     };
-    vec![plan_repair(server, repair)]
+    vec![plan_repair(shard, repair)]
 }
 
 fn plan_removals(fault: &Fault) -> Plan {
-    let (entry, servers) = match fault {
+    let (entry, shards) = match fault {
         Fault::DanglingEntry { entry } | Fault::MisplacedEntry { entry } => {
-            (entry, entry.server.into())
+            (entry, entry.shard.into())
         }
         Fault::DuplicateEntry { entry } | Fault::Cycle { entry, .. } => {
-            (entry, entry.directory.get_entry_servers(&entry.name))
+            (entry, entry.directory.get_entry_shards(&entry.name))
         }
         _ => return Vec::new(),
     };
     let (_, action) = plan_entry(entry, Some(entry.node), None);
-    servers.iter().map(|server| (server, action.clone())).collect()
+    shards.iter().map(|shard| (shard, action.clone())).collect()
 }
 
 /// `root_conflicts` holds the entries that the root's home lacks.
 fn plan_corrections(fault: &Fault, root_conflicts: &BTreeMap<&Name, Node>) -> Plan {
     match *fault {
-        Fault::StripesDiffer { server, ref expected } => plan_attributes(server, expected),
+        Fault::StripesDiffer { shard, ref expected } => plan_attributes(shard, expected),
         // If the copies give one name to two inodes, the home's entry wins.
-        Fault::RootCopiesDiffer { ref entry } if entry.server != InodeId::ROOT.get_home() => {
+        Fault::RootCopiesDiffer { ref entry } if entry.shard != InodeId::ROOT.get_home() => {
             vec![plan_entry(entry, root_conflicts.get(&entry.name).copied(), Some(entry.node))]
         }
         Fault::RootCopiesDiffer { ref entry } => vec![plan_entry(entry, None, Some(entry.node))],
@@ -244,7 +244,7 @@ impl Repairer<'_> {
         let plan = &plan;
         let calls = self.cluster.connections.iter_mut().map(async |connection| {
             let indexes: Vec<_> =
-                (0..plan.len()).filter(|it| plan[*it].0 == connection.server).collect();
+                (0..plan.len()).filter(|it| plan[*it].0 == connection.shard).collect();
             let mut results = Vec::new();
             for batch in indexes.chunks(BATCH_LENGTH) {
                 let request = MaintenanceRequest::Repair(
@@ -270,7 +270,7 @@ impl Repairer<'_> {
     async fn repair_faults(&mut self, faults: &[&Fault]) -> Result<()> {
         let root_conflicts = (faults.iter())
             .filter_map(|fault| match fault {
-                Fault::RootCopiesDiffer { entry } if entry.server == InodeId::ROOT.get_home() => {
+                Fault::RootCopiesDiffer { entry } if entry.shard == InodeId::ROOT.get_home() => {
                     Some((&entry.name, entry.node))
                 }
                 _ => None,
@@ -360,12 +360,8 @@ impl Repairer<'_> {
         let flags = self.apply_plan(plan).await?;
         let plan_insertion = |node: Node| {
             let name = create_orphan_name(node.get_inode());
-            let entry = StoredEntry {
-                server: parent.get_entry_server(&name),
-                directory: parent,
-                name,
-                node,
-            };
+            let entry =
+                StoredEntry { shard: parent.get_entry_shard(&name), directory: parent, name, node };
             plan_entry(&entry, None, Some(node))
         };
         let prepared_nodes =
@@ -400,7 +396,7 @@ impl Repairer<'_> {
         let attributes =
             SharedAttributes { handle, permissions, default_stripe_count: 1, xattrs: None };
         self.apply_plan(
-            handle.servers.iter().flat_map(|it| plan_attributes(it, &attributes)).collect(),
+            handle.shards.iter().flat_map(|it| plan_attributes(it, &attributes)).collect(),
         )
         .await?;
         Ok(handle)

@@ -1,4 +1,4 @@
-//! Prepares the surviving servers for a new disk in place of a lost one.
+//! Prepares the surviving shards for a new disk in place of a lost one.
 //!
 //! An empty disk must never answer for a transaction of the lost one: it would report "never
 //! prepared" and abort what may have committed. The survivors therefore decide all of those first.
@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use varve_core::{LostPeerStatus, Replacement, RootCopy};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{Name, ServerId, ServerSet};
+use varve_proto::{Name, ShardId, ShardSet};
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
 use crate::cluster::Cluster;
-use crate::servers::{ScanConnection, create_response_error};
+use crate::shards::{ScanConnection, create_response_error};
 
-/// Survivors have no record of one-server transactions. This many take a year at 125,000 per second.
+/// Survivors have no record of one-shard transactions. This many take a year at 125,000 per second.
 const SEQUENCE_GAP: u64 = 1 << 42;
 /// An inode number has room for 50 bits of sequence number.
 const MAX_FIRST_SEQUENCE: u64 = (1 << 50) - 16 * SEQUENCE_GAP;
@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Cluster {
     /// Combines what the survivors know of `peer`.
-    async fn get_lost_peer_status(&mut self, peer: ServerId) -> Result<LostPeerStatus> {
+    async fn get_lost_peer_status(&mut self, peer: ShardId) -> Result<LostPeerStatus> {
         let mut total = LostPeerStatus::default();
         for response in
             self.broadcast_request(MaintenanceRequest::GetLostPeerStatus { peer }).await?
@@ -39,7 +39,7 @@ impl Cluster {
 
     /// Reads the surviving replica of the root, which cannot change while the other is down.
     async fn copy_root(mut self) -> Result<Option<RootCopy>> {
-        self.connections.retain(|connection| self.root.servers.contains(connection.server));
+        self.connections.retain(|connection| self.root.shards.contains(connection.shard));
         self.take_snapshots().await?;
         let Some(connection) = self.connections.first_mut() else { return Ok(None) };
         let mut entries = Vec::<(Name, _)>::new();
@@ -58,25 +58,25 @@ impl Cluster {
     }
 }
 
-/// Declares the disk of `server` lost, and returns the identity to format its replacement with,
-/// and the root if `server` holds one replica of it and the other survives.
-/// All servers other than `server` and `also_lost` must be running. It is safe to repeat.
+/// Declares the disk of `shard` lost, and returns the identity to format its replacement with,
+/// and the root if `shard` holds one replica of it and the other survives.
+/// All shards other than `shard` and `also_lost` must be running. It is safe to repeat.
 pub async fn retire_disk(
     config: &ClusterConfig,
-    server: ServerId,
-    also_lost: ServerSet,
+    shard: ShardId,
+    also_lost: ShardSet,
     timeout: Duration,
 ) -> Result<(Replacement, Option<RootCopy>)> {
-    let (lost, all) = (also_lost | server.into(), ServerSet::from_count(config.get_shard_count()));
+    let (lost, all) = (also_lost | shard.into(), ShardSet::from_count(config.get_shard_count()));
     ensure!(
-        all.contains(server) && all.contains_all(lost),
+        all.contains(shard) && all.contains_all(lost),
         "the cluster file lists metadata servers {all:?} only"
     );
     ensure!(
         lost != all,
         "no metadata server survives, so there is nothing to repair: create a new cluster"
     );
-    let mut cluster = Cluster::connect_servers(config, lost, timeout).await?;
+    let mut cluster = Cluster::connect_shards(config, lost, timeout).await?;
     for peer in lost.iter() {
         let is_connected = cluster.get_lost_peer_status(peer).await?.is_connected;
         ensure!(!is_connected, "metadata server {peer} is running, so its disk is not lost");
@@ -91,25 +91,25 @@ pub async fn retire_disk(
     }
     let deadline = Instant::now() + timeout;
     loop {
-        let status = cluster.get_lost_peer_status(server).await?;
+        let status = cluster.get_lost_peer_status(shard).await?;
         if status.undecided_count == 0 {
             replacement.first_sequence = status.sequence_bound + SEQUENCE_GAP;
             break;
         }
         ensure!(
             Instant::now() < deadline,
-            "{} transactions with server {server} have no outcome yet: check that the other servers reach each other, and run the command again",
+            "{} transactions with shard {shard} have no outcome yet: check that the other shards reach each other, and run the command again",
             status.undecided_count
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     ensure!(
         replacement.first_sequence <= MAX_FIRST_SEQUENCE,
-        "server {server} has no inode numbers left"
+        "shard {shard} has no inode numbers left"
     );
     cluster
-        .broadcast_request(MaintenanceRequest::ForgetPeerTransactions { peer: server, replacement })
+        .broadcast_request(MaintenanceRequest::ForgetPeerTransactions { peer: shard, replacement })
         .await?;
-    let has_root = config.get_root().servers.contains(server);
+    let has_root = config.get_root().shards.contains(shard);
     Ok((replacement, if has_root { cluster.copy_root().await? } else { None }))
 }

@@ -61,8 +61,8 @@ pub(crate) async fn read_directory_entry(
     if let Some(attributes) = find_leased_attributes(client, directory) {
         return Ok(attributes);
     }
-    let unreachable_servers = client.get_unreachable_servers();
-    if directory.servers.iter().any(|server| !unreachable_servers.contains(server)) {
+    let unreachable_servers = client.get_unreachable_shards();
+    if directory.shards.iter().any(|server| !unreachable_servers.contains(server)) {
         let client = client.with_timeout(ENTRY_PERMISSIONS_TIMEOUT);
         match read_directory_permissions(&client, directory, last_known).await {
             Err(error) if error.is_retryable() => {}

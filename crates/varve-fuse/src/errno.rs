@@ -53,22 +53,28 @@ pub(crate) fn report_stale_inode(error: Error) -> Error {
 #[cfg(test)]
 mod tests {
     use varve_client::Cause;
-    use varve_proto::ServerId;
+    use varve_proto::{DataServerId, ShardId};
 
     use super::RequestKind::*;
     use super::*;
 
     #[test]
     fn each_failure_has_the_errno_that_its_callers_expect() {
-        let server = ServerId(1);
+        let server = ShardId(1);
         let cases = [
-            (Error::NotApplied { server, cause: Cause::Timeout }, "EAGAIN EAGAIN EIO EIO ENOLCK"),
-            (Error::OutcomeUnknown { server, cause: Cause::Timeout }, "EAGAIN EIO EIO EIO ENOLCK"),
             (
-                Error::DataUnavailable { server: 0, cause: Cause::Timeout },
+                Error::NotApplied { shard: server, cause: Cause::Timeout },
+                "EAGAIN EAGAIN EIO EIO ENOLCK",
+            ),
+            (
+                Error::OutcomeUnknown { shard: server, cause: Cause::Timeout },
                 "EAGAIN EIO EIO EIO ENOLCK",
             ),
-            (Error::Expired { server }, "EIO EIO EIO EIO EIO"),
+            (
+                Error::DataUnavailable { server: DataServerId(0), cause: Cause::Timeout },
+                "EAGAIN EIO EIO EIO ENOLCK",
+            ),
+            (Error::Expired { shard: server }, "EIO EIO EIO EIO EIO"),
             (Errno::EAGAIN.into(), "EAGAIN EAGAIN EIO EIO EAGAIN"),
             (Errno::ENOSPC.into(), "ENOSPC ENOSPC ENOSPC ENOSPC ENOSPC"),
         ];

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{RwLock, Semaphore, watch};
 use varve_client::{Error, File};
-use varve_proto::{Attributes, ContentState, Errno};
+use varve_proto::{Attributes, ContentState, Errno, FileGeneration};
 
 use self::kernel_size::CallerDescriptor;
 use self::readers::Readers;
@@ -43,7 +43,7 @@ const CALLER_WAKEUP_DELAY: Duration = Duration::from_millis(1);
 #[derive(Default)]
 struct CachedFile {
     /// The pages are valid in this `ContentState::Stable`.
-    version: Option<u64>,
+    version: Option<FileGeneration>,
     /// The open handles that use the page cache, and the writable ones among them.
     handle_count: usize,
     writable_count: usize,
@@ -80,7 +80,7 @@ impl CachedFile {
     }
 }
 
-fn get_version(contents: ContentState) -> Option<u64> {
+fn get_version(contents: ContentState) -> Option<FileGeneration> {
     match contents {
         ContentState::Stable(version) => Some(version),
         ContentState::Volatile | ContentState::Provisional => None,

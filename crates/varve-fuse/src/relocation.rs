@@ -105,8 +105,8 @@ impl Relocator {
         if let Some((directory, _)) = self.client.find_cached_directory(parent, &name) {
             return Node::Directory(directory) != node;
         }
-        let unreachable_servers = self.client.get_unreachable_servers();
-        parent.get_entry_servers(&name).iter().any(|server| !unreachable_servers.contains(server))
+        let unreachable_servers = self.client.get_unreachable_shards();
+        parent.get_entry_shards(&name).iter().any(|server| !unreachable_servers.contains(server))
     }
 
     /// Moves the dentry of `number` if it is stale. The caller must hold no inode lock.

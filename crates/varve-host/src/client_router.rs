@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use varve_core::ProtocolError;
 use varve_proto::codec::encode_value;
-use varve_proto::{ChannelHeader, SectionKind, ServerId, ServerSet};
+use varve_proto::{ChannelHeader, SectionKind, ShardId, ShardSet};
 
 use crate::context::Context;
 use crate::frame_queue::FrameQueues;
@@ -18,9 +18,9 @@ const MAX_MAP_REPLY_COUNT: usize = 256;
 struct ClientSocket {
     is_administrator: bool,
     /// The shard and the number of each open channel.
-    channels: SmallVec<[(ServerId, u32); 4]>,
+    channels: SmallVec<[(ShardId, u32); 4]>,
     /// The shards that wait for the socket to take their frames.
-    blocked_shards: ServerSet,
+    blocked_shards: ShardSet,
     map_reply_count: usize,
 }
 
@@ -37,7 +37,7 @@ impl ClientSocket {
         Ok(())
     }
 
-    fn remove_channel(&mut self, shard: ServerId) -> Option<u32> {
+    fn remove_channel(&mut self, shard: ShardId) -> Option<u32> {
         self.blocked_shards.remove(shard);
         let index = self.channels.iter().position(|&(open, _)| open == shard)?;
         Some(self.channels.swap_remove(index).1)
@@ -61,7 +61,7 @@ impl ClientRouter {
         let socket = ClientSocket {
             is_administrator,
             channels: SmallVec::new(),
-            blocked_shards: ServerSet::EMPTY,
+            blocked_shards: ShardSet::EMPTY,
             map_reply_count: 0,
         };
         self.sockets.insert(SocketId(self.last_socket), socket);
@@ -145,7 +145,7 @@ impl ClientRouter {
     pub(crate) fn send_frame(
         &self,
         kind: SectionKind,
-        shard: ServerId,
+        shard: ShardId,
         channel: ChannelId,
         body: &[u8],
         queues: &mut FrameQueues,
@@ -157,7 +157,7 @@ impl ClientRouter {
     }
 
     /// Records that `shard` waits for [`Self::resume_channels`] on `socket`.
-    pub(crate) fn block_channel(&mut self, shard: ServerId, socket: SocketId) {
+    pub(crate) fn block_channel(&mut self, shard: ShardId, socket: SocketId) {
         if let Some(client) = self.sockets.get_mut(&socket) {
             client.blocked_shards.insert(shard);
         }
@@ -178,7 +178,7 @@ impl ClientRouter {
     }
 
     /// Closes all channels of `shard`, which this server no longer leads.
-    pub(crate) fn close_channels(&mut self, shard: ServerId, context: &mut Context) {
+    pub(crate) fn close_channels(&mut self, shard: ShardId, context: &mut Context) {
         for (&socket, client) in &mut self.sockets {
             if let Some(number) = client.remove_channel(shard) {
                 send_close(shard, ChannelId { socket, number }, context);
@@ -187,7 +187,7 @@ impl ClientRouter {
     }
 }
 
-fn send_close(shard: ServerId, channel: ChannelId, context: &mut Context) {
+fn send_close(shard: ShardId, channel: ChannelId, context: &mut Context) {
     let hint = encode_value(&context.find_leader(shard));
     send_section(SectionKind::Close, shard, channel, &hint, &mut context.queues);
 }
@@ -195,7 +195,7 @@ fn send_close(shard: ServerId, channel: ChannelId, context: &mut Context) {
 #[inline]
 fn send_section(
     kind: SectionKind,
-    shard: ServerId,
+    shard: ShardId,
     channel: ChannelId,
     body: &[u8],
     queues: &mut FrameQueues,

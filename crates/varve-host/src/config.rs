@@ -1,18 +1,18 @@
 //! Configuration of one server.
 
-use varve_core::{Server, Settings};
-use varve_proto::HostId;
+use varve_core::{Settings, ShardStateMachine};
+use varve_proto::MetadataServerId;
 
 #[derive(Debug, Clone)]
 pub struct HostConfig {
-    pub host: HostId,
+    pub server: MetadataServerId,
     /// A random number, new at each start.
     pub incarnation: u64,
-    pub host_count: usize,
+    pub server_count: usize,
     /// The count of servers at the cluster's creation.
-    pub initial_host_count: usize,
+    pub initial_server_count: usize,
     /// For each shard, the server on which it is formatted.
-    pub first_leaders: Vec<HostId>,
+    pub first_leaders: Vec<MetadataServerId>,
     /// Applies until the cluster map is first written.
     pub replica_count: usize,
     pub settings: HostSettings,
@@ -56,14 +56,14 @@ pub struct Conditions {
     pub disk_space: Option<(u64, u64)>,
     /// The server takes no new directory. The driver stores the setting.
     pub is_closed: bool,
-    /// For fault injection: see [`Server::set_withholding_outcomes`].
+    /// For fault injection: see [`ShardStateMachine::set_withholding_outcomes`].
     pub is_withholding_outcomes: bool,
     pub(crate) shard_count: usize,
 }
 
 impl Conditions {
     /// Brings `server` from the `previous` conditions to these.
-    pub(crate) fn apply_changes(self, previous: Self, server: &mut Server) {
+    pub(crate) fn apply_changes(self, previous: Self, server: &mut ShardStateMachine) {
         // This sends heartbeats.
         if self.is_closed != previous.is_closed {
             server.set_closed(self.is_closed);
@@ -72,6 +72,6 @@ impl Conditions {
             server.set_disk_space(free_bytes, total_bytes);
         }
         server.set_withholding_outcomes(self.is_withholding_outcomes);
-        server.raise_server_count(self.shard_count);
+        server.raise_shard_count(self.shard_count);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use varve_proto::{HostId, LeaderHint, MonotonicTime, ServerId};
+use varve_proto::{LeaderHint, MetadataServerId, MonotonicTime, ShardId};
 use varve_replica::GroupEntry;
 
 use crate::frame_queue::FrameQueues;
@@ -27,22 +27,22 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub(crate) fn send_message(&mut self, peer: HostId, message: TransferMessage) {
+    pub(crate) fn send_message(&mut self, peer: MetadataServerId, message: TransferMessage) {
         HostMessage::Transfer(message).send_to(peer, &mut self.queues);
     }
 
-    pub(crate) fn find_entry(&self, shard: ServerId) -> Option<&GroupEntry> {
+    pub(crate) fn find_entry(&self, shard: ShardId) -> Option<&GroupEntry> {
         self.logs.replicator.get_map().get_entry(to_group(shard))
     }
 
     /// Returns whether another server has an in-sync replica of `shard`.
-    pub(crate) fn has_other_member(&self, shard: ServerId) -> bool {
+    pub(crate) fn has_other_member(&self, shard: ShardId) -> bool {
         let mut members = self.find_entry(shard).into_iter().flat_map(|entry| &entry.members);
-        members.any(|member| member.host != self.config.host)
+        members.any(|member| member.server != self.config.server)
     }
 
-    pub(crate) fn find_leader(&self, shard: ServerId) -> Option<LeaderHint> {
-        self.find_entry(shard).map(|entry| LeaderHint { host: entry.leader, epoch: entry.epoch })
+    pub(crate) fn find_leader(&self, shard: ShardId) -> Option<LeaderHint> {
+        self.find_entry(shard).map(|entry| LeaderHint { server: entry.leader, epoch: entry.epoch })
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {

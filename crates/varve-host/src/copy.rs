@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_core::{ServerState, StartError, StoreReader};
+use varve_core::{ShardState, StartError, StoreReader};
 use varve_proto::codec::{DecodeError, append_encoded, decode_next};
-use varve_proto::{HostId, LogPosition, MonotonicTime, ServerId};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId, StoreGeneration};
 use varve_replica::LogPoint;
 
 use crate::context::Context;
@@ -27,7 +27,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A copy that this server sends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CopyId {
-    receiver: HostId,
+    receiver: MetadataServerId,
     /// The receiver's new store.
     target: StoreId,
 }
@@ -69,7 +69,7 @@ impl ChunkRead {
         })?;
         let continuation = match next_key {
             Some(key) => Continuation::NextKey(key),
-            None => Continuation::End(ServerState::read_from_store(snapshot)?.position),
+            None => Continuation::End(ShardState::read_from_store(snapshot)?.position),
         };
         Ok(CopyChunk { pairs: pairs.into(), continuation })
     }
@@ -106,7 +106,7 @@ pub(crate) struct CopySender {
 impl CopySender {
     pub(crate) fn handle_request(
         &mut self,
-        receiver: HostId,
+        receiver: MetadataServerId,
         target: StoreId,
         start_key: Bytes,
         store: Option<&Store>,
@@ -159,7 +159,7 @@ impl CopySender {
     /// Ends the copies for whose receiver and target `is_selected` holds.
     pub(crate) fn close_copies(
         &mut self,
-        is_selected: impl Fn(HostId, StoreId) -> bool,
+        is_selected: impl Fn(MetadataServerId, StoreId) -> bool,
         context: &mut Context,
     ) {
         for copy in self.open_copies.clone() {
@@ -171,7 +171,7 @@ impl CopySender {
 }
 
 struct IncomingCopy {
-    source: HostId,
+    source: MetadataServerId,
     target: StoreId,
     /// `None` while a request is unanswered.
     continuation: Option<Continuation<LogPoint>>,
@@ -184,18 +184,23 @@ struct IncomingCopy {
 
 /// The copies that this server receives. The replicator is told of each one's end exactly once.
 pub(crate) struct CopyReceiver {
-    copies: BTreeMap<ServerId, IncomingCopy>,
-    last_generation: u64,
+    copies: BTreeMap<ShardId, IncomingCopy>,
+    last_generation: StoreGeneration,
 }
 
 impl CopyReceiver {
     /// `incarnation` is random, so no generation equals one from before the restart.
     pub(crate) fn new(incarnation: u64) -> Self {
-        Self { copies: BTreeMap::new(), last_generation: incarnation >> 1 }
+        Self { copies: BTreeMap::new(), last_generation: StoreGeneration(incarnation >> 1) }
     }
 
-    pub(crate) fn start_copy(&mut self, shard: ServerId, source: HostId, context: &mut Context) {
-        self.last_generation += 1;
+    pub(crate) fn start_copy(
+        &mut self,
+        shard: ShardId,
+        source: MetadataServerId,
+        context: &mut Context,
+    ) {
+        self.last_generation = self.last_generation.get_next();
         let copy = IncomingCopy {
             source,
             target: StoreId { shard, generation: self.last_generation },
@@ -228,14 +233,14 @@ impl CopyReceiver {
         }
     }
 
-    pub(crate) fn finish_write(&mut self, shard: ServerId, is_success: bool) {
+    pub(crate) fn finish_write(&mut self, shard: ShardId, is_success: bool) {
         let copy = self.copies.get_mut(&shard).expect("a copy outlasts its write");
         copy.is_writing = false;
         copy.is_aborted |= !is_success;
     }
 
     /// Aborts the copies for whose source and shard `is_selected` holds.
-    pub(crate) fn abort_copies(&mut self, is_selected: impl Fn(HostId, ServerId) -> bool) {
+    pub(crate) fn abort_copies(&mut self, is_selected: impl Fn(MetadataServerId, ShardId) -> bool) {
         for (&shard, copy) in &mut self.copies {
             copy.is_aborted |= is_selected(copy.source, shard);
         }
@@ -245,7 +250,7 @@ impl CopyReceiver {
     /// caller installs.
     pub(crate) fn advance_copies(&mut self, context: &mut Context) -> Option<Store> {
         self.copies.values_mut().for_each(|copy| copy.start_next_step(context));
-        let has_ended = |_: &ServerId, copy: &mut IncomingCopy| {
+        let has_ended = |_: &ShardId, copy: &mut IncomingCopy| {
             !copy.is_writing
                 && (copy.is_aborted || matches!(copy.continuation, Some(Continuation::End(_))))
         };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 
 /// An empty queue keeps at most this much memory. A server has thousands of clients.
 const PEER_RETAINED_BYTES: usize = 1 << 20;
@@ -16,7 +16,7 @@ pub struct SocketId(pub u64);
 /// The other end of a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Endpoint {
-    Peer(HostId),
+    Peer(MetadataServerId),
     Client(SocketId),
 }
 

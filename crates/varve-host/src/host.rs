@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use varve_core::{FatalError, ProtocolError, Replacement, Server, StoreRequest, StoreResult};
+use varve_core::{
+    FatalError, ProtocolError, Replacement, ShardStateMachine, StoreRequest, StoreResult,
+};
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    HostId, LogPosition, MonotonicTime, SectionKind, ServerId, ServerSet, ServerStatus,
+    LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime, SectionKind, ShardId, ShardSet,
+    ShardStatus,
 };
 use varve_replica::{Effect, Replicator};
 
@@ -15,9 +18,9 @@ use crate::context::Context;
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
 use crate::peer_router::PeerRouter;
-use crate::replicas::Replicas;
 use crate::shard::{Input, Output};
 use crate::shard_logs::{ShardLogs, to_group, to_shard};
+use crate::store_set::StoreSet;
 use crate::{
     Conditions, Endpoint, HostConfig, HostMessage, Job, JobResult, Leadership, Notice,
     RestoreError, RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId, StoreId,
@@ -49,12 +52,12 @@ pub enum HostError {
 pub struct Host {
     context: Context,
     start_time: MonotonicTime,
-    replicas: Replicas,
+    stores: StoreSet,
     shards: LedShards,
     /// Each shard's leader, as the led shards know it, and the sequence number of that map.
-    leaders: (u64, Arc<[HostId]>),
+    leaders: (u64, Arc<[MetadataServerId]>),
     /// The first call for each shard, if its next takeover here is a forced recovery.
-    rollbacks: BTreeMap<ServerId, ServerCall>,
+    rollbacks: BTreeMap<ShardId, ServerCall>,
     clients: ClientRouter,
     peers: PeerRouter,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
@@ -68,22 +71,22 @@ impl Host {
         now: MonotonicTime,
     ) -> Result<Self, RestoreError> {
         let replication = varve_replica::Config {
-            host: config.host,
+            server: config.server,
             incarnation: config.incarnation,
-            initial_host_count: config.initial_host_count,
-            host_count: config.host_count,
+            initial_server_count: config.initial_server_count,
+            server_count: config.server_count,
             first_leaders: config.first_leaders.clone(),
             replica_count: config.replica_count,
             settings: config.settings.replication.clone(),
         };
         let replicator = Replicator::new(replication, restored.states, now)?;
-        let mut host = Self {
+        let mut server = Self {
             start_time: now,
-            replicas: Replicas::new(config.incarnation),
+            stores: StoreSet::new(config.incarnation),
             shards: LedShards::default(),
             leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
-            peers: PeerRouter::new(config.host),
+            peers: PeerRouter::new(config.server),
             rollbacks: BTreeMap::new(),
             protocol_errors: Vec::new(),
             fatal_error: None,
@@ -101,13 +104,13 @@ impl Host {
             },
         };
         for (shard, replica) in restored.replicas {
-            host.replicas.restore_replica(shard, replica, &mut host.context)?;
-            if !host.get_replicator().is_active() {
-                host.start_leading(Leadership { shard, epoch: 0 });
+            server.stores.restore_replica(shard, replica, &mut server.context)?;
+            if !server.get_replicator().is_active() {
+                server.start_leading(Leadership { shard, epoch: LeaderEpoch(0) });
             }
         }
-        host.start_due_work();
-        Ok(host)
+        server.start_due_work();
+        Ok(server)
     }
 
     /// Sets the clock. Call it after reading the sockets, and before handing over their frames.
@@ -125,13 +128,13 @@ impl Host {
     pub fn start_due_work(&mut self) {
         for shard in self.context.logs.list_unreplicated() {
             self.stop_leading(shard);
-            let store = self.replicas.get_store(shard);
+            let store = self.stores.get_store(shard);
             if store.is_idle() {
                 self.context.logs.start_replication(shard, store.get_point());
             }
         }
         self.update_replicator(Replicator::handle_tick);
-        self.replicas.start_due_work(|shard| self.shards.0.contains_key(&shard), &mut self.context);
+        self.stores.start_due_work(|shard| self.shards.0.contains_key(&shard), &mut self.context);
         self.apply_effects();
         self.update_leaders();
         let logs = &self.context.logs;
@@ -153,21 +156,22 @@ impl Host {
 
     fn send_leaders(&mut self, leadership: Leadership) {
         let leaders = self.leaders.1.clone();
-        self.call_server(leadership, Box::new(move |server| server.set_shard_hosts(&leaders)));
+        self.call_server(leadership, Box::new(move |server| server.set_shard_servers(&leaders)));
     }
 
     pub fn get_replicator(&self) -> &Replicator {
         &self.context.logs.replicator
     }
 
-    /// Makes the next forced recovery of `shard` on this server call [`Server::log_rollback`].
+    /// Makes the next forced recovery of `shard` on this server call [`ShardStateMachine::log_rollback`].
     pub fn prepare_rollback(
         &mut self,
-        shard: ServerId,
+        shard: ShardId,
         replacement: Replacement,
-        fenced_shards: ServerSet,
+        fenced_shards: ShardSet,
     ) {
-        let call = move |server: &mut Server| server.log_rollback(replacement, fenced_shards);
+        let call =
+            move |server: &mut ShardStateMachine| server.log_rollback(replacement, fenced_shards);
         self.rollbacks.insert(shard, Box::new(call));
     }
 
@@ -192,7 +196,7 @@ impl Host {
                 Effect::Send { peer, message } => {
                     HostMessage::Replication(message).send_to(peer, &mut self.context.queues);
                 }
-                Effect::Write(write) => self.replicas.apply_write(write, &mut self.context),
+                Effect::Write(write) => self.stores.apply_write(write, &mut self.context),
                 Effect::StartLeading { group, epoch } => {
                     let leadership = Leadership { shard: to_shard(group), epoch };
                     self.start_leading(leadership);
@@ -203,7 +207,7 @@ impl Host {
                         self.call_server(leadership, call);
                     }
                     // The leader lease begins only when all earlier leases have ended.
-                    self.call_server(leadership, Box::new(Server::skip_restart_wait));
+                    self.call_server(leadership, Box::new(ShardStateMachine::skip_restart_wait));
                     self.context
                         .notices
                         .push_back(Notice::Info(format!("leading shard {group} in epoch {epoch}")));
@@ -211,13 +215,14 @@ impl Host {
                 Effect::StopLeading { group } => self.stop_leading(to_shard(group)),
                 Effect::PrepareHandover { group } => {
                     let led = self.shards.get_shard(to_shard(group));
-                    led.input.push_message(Input::Call(Box::new(Server::request_checkpoint)));
+                    led.input
+                        .push_message(Input::Call(Box::new(ShardStateMachine::request_checkpoint)));
                 }
                 Effect::FetchCopy { group, source } => {
-                    self.replicas.receiver.start_copy(to_shard(group), source, &mut self.context);
+                    self.stores.receiver.start_copy(to_shard(group), source, &mut self.context);
                 }
                 Effect::CancelCopy { group } => {
-                    self.replicas.receiver.abort_copies(|_, shard| to_group(shard) == group);
+                    self.stores.receiver.abort_copies(|_, shard| to_group(shard) == group);
                 }
             }
         }
@@ -228,17 +233,18 @@ impl Host {
         let log_end = self.context.logs.get_end(shard).expect("a leader has a log");
         let previous = self.shards.0.insert(shard, LedShard::new(epoch, log_end));
         assert!(previous.is_none(), "this server already leads shard {shard}");
-        self.replicas.get_store(shard).set_pending_start(Some(leadership));
+        self.stores.get_store(shard).set_pending_start(Some(leadership));
         let conditions = self.context.conditions;
-        let call =
-            move |server: &mut Server| conditions.apply_changes(Conditions::default(), server);
+        let call = move |server: &mut ShardStateMachine| {
+            conditions.apply_changes(Conditions::default(), server)
+        };
         self.call_server(leadership, Box::new(call));
         self.send_leaders(leadership);
     }
 
-    fn stop_leading(&mut self, shard: ServerId) {
+    fn stop_leading(&mut self, shard: ShardId) {
         let Some(led) = self.shards.0.remove(&shard) else { return };
-        self.replicas.get_store(shard).set_pending_start(None);
+        self.stores.get_store(shard).set_pending_start(None);
         self.clients.close_channels(shard, &mut self.context);
         if led.is_running {
             self.peers.remove_local_shard(shard, &mut self.shards, &mut self.context.queues);
@@ -249,21 +255,21 @@ impl Host {
 
     /// Returns the store of each replica, with the position of its checkpoint.
     pub fn iterate_stores(&self) -> impl Iterator<Item = (StoreId, LogPosition)> {
-        self.replicas.iterate_stores()
+        self.stores.iterate_stores()
     }
 
     /// Returns the status without any shard's share.
-    pub fn get_status(&self) -> ServerStatus {
+    pub fn get_status(&self) -> ShardStatus {
         let (free_bytes, total_bytes) = self.context.conditions.disk_space.unwrap_or_default();
-        ServerStatus {
-            server: ServerId(self.context.config.host.0),
-            server_count: self.context.config.host_count,
+        ShardStatus {
+            shard: self.context.config.server.to_unreplicated_shard(),
+            shard_count: self.context.config.server_count,
             is_closed: self.context.conditions.is_closed,
             uptime_milliseconds: (self.context.now - self.start_time).as_millis() as u64,
             free_bytes,
             total_bytes,
             is_full: self.context.is_disk_full(),
-            ..ServerStatus::default()
+            ..ShardStatus::default()
         }
     }
 
@@ -277,18 +283,19 @@ impl Host {
         update(&mut self.context.conditions);
         let conditions = self.context.conditions;
         for led in self.shards.0.values_mut().filter(|_| conditions != previous) {
-            let call = move |server: &mut Server| conditions.apply_changes(previous, server);
+            let call =
+                move |server: &mut ShardStateMachine| conditions.apply_changes(previous, server);
             led.input.push_message(Input::Call(Box::new(call)));
         }
     }
 
     /// Reports added servers and shards. See [`HostConfig`] for the parameters.
-    pub fn extend_cluster(&mut self, host_count: usize, first_leaders: Vec<HostId>) {
+    pub fn extend_cluster(&mut self, server_count: usize, first_leaders: Vec<MetadataServerId>) {
         self.update_conditions(|conditions| conditions.shard_count = first_leaders.len());
         let Context { config, logs, .. } = &mut self.context;
-        config.host_count = host_count;
+        config.server_count = server_count;
         config.first_leaders.clone_from(&first_leaders);
-        logs.replicator.extend_cluster(config.host_count, first_leaders);
+        logs.replicator.extend_cluster(config.server_count, first_leaders);
     }
 
     /// An administrator has a server's credentials.
@@ -299,13 +306,13 @@ impl Host {
     }
 
     /// Reports a connection to `peer`, which has no other.
-    pub fn connect_peer(&mut self, peer: HostId) {
+    pub fn connect_peer(&mut self, peer: MetadataServerId) {
         assert!(
-            peer != self.context.config.host && !self.peers.is_connected(peer),
+            peer != self.context.config.server && !self.peers.is_connected(peer),
             "server {peer} is this one, or is connected"
         );
         self.context.queues.open_queue(Endpoint::Peer(peer));
-        self.peers.add_host(peer, &mut self.shards, &mut self.context.queues);
+        self.peers.add_server(peer, &mut self.shards, &mut self.context.queues);
         self.update_replicator(|replicator| replicator.connect_peer(peer));
     }
 
@@ -315,8 +322,8 @@ impl Host {
         match endpoint {
             Endpoint::Client(socket) => self.clients.remove_socket(socket, &mut self.shards),
             Endpoint::Peer(peer) => {
-                self.peers.remove_host(peer, &mut self.shards);
-                self.replicas.handle_disconnection(peer, &mut self.context);
+                self.peers.remove_server(peer, &mut self.shards);
+                self.stores.handle_disconnection(peer, &mut self.context);
                 self.update_replicator(|replicator| replicator.disconnect_peer(peer));
             }
         }
@@ -341,7 +348,7 @@ impl Host {
         }
     }
 
-    fn handle_peer_message(&mut self, peer: HostId, message: HostMessage<'_>) {
+    fn handle_peer_message(&mut self, peer: MetadataServerId, message: HostMessage<'_>) {
         match message {
             HostMessage::ShardFrame { source, destination, epoch, frame } => {
                 let destination = Leadership { shard: destination, epoch };
@@ -357,7 +364,7 @@ impl Host {
                 self.update_replicator(|replicator| replicator.handle_message(peer, message));
             }
             HostMessage::Transfer(message) => {
-                self.replicas.handle_message(peer, message, &mut self.context)
+                self.stores.handle_message(peer, message, &mut self.context)
             }
         }
     }
@@ -468,9 +475,9 @@ impl Host {
                 );
             }
             Output::PeerError(link, error) => {
-                if let Some(peer) = self.peers.find_host(link) {
+                if let Some(peer) = self.peers.find_server(link) {
                     assert_ne!(
-                        peer, self.context.config.host,
+                        peer, self.context.config.server,
                         "shard {shard} rejected a local frame: {error}"
                     );
                     self.protocol_errors.push((Endpoint::Peer(peer), error));
@@ -487,7 +494,7 @@ impl Host {
                 self.update_replicator(|replicator| replicator.confirm_serving(to_group(shard)));
             }
             Output::Failed(error) if self.get_replicator().is_active() => {
-                self.replicas.invalidate_store(shard, &error.to_string(), &mut self.context);
+                self.stores.invalidate_store(shard, &error.to_string(), &mut self.context);
                 self.apply_effects();
             }
             Output::Failed(error) => self.fatal_error = Some(HostError::OldDisk(error)),
@@ -495,7 +502,7 @@ impl Host {
     }
 
     fn submit_store_request(&mut self, leadership: Leadership, request: StoreRequest) {
-        let store = self.replicas.get_store(leadership.shard);
+        let store = self.stores.get_store(leadership.shard);
         match request {
             StoreRequest::Checkpoint(checkpoint) => {
                 store.write_leader_checkpoint(leadership, checkpoint, &mut self.context);
@@ -519,7 +526,7 @@ impl Host {
         let pinned_bytes = config.settings.pinned_log_bytes;
         if logs.physical.get_bytes_since_trim() >= pinned_bytes / TRIM_CHECK_COUNT {
             let bases =
-                self.replicas.iterate_stores().map(|(store, position)| (store.shard, position));
+                self.stores.iterate_stores().map(|(store, position)| (store.shard, position));
             logs.release_segments(&Vec::from_iter(bases), pinned_bytes);
         }
         logs.physical.take_batch(batch)
@@ -528,7 +535,7 @@ impl Host {
     /// Reports that the physical log is durable through `position`.
     pub fn handle_log_durable(&mut self, position: LogPosition) {
         self.context.logs.handle_log_durable(position);
-        self.replicas.handle_log_durable(position, &mut self.context);
+        self.stores.handle_log_durable(position, &mut self.context);
         self.apply_effects();
     }
 
@@ -540,7 +547,7 @@ impl Host {
     pub fn handle_job_result(&mut self, result: JobResult) {
         match result {
             JobResult::ShardStarted { leadership, store } => {
-                if let Some(store) = self.replicas.find_store(store) {
+                if let Some(store) = self.stores.find_store(store) {
                     store.finish_start();
                 }
                 let Some(led) = self.shards.find_leadership(leadership) else {
@@ -551,20 +558,20 @@ impl Host {
             }
             JobResult::Read(leadership, result) => self.deliver_result(leadership, result),
             JobResult::CheckpointWritten { store, result, table } => {
-                let Some(store) = self.replicas.find_store(store) else { return };
+                let Some(store) = self.stores.find_store(store) else { return };
                 if let Some(owner) = store.finish_checkpoint(table, &mut self.context) {
                     self.deliver_result(owner, result.expect("a leader's checkpoint has a result"));
                 }
             }
             JobResult::CopyRead { copy, chunk } => {
-                self.replicas.sender.handle_read(copy, chunk, &mut self.context);
+                self.stores.sender.handle_read(copy, chunk, &mut self.context);
             }
-            JobResult::CopyWritten(store) => self.replicas.receiver.finish_write(store.shard, true),
-            JobResult::DiskFull(store) if self.replicas.receiver.is_receiving(store) => {
-                self.replicas.receiver.finish_write(store.shard, false);
+            JobResult::CopyWritten(store) => self.stores.receiver.finish_write(store.shard, true),
+            JobResult::DiskFull(store) if self.stores.receiver.is_receiving(store) => {
+                self.stores.receiver.finish_write(store.shard, false);
             }
             JobResult::DiskFull(store) => {
-                if let Some(store) = self.replicas.find_store(store) {
+                if let Some(store) = self.stores.find_store(store) {
                     store.postpone_checkpoint(self.context.now);
                 }
             }
@@ -595,17 +602,17 @@ impl Host {
 
     fn handle_failure(&mut self, id: StoreId, is_damage: bool, cause: String) {
         let is_led = self.shards.0.contains_key(&id.shard);
-        match self.replicas.find_store(id) {
+        match self.stores.find_store(id) {
             Some(store) if store.is_damaged() && !is_led => {}
             Some(_) if is_damage && self.context.has_other_member(id.shard) => {
                 self.context.jobs.push_back(Job::QuarantineStore(id));
-                self.replicas.invalidate_store(id.shard, &cause, &mut self.context);
+                self.stores.invalidate_store(id.shard, &cause, &mut self.context);
                 self.apply_effects();
             }
             Some(_) => self.fatal_error = Some(HostError::Store(cause)),
             None => {
                 // Otherwise the store has been deleted.
-                if self.replicas.receiver.is_receiving(id) {
+                if self.stores.receiver.is_receiving(id) {
                     self.fatal_error = Some(HostError::Store(cause));
                 }
             }

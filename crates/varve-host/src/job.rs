@@ -7,16 +7,16 @@ use serde::{Deserialize, Serialize};
 use varve_core::{
     Checkpoint, Config, Now, Replay, StartError, StoreReader, StoreRequest, StoreResult,
 };
-use varve_proto::{LogPosition, ServerId};
+use varve_proto::{LogPosition, ShardId, StoreGeneration};
 
 use crate::{ChunkRead, CopyChunk, CopyId, CopyWrites, Leadership, Shard};
 
 /// The store of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StoreId {
-    pub shard: ServerId,
+    pub shard: ShardId,
     /// 0 for a store that the format created.
-    pub generation: u64,
+    pub generation: StoreGeneration,
 }
 
 impl fmt::Display for StoreId {
@@ -120,6 +120,6 @@ impl LogReplay {
         incarnation: u64,
         store: &dyn StoreReader,
     ) -> Result<Shard, StartError> {
-        replay.start_server(now, incarnation, store).map(Shard::new)
+        replay.start_shard(now, incarnation, store).map(Shard::new)
     }
 }

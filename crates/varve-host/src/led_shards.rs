@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_proto::{LogPosition, MonotonicTime, ServerId};
+use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
 
 use crate::Leadership;
 use crate::shard::{ChannelId, ClientEvent, Input, LeaderLease, MessageBatch};
@@ -12,7 +12,7 @@ use crate::shard::{ChannelId, ClientEvent, Input, LeaderLease, MessageBatch};
 const LEASE_UPDATE_STEP: Duration = Duration::from_millis(20);
 
 pub(crate) struct LedShard {
-    pub(crate) epoch: u64,
+    pub(crate) epoch: LeaderEpoch,
     /// The replay has ended, so the shard takes its input.
     pub(crate) is_running: bool,
     pub(crate) is_serving: bool,
@@ -26,7 +26,7 @@ pub(crate) struct LedShard {
 
 impl LedShard {
     /// `log_end` is the position after the records that the shard replays.
-    pub(crate) fn new(epoch: u64, log_end: LogPosition) -> Self {
+    pub(crate) fn new(epoch: LeaderEpoch, log_end: LogPosition) -> Self {
         Self {
             epoch,
             is_running: false,
@@ -66,17 +66,17 @@ impl LedShard {
 }
 
 #[derive(Default)]
-pub(crate) struct LedShards(pub(crate) BTreeMap<ServerId, LedShard>);
+pub(crate) struct LedShards(pub(crate) BTreeMap<ShardId, LedShard>);
 
 impl LedShards {
     #[inline]
-    pub(crate) fn find_shard(&mut self, shard: ServerId) -> Option<&mut LedShard> {
+    pub(crate) fn find_shard(&mut self, shard: ShardId) -> Option<&mut LedShard> {
         self.0.get_mut(&shard)
     }
 
     /// This server must lead `shard`.
     #[inline]
-    pub(crate) fn get_shard(&mut self, shard: ServerId) -> &mut LedShard {
+    pub(crate) fn get_shard(&mut self, shard: ShardId) -> &mut LedShard {
         self.find_shard(shard).unwrap_or_else(|| panic!("this server does not lead shard {shard}"))
     }
 
@@ -86,7 +86,7 @@ impl LedShards {
         self.find_shard(leadership.shard).filter(|led| led.epoch == leadership.epoch)
     }
 
-    pub(crate) fn iterate_running(&mut self) -> impl Iterator<Item = (ServerId, &mut LedShard)> {
+    pub(crate) fn iterate_running(&mut self) -> impl Iterator<Item = (ShardId, &mut LedShard)> {
         self.0.iter_mut().filter(|(_, led)| led.is_running).map(|(&shard, led)| (shard, led))
     }
 }

@@ -16,10 +16,10 @@ mod log;
 mod pacing;
 mod peer_message;
 mod peer_router;
-mod replicas;
 mod shard;
 mod shard_logs;
 mod store;
+mod store_set;
 
 pub use config::{Conditions, HostConfig, HostSettings};
 pub use context::Notice;

@@ -8,7 +8,7 @@ mod restore;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use varve_proto::{LogPosition, ServerId};
+use varve_proto::{LogPosition, ShardId};
 
 pub use self::entry::{LogEntry, ReplicaBase};
 pub(crate) use self::restore::RestoredReplica;
@@ -32,7 +32,7 @@ impl BatchLocation {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum RetainedKey {
-    Base(ServerId),
+    Base(ShardId),
     State(u32),
 }
 
@@ -40,7 +40,7 @@ enum RetainedKey {
 #[derive(Default)]
 pub(crate) struct LogIndex {
     /// For each shard, the logical end position and the location of its `Records` entries.
-    records: BTreeMap<ServerId, VecDeque<(LogPosition, BatchLocation)>>,
+    records: BTreeMap<ShardId, VecDeque<(LogPosition, BatchLocation)>>,
     /// The latest `Base` and `State` entries, encoded.
     retained: BTreeMap<RetainedKey, (BatchLocation, Vec<u8>)>,
 }
@@ -110,13 +110,13 @@ impl SharedLog {
     }
 
     /// Returns the segment space that the oldest needed entry of `shard` keeps from being reused.
-    pub(crate) fn get_pinned_bytes(&self, shard: ServerId) -> u64 {
+    pub(crate) fn get_pinned_bytes(&self, shard: ShardId) -> u64 {
         let oldest = self.index.records.get(&shard).and_then(VecDeque::front);
         oldest.map_or(0, |(_, location)| self.next_location.padded_bytes - location.padded_bytes)
     }
 
     /// States that no replay needs the `Records` entries of `shard` that were appended so far.
-    pub(crate) fn forget_records(&mut self, shard: ServerId) {
+    pub(crate) fn forget_records(&mut self, shard: ShardId) {
         self.index.records.remove(&shard);
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::append_encoded;
-use varve_proto::{HostId, ServerId};
+use varve_proto::{LeaderEpoch, MetadataServerId, ShardId};
 use varve_replica::LogPoint;
 
 use crate::frame_queue::FrameQueues;
@@ -13,19 +13,19 @@ use crate::{CopyChunk, Endpoint, StoreId, TableId};
 pub enum HostMessage<'a> {
     /// `PeerMessage`s for the leader of `destination` in `epoch`.
     ShardFrame {
-        source: ServerId,
-        destination: ServerId,
-        epoch: u64,
+        source: ShardId,
+        destination: ShardId,
+        epoch: LeaderEpoch,
         #[serde(with = "serde_bytes")]
         frame: &'a [u8],
     },
     /// The sender runs the state machine of `shard`.
     ShardStarted {
-        shard: ServerId,
-        epoch: u64,
+        shard: ShardId,
+        epoch: LeaderEpoch,
     },
     ShardStopped {
-        shard: ServerId,
+        shard: ShardId,
     },
     Replication(varve_replica::Message),
     Transfer(TransferMessage),
@@ -36,18 +36,18 @@ pub enum HostMessage<'a> {
 pub enum TransferMessage {
     /// The leader has written a checkpoint.
     TableWritten {
-        shard: ServerId,
+        shard: ShardId,
         id: TableId,
     },
     /// Answered by `TableChunk`.
     TableRequest {
-        shard: ServerId,
+        shard: ShardId,
         id: TableId,
         offset: usize,
     },
     /// The bytes from `offset` on and whether they are the last, unless the sender lacks the table.
     TableChunk {
-        shard: ServerId,
+        shard: ShardId,
         id: TableId,
         offset: usize,
         chunk: Option<(Bytes, bool)>,
@@ -69,7 +69,7 @@ pub enum TransferMessage {
 
 impl HostMessage<'_> {
     #[inline]
-    pub(crate) fn send_to(&self, host: HostId, queues: &mut FrameQueues) {
-        queues.push_frame(Endpoint::Peer(host), |output| append_encoded(self, output));
+    pub(crate) fn send_to(&self, server: MetadataServerId, queues: &mut FrameQueues) {
+        queues.push_frame(Endpoint::Peer(server), |output| append_encoded(self, output));
     }
 }

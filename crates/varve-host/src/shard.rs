@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use varve_core::{
-    ConnectionId, Destination, KeyRead, LogRecord, Now, Server, StoreRequest, StoreResult,
+    ConnectionId, Destination, KeyRead, LogRecord, Now, ShardStateMachine, StoreRequest,
+    StoreResult,
 };
 use varve_proto::codec::decode_next;
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{MonotonicTime, ServerId};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{LeaderEpoch, MonotonicTime, ShardId};
 
 pub(crate) use self::message::{
     ChannelId, ClientEvent, Input, LeaderLease, LinkId, MessageBatch, Output,
@@ -27,8 +28,8 @@ const LOG_BATCH_BYTES: usize = 2 << 20;
 /// One period in which this server leads a shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Leadership {
-    pub shard: ServerId,
-    pub epoch: u64,
+    pub shard: ShardId,
+    pub epoch: LeaderEpoch,
 }
 
 struct Channel {
@@ -37,7 +38,7 @@ struct Channel {
 }
 
 pub struct Shard {
-    server: Server,
+    server: ShardStateMachine,
     /// The state machine sends nothing from this time on.
     lease_end: MonotonicTime,
     connections: FxHashMap<ChannelId, ConnectionId>,
@@ -53,13 +54,13 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub(crate) fn new(server: Server) -> Self {
+    pub(crate) fn new(server: ShardStateMachine) -> Self {
         Self {
             server,
             lease_end: MonotonicTime::default(),
             connections: FxHashMap::default(),
             channels: FxHashMap::default(),
-            links: vec![None; MAX_SERVER_COUNT],
+            links: vec![None; MAX_SHARD_COUNT],
             waiting_events: VecDeque::new(),
             handled_client_bytes: 0,
             is_serving: false,
@@ -69,12 +70,12 @@ impl Shard {
         }
     }
 
-    pub fn get_server(&self) -> &Server {
+    pub fn get_state_machine(&self) -> &ShardStateMachine {
         &self.server
     }
 
     /// The effects of a change appear in the next iteration.
-    pub fn get_server_mut(&mut self) -> &mut Server {
+    pub fn get_state_machine_mut(&mut self) -> &mut ShardStateMachine {
         &mut self.server
     }
 
@@ -162,7 +163,7 @@ impl Shard {
         }
     }
 
-    fn disconnect_peer(&mut self, peer: ServerId) {
+    fn disconnect_peer(&mut self, peer: ShardId) {
         self.links[peer.to_index()] = None;
         self.server.disconnect_peer(peer);
     }

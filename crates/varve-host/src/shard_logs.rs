@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use varve_proto::{LogPosition, MonotonicTime, ServerId};
+use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
 use varve_replica::{Batch, GroupId, LogPoint, Replicator};
 
 use crate::log::SharedLog;
@@ -16,12 +16,12 @@ use crate::{Leadership, LogEntry, ReplicaBase};
 /// Rewriting logs to release old segments adds at most this fraction to the bytes written.
 const REWRITE_COST_DIVISOR: u64 = 8;
 
-pub(crate) fn to_group(shard: ServerId) -> GroupId {
+pub(crate) fn to_group(shard: ShardId) -> GroupId {
     GroupId(shard.0.into())
 }
 
-pub(crate) fn to_shard(group: GroupId) -> ServerId {
-    ServerId(group.0.try_into().expect("each group is a shard"))
+pub(crate) fn to_shard(group: GroupId) -> ShardId {
+    ShardId(group.0.try_into().expect("each group is a shard"))
 }
 
 struct UnreplicatedLog {
@@ -37,7 +37,7 @@ pub(crate) struct ShardLogs {
     pub(crate) replicator: Replicator,
     pub(crate) physical: SharedLog,
     /// The logs that the replicator does not manage.
-    unreplicated: BTreeMap<ServerId, UnreplicatedLog>,
+    unreplicated: BTreeMap<ShardId, UnreplicatedLog>,
     /// The physical end of each write of the replicator that is not durable.
     unsynced_writes: VecDeque<LogPosition>,
 }
@@ -53,7 +53,7 @@ impl ShardLogs {
     }
 
     /// Adds a durable log, which is unreplicated until [`Self::start_replication`].
-    pub(crate) fn restore_log(&mut self, shard: ServerId, base: LogPosition, batches: Vec<Batch>) {
+    pub(crate) fn restore_log(&mut self, shard: ShardId, base: LogPosition, batches: Vec<Batch>) {
         let end = batches.last().map_or(base, |batch| batch.get_end().position);
         let log = UnreplicatedLog {
             batches: batches.into(),
@@ -65,12 +65,12 @@ impl ShardLogs {
     }
 
     /// Returns the shards whose logs await [`Self::start_replication`].
-    pub(crate) fn list_unreplicated(&self) -> Vec<ServerId> {
+    pub(crate) fn list_unreplicated(&self) -> Vec<ShardId> {
         self.unreplicated.keys().copied().filter(|_| self.replicator.is_active()).collect()
     }
 
     /// Passes the log of `shard` to the replicator, unless some of it is not durable yet.
-    pub(crate) fn start_replication(&mut self, shard: ServerId, base: LogPoint) {
+    pub(crate) fn start_replication(&mut self, shard: ShardId, base: LogPoint) {
         if self.unreplicated[&shard].unsynced.is_empty() {
             let batches = self.get_batches(shard, base.position);
             self.unreplicated.remove(&shard);
@@ -79,7 +79,7 @@ impl ShardLogs {
     }
 
     /// Empties the log of `shard`, which continues at `base`.
-    pub(crate) fn install_copy(&mut self, shard: ServerId, base: LogPoint) {
+    pub(crate) fn install_copy(&mut self, shard: ShardId, base: LogPoint) {
         self.unreplicated.remove(&shard);
         self.replicator.install_copy(to_group(shard), base);
     }
@@ -96,7 +96,7 @@ impl ShardLogs {
         log.unsynced.push_back((self.physical.get_end_position(), log.end));
     }
 
-    pub(crate) fn write_batch(&mut self, shard: ServerId, batch: &Batch) {
+    pub(crate) fn write_batch(&mut self, shard: ShardId, batch: &Batch) {
         let Batch { epoch, position, ref bytes } = *batch;
         self.physical.append_entry(LogEntry::Records { shard, epoch, position, records: bytes });
     }
@@ -119,14 +119,14 @@ impl ShardLogs {
         }
     }
 
-    pub(crate) fn get_durable_position(&self, shard: ServerId) -> LogPosition {
+    pub(crate) fn get_durable_position(&self, shard: ShardId) -> LogPosition {
         match self.unreplicated.get(&shard) {
             Some(log) => log.synced_position,
             None => self.replicator.get_durable_position(to_group(shard)),
         }
     }
 
-    pub(crate) fn get_lease(&self, shard: ServerId) -> LeaderLease {
+    pub(crate) fn get_lease(&self, shard: ShardId) -> LeaderLease {
         if self.unreplicated.contains_key(&shard) {
             return LeaderLease {
                 output_end: MonotonicTime::NEVER,
@@ -140,7 +140,7 @@ impl ShardLogs {
     }
 
     /// Returns `None` if this server has no log of `shard`.
-    pub(crate) fn get_end(&self, shard: ServerId) -> Option<LogPosition> {
+    pub(crate) fn get_end(&self, shard: ShardId) -> Option<LogPosition> {
         match self.unreplicated.get(&shard) {
             Some(log) => Some(log.end),
             None => self.replicator.get_log_end(to_group(shard)).map(|end| end.position),
@@ -148,15 +148,15 @@ impl ShardLogs {
     }
 
     /// Returns `position` with its epoch, if the log in memory contains it.
-    pub(crate) fn find_point(&self, shard: ServerId, position: LogPosition) -> Option<LogPoint> {
+    pub(crate) fn find_point(&self, shard: ShardId, position: LogPosition) -> Option<LogPoint> {
         match self.unreplicated.get(&shard) {
-            Some(_) => Some(LogPoint { epoch: 0, position }),
+            Some(_) => Some(LogPoint { epoch: LeaderEpoch(0), position }),
             None => self.replicator.get_log_point(to_group(shard), position),
         }
     }
 
     /// Returns the log from `start` on, which must not be below the store's checkpoint.
-    pub(crate) fn get_batches(&self, shard: ServerId, start: LogPosition) -> Vec<Batch> {
+    pub(crate) fn get_batches(&self, shard: ShardId, start: LogPosition) -> Vec<Batch> {
         let Some(log) = self.unreplicated.get(&shard) else {
             return self.replicator.get_batches(to_group(shard), start);
         };
@@ -164,7 +164,7 @@ impl ShardLogs {
     }
 
     /// Records that the store of `shard` durably holds the log below `base`.
-    pub(crate) fn trim_log(&mut self, shard: ServerId, base: ReplicaBase) {
+    pub(crate) fn trim_log(&mut self, shard: ShardId, base: ReplicaBase) {
         let position = base.point.position;
         match self.unreplicated.get_mut(&shard) {
             Some(log) => log.batches.retain(|batch| batch.get_end().position > position),
@@ -177,11 +177,7 @@ impl ShardLogs {
     /// Writes each short log again that keeps `pinned_bytes` of segments from being reused. Unlike
     /// a checkpoint, that is possible for a shard without a leader too. `bases` holds the position
     /// of each store's checkpoint.
-    pub(crate) fn release_segments(
-        &mut self,
-        bases: &[(ServerId, LogPosition)],
-        pinned_bytes: u64,
-    ) {
+    pub(crate) fn release_segments(&mut self, bases: &[(ShardId, LogPosition)], pinned_bytes: u64) {
         for &(shard, start) in bases {
             let Some(end) = self.get_end(shard) else { continue };
             let cost = (end.0 - start.0) * bases.len() as u64 * REWRITE_COST_DIVISOR;

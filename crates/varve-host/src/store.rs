@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_core::{Checkpoint, Config};
-use varve_proto::{HostId, LogPosition, MonotonicTime, ServerId};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId};
 use varve_replica::{LEADER_LEASE_TERM, LEASE_MARGIN, LogPoint};
 use varve_txn::coverage::record_mark;
 
@@ -32,7 +32,7 @@ pub struct TableId {
 
 /// A checkpoint that a leader has announced.
 struct RemoteTable {
-    source: HostId,
+    source: MetadataServerId,
     id: TableId,
     download: Download,
 }
@@ -56,7 +56,7 @@ enum Activity {
 }
 
 pub(crate) struct Store {
-    shard: ServerId,
+    shard: ShardId,
     base: ReplicaBase,
     activity: Option<Activity>,
     /// A takeover that waits for `activity`.
@@ -70,7 +70,7 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub(crate) fn new(shard: ServerId, base: ReplicaBase) -> Self {
+    pub(crate) fn new(shard: ShardId, base: ReplicaBase) -> Self {
         Self {
             shard,
             base,
@@ -169,8 +169,8 @@ impl Store {
             None => self.own_tables.clear(),
         }
         let entry = context.find_entry(self.shard).filter(|_| owner.is_some());
-        for host in Vec::from_iter(entry.into_iter().flat_map(|entry| entry.iterate_hosts())) {
-            context.send_message(host, TransferMessage::TableWritten { shard: self.shard, id });
+        for server in Vec::from_iter(entry.into_iter().flat_map(|entry| entry.iterate_servers())) {
+            context.send_message(server, TransferMessage::TableWritten { shard: self.shard, id });
         }
         owner
     }
@@ -242,11 +242,11 @@ impl Store {
             settings.hold_term += LEADER_LEASE_TERM + LEASE_MARGIN;
         }
         let config =
-            Config { server: self.shard, server_count: context.conditions.shard_count, settings };
+            Config { shard: self.shard, shard_count: context.conditions.shard_count, settings };
         Box::new(LogReplay { config, batches: batches.collect() })
     }
 
-    pub(crate) fn handle_table_written(&mut self, source: HostId, id: TableId) {
+    pub(crate) fn handle_table_written(&mut self, source: MetadataServerId, id: TableId) {
         // An earlier leader may never answer.
         self.remote_tables.retain(|table| table.source == source);
         push_table(
@@ -270,7 +270,7 @@ impl Store {
     /// `chunk` is from the source's [`Self::read_table`].
     pub(crate) fn handle_table_chunk(
         &mut self,
-        source: HostId,
+        source: MetadataServerId,
         id: TableId,
         offset: usize,
         chunk: Option<(Bytes, bool)>,
@@ -293,7 +293,7 @@ impl Store {
         }
     }
 
-    pub(crate) fn handle_disconnection(&mut self, peer: HostId) {
+    pub(crate) fn handle_disconnection(&mut self, peer: MetadataServerId) {
         for table in self.remote_tables.iter_mut().filter(|table| table.source == peer) {
             table.download = Download::Failed;
         }

@@ -2,21 +2,25 @@
 
 use varve_core::Settings;
 use varve_host::{Endpoint, Host, HostConfig, HostSettings, LogRestorer, StoreId};
-use varve_proto::{ChannelHeader, HostId, LogPosition, MonotonicTime, SectionKind, ServerId};
+use varve_proto::{
+    ChannelHeader, LogPosition, MetadataServerId, MonotonicTime, SectionKind, ShardId,
+    StoreGeneration,
+};
 
 const QUEUE_BYTES: usize = 1000;
 
 /// Returns a host that leads shards 0 and 1, and a client of it.
 fn start_host() -> (Host, Endpoint) {
-    let stores = [0, 1].map(|index| StoreId { shard: ServerId(index), generation: 0 });
-    let restorer = LogRestorer::new(HostId(0), LogPosition(0), 64);
+    let stores =
+        [0, 1].map(|index| StoreId { shard: ShardId(index), generation: StoreGeneration(0) });
+    let restorer = LogRestorer::new(MetadataServerId(0), LogPosition(0), 64);
     let restored = restorer.match_stores(stores.into(), |_| Ok(LogPosition(0)));
     let config = HostConfig {
-        host: HostId(0),
+        server: MetadataServerId(0),
         incarnation: 1,
-        host_count: 1,
-        initial_host_count: 1,
-        first_leaders: vec![HostId(0); 2],
+        server_count: 1,
+        initial_server_count: 1,
+        first_leaders: vec![MetadataServerId(0); 2],
         replica_count: 1,
         settings: HostSettings { client_queue_bytes: QUEUE_BYTES, ..HostSettings::default() },
         shard_settings: Settings::default(),
@@ -27,7 +31,7 @@ fn start_host() -> (Host, Endpoint) {
 }
 
 fn create_section(kind: SectionKind, shard: u8, body: &[u8]) -> Vec<u8> {
-    ChannelHeader { kind, shard: ServerId(shard), channel: 7 }.encode_section(body)
+    ChannelHeader { kind, shard: ShardId(shard), channel: 7 }.encode_section(body)
 }
 
 fn take_sections(host: &mut Host, client: Endpoint) -> Vec<(SectionKind, u8)> {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_net::ClusterConfig;
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::ReopenRequired;
 use crate::inbox::Event;
@@ -42,7 +42,7 @@ pub struct MdsArgs {
 /// Runs a server until SIGTERM or SIGINT, or until an error stops it.
 pub fn run_server(args: MdsArgs, shard_task: ShardTask) -> Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
-    let defaults = ServerOptions::new(config, ServerId(args.server), args.directory);
+    let defaults = ServerOptions::new(config, MetadataServerId(args.server), args.directory);
     let options = ServerOptions {
         core_count: args.core_count.map_or(defaults.core_count, usize::from),
         store_cache_bytes: (args.store_cache_mib as usize) << 20,

@@ -21,8 +21,8 @@ use varve_net::{
     Connection, DescriptorClass, Purpose, Role, ServerIdentity, ServerTable,
     check_descriptor_reserve, is_peer_handshake, set_connection_timeout,
 };
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use self::peers::PeerLink;
 use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
@@ -45,7 +45,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// State that the control tasks share.
 struct Control {
     servers: Arc<ServerTable>,
-    server: ServerId,
+    server: MetadataServerId,
     /// Locked while it is written and its value is passed on, so both happen in the same order.
     closure_marker: Mutex<ClosureMarker>,
     is_fault_injection_enabled: bool,
@@ -86,7 +86,7 @@ impl ControlThreads {
             server: options.server,
             closure_marker: Mutex::new(closure_marker),
             is_fault_injection_enabled: options.is_fault_injection_enabled,
-            links: (0..MAX_SERVER_COUNT).map(|_| PeerLink::default()).collect(),
+            links: (0..MAX_METADATA_SERVER_COUNT).map(|_| PeerLink::default()).collect(),
             handshake_runtime: handshake_runtime.handle().clone(),
             inbox,
             metrics,
@@ -108,7 +108,10 @@ impl ControlThreads {
     }
 
     /// Returns a function that lists the peers that have not answered for `timeout`, or ever before.
-    pub(crate) fn watch_absent_peers(&self, timeout: Duration) -> impl Fn() -> ServerSet + use<> {
+    pub(crate) fn watch_absent_peers(
+        &self,
+        timeout: Duration,
+    ) -> impl Fn() -> MetadataServerSet + use<> {
         let control = self.control.clone();
         move || control.list_absent_peers(timeout)
     }

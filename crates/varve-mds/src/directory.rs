@@ -8,14 +8,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use varve_core::{Replacement, RootCopy, ServerState, WriteBatch};
+use varve_core::{Replacement, RootCopy, ShardState, WriteBatch};
 use varve_host::StoreId;
 use varve_log::server_directory::{
     create_empty_directory, create_file, lock_directory, replace_file, sync_directory,
 };
 use varve_log::{DirectoryStorage, LogHeader, LogStart, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_proto::{DISK_VERSION, HostId, LogPosition, ServerId, ServerSet};
+use varve_proto::{
+    DISK_VERSION, LogPosition, MetadataServerId, ShardId, ShardSet, StoreGeneration,
+};
 
 use crate::store::Database;
 use crate::system::{generate_random_number, read_clocks};
@@ -54,13 +56,13 @@ fn get_store_directory(directory: &Path) -> PathBuf {
 /// which must also be empty or missing, the update log is placed there.
 pub fn format_server(
     config: &ClusterConfig,
-    server: ServerId,
+    server: MetadataServerId,
     directory: &Path,
     log_directory: Option<&Path>,
 ) -> Result<()> {
     let time = read_clocks().wall;
-    let shards = ServerSet::from_count(config.get_shard_count()).iter();
-    let shards = shards.filter(|&shard| config.get_first_leader(shard) == HostId(server.0));
+    let shards = ShardSet::from_count(config.get_shard_count()).iter();
+    let shards = shards.filter(|&shard| config.get_first_leader(shard) == server);
     let create_store = |shard| {
         (shard, varve_core::create_initial_writes(shard, config.initial_server_count, time))
     };
@@ -73,17 +75,15 @@ pub fn format_server(
 /// the directories have proved usable.
 pub fn format_replacement(
     config: &ClusterConfig,
-    server: ServerId,
+    server: MetadataServerId,
     directory: &Path,
     log_directory: Option<&Path>,
     retire_old_disk: impl FnOnce() -> Result<(Replacement, Option<RootCopy>)>,
 ) -> Result<()> {
     let create_writes = || {
         let (replacement, root) = retire_old_disk()?;
-        Ok(vec![(
-            server,
-            varve_core::create_replacement_writes(server, replacement, root.as_ref()),
-        )])
+        let shard = server.to_unreplicated_shard();
+        Ok(vec![(shard, varve_core::create_replacement_writes(shard, replacement, root.as_ref()))])
     };
     format_directories(config, server, directory, log_directory, create_writes)
         .with_context(|| format!("cannot replace the disk of metadata server {server}"))
@@ -91,10 +91,10 @@ pub fn format_replacement(
 
 fn format_directories(
     config: &ClusterConfig,
-    server: ServerId,
+    server: MetadataServerId,
     directory: &Path,
     log_directory: Option<&Path>,
-    create_writes: impl FnOnce() -> Result<Vec<(ServerId, WriteBatch)>>,
+    create_writes: impl FnOnce() -> Result<Vec<(ShardId, WriteBatch)>>,
 ) -> Result<()> {
     get_server_address(config, server)?;
     create_empty_directory(directory)?;
@@ -117,12 +117,17 @@ fn format_directories(
     LogStart::create_file(&storage, LogPosition(0))?;
 
     let ClusterConfig { cluster_id, initial_server_count, .. } = *config;
-    let database = Database::create(&get_store_directory(directory), HostId(server.0))?;
-    if writes.iter().all(|(shard, _)| *shard != server) {
-        database.delete_store(&database.get_store(StoreId { shard: server, generation: 0 }))?;
+    let database = Database::create(&get_store_directory(directory), server)?;
+    if writes.iter().all(|(shard, _)| *shard != server.to_unreplicated_shard()) {
+        database.delete_store(&database.get_store(StoreId {
+            shard: server.to_unreplicated_shard(),
+            generation: StoreGeneration(0),
+        }))?;
     }
     for (shard, writes) in writes {
-        database.create_store(StoreId { shard, generation: 0 })?.write_atomically(writes.iter())?;
+        database
+            .create_store(StoreId { shard, generation: StoreGeneration(0) })?
+            .write_atomically(writes.iter())?;
     }
     drop(database);
     sync_directory(directory)?;
@@ -138,7 +143,7 @@ fn format_directories(
     Ok(create_file(directory, IDENTITY_FILE_NAME, toml::to_string(&identity)?.as_bytes())?)
 }
 
-pub(crate) fn get_server_address(config: &ClusterConfig, server: ServerId) -> Result<&str> {
+pub(crate) fn get_server_address(config: &ClusterConfig, server: MetadataServerId) -> Result<&str> {
     let last_index = config.metadata_servers.len() - 1;
     let entry = config.get_server(server.into()).with_context(|| {
         format!("the cluster file lists metadata servers 0 to {last_index}, not {server}")
@@ -147,8 +152,8 @@ pub(crate) fn get_server_address(config: &ClusterConfig, server: ServerId) -> Re
 }
 
 /// Returns the server that `directory` belongs to. Fails if its disk version is unknown.
-pub fn read_server_id(directory: &Path) -> Result<ServerId> {
-    Ok(ServerId(read_identity(directory)?.server))
+pub fn read_server_id(directory: &Path) -> Result<MetadataServerId> {
+    Ok(MetadataServerId(read_identity(directory)?.server))
 }
 
 fn read_identity(directory: &Path) -> Result<Identity> {
@@ -208,7 +213,11 @@ pub(crate) struct ServerDirectory {
 
 impl ServerDirectory {
     /// Changes nothing on the disk.
-    pub(crate) fn open(config: &ClusterConfig, server: ServerId, directory: &Path) -> Result<Self> {
+    pub(crate) fn open(
+        config: &ClusterConfig,
+        server: MetadataServerId,
+        directory: &Path,
+    ) -> Result<Self> {
         let identity = read_identity(directory)?;
         ensure!(
             identity.cluster_id == config.cluster_id,
@@ -250,8 +259,9 @@ impl ServerDirectory {
         if self.identity.disk_version == DISK_VERSION {
             return Ok(());
         }
-        let store = StoreId { shard: ServerId(self.identity.server), generation: 0 };
-        let position = ServerState::read_from_store(&database.get_store(store))?.position;
+        let store =
+            StoreId { shard: ShardId(self.identity.server), generation: StoreGeneration(0) };
+        let position = ShardState::read_from_store(&database.get_store(store))?.position;
         LogStart::create_file(&DirectoryStorage::new(&self.log_directory), position)?;
         self.identity.disk_version = DISK_VERSION;
         let contents = toml::to_string(&self.identity)?;

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 use varve_host::{Host, Job, JobResult, Notice, Pacer};
 use varve_net::Faults;
-use varve_proto::{MonotonicTime, ServerStatus};
+use varve_proto::{MonotonicTime, ShardStatus};
 
 use self::connections::Connections;
 use self::io_threads::IoThreads;
@@ -289,8 +289,8 @@ impl EventLoop {
                 self.disk_space = (free_bytes, total_bytes);
                 self.update_conditions();
             }
-            Event::Servers { host_count, first_leaders } => {
-                self.host.extend_cluster(host_count, first_leaders)
+            Event::Servers { server_count, first_leaders } => {
+                self.host.extend_cluster(server_count, first_leaders)
             }
             Event::CallHost(call) => call(&mut self.host),
             Event::SetClosed(is_closed) => {
@@ -323,7 +323,7 @@ impl EventLoop {
     fn create_report(&self) -> Report {
         let mut report = self.shards.get_stopped_totals().clone();
         let status = self.host.get_status();
-        report.status = ServerStatus { counters: report.status.counters, ..status };
+        report.status = ShardStatus { counters: report.status.counters, ..status };
         report.redundancy = Redundancy::from_replicator(self.host.get_replicator());
         report.is_serving = self.host.is_serving();
         report.client_connection_count = self.connections.get_client_count();

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use varve_host::{Host, JobResult, Leadership, ServerCall, Shard};
 use varve_net::Faults;
-use varve_proto::{HostId, LogPosition};
+use varve_proto::{LogPosition, MetadataServerId};
 
 use crate::event_loop::{SocketWrite, TlsSocket};
 use crate::report::Report;
@@ -32,7 +32,7 @@ pub(crate) enum Event {
     ClientConnected(Box<TlsSocket>),
     /// The event loop drops `lifetime` when the connection ends.
     PeerConnected {
-        peer: HostId,
+        peer: MetadataServerId,
         socket: Box<TlsSocket>,
         lifetime: oneshot::Sender<()>,
     },
@@ -42,8 +42,8 @@ pub(crate) enum Event {
     },
     /// The count of servers whose addresses are known, and the first leader of each shard.
     Servers {
-        host_count: usize,
-        first_leaders: Vec<HostId>,
+        server_count: usize,
+        first_leaders: Vec<MetadataServerId>,
     },
     /// Runs on the event loop, so it must be short.
     CallHost(Box<dyn FnOnce(&mut Host) + Send>),

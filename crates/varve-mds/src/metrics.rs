@@ -12,13 +12,13 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use varve_core::LatencyHistogram;
-use varve_proto::{ServerCounters, ServerId};
+use varve_proto::{MetadataServerId, ShardCounters};
 
 use crate::report::Report;
 use crate::store::{Database, Store};
 
 pub(crate) struct Metrics {
-    server: ServerId,
+    server: MetadataServerId,
     pub log_sync_seconds: Histogram,
     pub log_batch_bytes: Histogram,
     pub log_allocated_bytes: Gauge,
@@ -28,7 +28,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn new(server: ServerId) -> Self {
+    pub(crate) fn new(server: MetadataServerId) -> Self {
         Self {
             server,
             log_sync_seconds: Histogram::new(exponential_buckets(125e-6, 2.0, 15)),
@@ -167,7 +167,7 @@ fn register_redundancy(registry: &mut Registry, report: &Report) {
     }
 }
 
-fn register_counters(registry: &mut Registry, counters: &ServerCounters) {
+fn register_counters(registry: &mut Registry, counters: &ShardCounters) {
     for (name, help, value) in [
         ("changes", "Changes that this server coordinated and answered", counters.change_count),
         (

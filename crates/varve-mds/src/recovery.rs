@@ -12,11 +12,11 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use varve_core::{Replay, ServerState};
+use varve_core::{Replay, ShardState};
 use varve_host::{LogReplay, LogRestorer, RestoredLog};
 use varve_log::{DirectoryStorage, LogStart, LogWriter};
 use varve_namespace::{LoadedValue, StoreKey};
-use varve_proto::{HostId, ServerId};
+use varve_proto::{MetadataServerId, ShardId};
 
 use crate::directory::BLOCK_BYTES;
 use crate::store::{Database, Store};
@@ -28,7 +28,7 @@ const CHUNK_BYTES: usize = 128 << 10;
 
 /// Returns the contents of the log in `log_directory`, its writer and its start file.
 pub(crate) fn open_log(
-    host: HostId,
+    host: MetadataServerId,
     log_directory: &Path,
     database: &Arc<Database>,
 ) -> Result<(RestoredLog, LogWriter<DirectoryStorage>, LogStart<DirectoryStorage>)> {
@@ -43,7 +43,7 @@ pub(crate) fn open_log(
         if database.is_quarantined(&store) {
             return Err(std::io::Error::other("an earlier read found damage").into());
         }
-        Ok(ServerState::read_from_store(&store)?.position)
+        Ok(ShardState::read_from_store(&store)?.position)
     });
     Ok((restored, log, start))
 }
@@ -51,7 +51,7 @@ pub(crate) fn open_log(
 pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay> {
     let config = log.config.clone();
     // The first chunk holds the checkpoint's unsettled transactions, and the others the log.
-    let unsettled = [Bytes::from(ServerState::read_from_store(store)?.records)];
+    let unsettled = [Bytes::from(ShardState::read_from_store(store)?.records)];
     let mut chunks = vec![&unsettled[..]];
     let mut byte_count = 0;
     chunks.extend(log.batches.split_inclusive(|batch| {
@@ -64,7 +64,7 @@ pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay> {
     }));
     let (senders, receivers): (Vec<_>, Vec<_>) = chunks.iter().map(|_| sync_channel(1)).unzip();
     let jobs = Mutex::new(chunks.iter().zip(senders).enumerate());
-    let prefetcher = Prefetcher { server: config.server, store, first_uses: Mutex::default() };
+    let prefetcher = Prefetcher { shard: config.shard, store, first_uses: Mutex::default() };
     std::thread::scope(|scope| {
         for _ in 0..PREFETCH_THREAD_COUNT.min(chunks.len()) {
             scope.spawn(|| {
@@ -85,7 +85,7 @@ pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay> {
 }
 
 struct Prefetcher<'a> {
-    server: ServerId,
+    shard: ShardId,
     store: &'a Store,
     /// For each key, the lowest index of a chunk that is known to fetch or create it.
     first_uses: Mutex<FxHashMap<StoreKey, usize>>,
@@ -96,7 +96,7 @@ impl Prefetcher<'_> {
     fn fetch_values(&self, index: usize, chunk: &[Bytes]) -> Vec<LoadedValue> {
         let mut uses = FxHashMap::default();
         for records in chunk {
-            Replay::visit_keys(self.server, records, |key, is_read| {
+            Replay::visit_keys(self.shard, records, |key, is_read| {
                 uses.entry(key).or_insert(is_read);
             });
         }

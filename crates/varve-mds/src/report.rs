@@ -1,12 +1,12 @@
 //! The state of a server, summed over the shards that it leads, for administrators and metrics.
 
-use varve_core::{LatencyHistogram, Server};
-use varve_proto::{ServerId, ServerSet, ServerStatus};
+use varve_core::{LatencyHistogram, ShardStateMachine};
+use varve_proto::{ShardId, ShardSet, ShardStatus};
 use varve_replica::{ReplicaRole, Replicator};
 
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Report {
-    pub status: ServerStatus,
+    pub status: ShardStatus,
     pub is_serving: bool,
     pub client_connection_count: usize,
     pub led_count: usize,
@@ -18,7 +18,7 @@ pub(crate) struct Report {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Redundancy {
     /// The shards that it leads without a lease. Another server may have taken them over.
-    pub waiting_shards: ServerSet,
+    pub waiting_shards: ShardSet,
     pub followed_count: usize,
     pub catching_up_count: usize,
     pub damaged_count: usize,
@@ -44,7 +44,7 @@ impl Redundancy {
             status.replicas.iter().filter(|it| it.role == ReplicaRole::WaitingLeader);
         Self {
             waiting_shards: waiting_replicas
-                .map(|replica| ServerId(replica.group.0 as u8))
+                .map(|replica| ShardId(replica.group.0 as u8))
                 .collect(),
             followed_count: count_role(ReplicaRole::Follower),
             catching_up_count: count_role(ReplicaRole::OutOfSync)
@@ -60,19 +60,19 @@ impl Redundancy {
 }
 
 impl Report {
-    pub(crate) fn add_shard(&mut self, server: &Server) {
+    pub(crate) fn add_shard(&mut self, server: &ShardStateMachine) {
         self.led_count += 1;
         self.status.add_shard(&server.get_status());
         self.add_latencies(server);
     }
 
     /// Keeps the counts of a shard that stops, so that the server's counters never decrease.
-    pub(crate) fn add_stopped_shard(&mut self, server: &Server) {
+    pub(crate) fn add_stopped_shard(&mut self, server: &ShardStateMachine) {
         self.status.counters.add_counts(&server.get_status().counters);
         self.add_latencies(server);
     }
 
-    fn add_latencies(&mut self, server: &Server) {
+    fn add_latencies(&mut self, server: &ShardStateMachine) {
         for histogram in server.get_latency_histograms() {
             let labels = (histogram.operation, histogram.participants);
             match self.latencies.iter_mut().find(|sum| (sum.operation, sum.participants) == labels)

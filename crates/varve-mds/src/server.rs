@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use varve_core::{Settings, StoreReader};
 use varve_host::{Host, HostConfig, HostSettings};
 use varve_net::{ClusterConfig, CpuClaim, avoid_claimable_cpus};
-use varve_proto::{HostId, ServerId};
+use varve_proto::{LeaderEpoch, MetadataServerId};
 
 use crate::control::ControlThreads;
 use crate::directory::{ServerDirectory, get_server_address};
@@ -31,7 +31,7 @@ pub type ShardTask =
 #[derive(Debug, Clone)]
 pub struct ServerOptions {
     pub config: ClusterConfig,
-    pub server: ServerId,
+    pub server: MetadataServerId,
     /// A directory that [`format_server`](crate::format_server) has formatted.
     pub directory: PathBuf,
     pub settings: Settings,
@@ -51,7 +51,11 @@ pub struct ServerOptions {
 
 impl ServerOptions {
     /// Returns the default options.
-    pub fn new(config: ClusterConfig, server: ServerId, directory: impl Into<PathBuf>) -> Self {
+    pub fn new(
+        config: ClusterConfig,
+        server: MetadataServerId,
+        directory: impl Into<PathBuf>,
+    ) -> Self {
         let (hold_term, defaults) = (config.get_hold_term(), Settings::default());
         // The reclaim worker sees an unlinked file only after a checkpoint.
         let checkpoint_interval = defaults.checkpoint_interval.min(hold_term / 3);
@@ -130,7 +134,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let prepare_background_thread =
         if options.pins_event_loop { avoid_claimable_cpus } else { || () };
     start_compaction_threads(prepare_background_thread)?;
-    let host = HostId(options.server.0);
+    let host = options.server;
     let database = Database::open(&directory.store_directory, host, options.store_cache_bytes)?;
     directory
         .migrate_format(&database)
@@ -140,10 +144,10 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let (restored, log, log_start) =
         open_log(host, &directory.log_directory, &database).with_context(describe_failure)?;
     let config = HostConfig {
-        host,
+        server: host,
         incarnation: generate_random_number()?,
-        host_count: options.config.metadata_servers.len(),
-        initial_host_count: options.config.initial_server_count,
+        server_count: options.config.metadata_servers.len(),
+        initial_server_count: options.config.initial_server_count,
         first_leaders: options.config.list_first_leaders(),
         replica_count: options.config.replica_count,
         settings: options.host_settings.clone(),
@@ -177,8 +181,10 @@ fn create_shard_hook(options: &ServerOptions, control: &ControlThreads) -> Shard
     let shard_task = options.shard_task;
     Box::new(move |led, shard| {
         // Only without replicas does an absent server imply an absent shard.
-        if led.leadership.epoch == 0 {
-            shard.get_server_mut().set_absent_peers(list_absent_peers());
+        if led.leadership.epoch == LeaderEpoch(0) {
+            shard
+                .get_state_machine_mut()
+                .set_absent_peers(list_absent_peers().to_unreplicated_shards());
         }
         shard_task.map(|start_task| start_task(&config, led.store.clone())).transpose()
     })

@@ -245,18 +245,18 @@ fn convert_error(error: rocksdb::Error) -> io::Error {
 mod tests {
     use std::ops::ControlFlow;
 
-    use varve_proto::{HostId, ServerId};
+    use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 
     use super::*;
 
-    const STORE: StoreId = StoreId { shard: ServerId(0), generation: 0 };
+    const STORE: StoreId = StoreId { shard: ShardId(0), generation: StoreGeneration(0) };
 
     pub(super) fn create_store(directory: &Path) -> Store {
-        Database::create(directory, HostId(0)).unwrap().get_store(STORE)
+        Database::create(directory, MetadataServerId(0)).unwrap().get_store(STORE)
     }
 
     pub(super) fn open_store(directory: &Path, cache_bytes: usize) -> anyhow::Result<Store> {
-        Ok(Database::open(directory, HostId(0), cache_bytes)?.get_store(STORE))
+        Ok(Database::open(directory, MetadataServerId(0), cache_bytes)?.get_store(STORE))
     }
 
     fn write_pairs(store: &Store, pairs: &[(&str, Option<&str>)]) {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, QueueReason, ServerSet,
+    DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, QueueReason, ShardSet,
     Timestamp,
 };
 use varve_txn::{LockKey, LockMode, LockSet};
@@ -100,13 +100,13 @@ pub enum Action {
     },
 }
 
-/// An action, and the servers that each perform it on their own state.
+/// An action, and the shards that each perform it on their own state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
-    pub servers: ServerSet,
+    pub shards: ShardSet,
     pub action: Action,
     /// Inverts the precondition: the action must fail with this errno. A transaction whose result
-    /// is an errno changes nothing; it proves that several servers' conditions held together.
+    /// is an errno changes nothing; it proves that several shards' conditions held together.
     pub expected_errno: Option<Errno>,
 }
 
@@ -116,7 +116,7 @@ pub(crate) fn mix_bits(value: u64) -> u64 {
     product ^ product >> 32
 }
 
-/// Returns the lock of a file's inode, or of this server's stripe of a directory.
+/// Returns the lock of a file's inode, or of this shard's stripe of a directory.
 #[inline]
 pub fn get_inode_lock(inode: InodeId) -> LockKey {
     LockKey(mix_bits(inode.0))

@@ -73,7 +73,7 @@ impl Namespace {
             Action::DropLink { file } => self.drop_link(*file, time),
             Action::CreateDirectory(directory) => self.create_stripe(directory, time),
             Action::RemoveDirectory { directory } => {
-                self.counts.directory_count -= u64::from(directory.inode.get_home() == self.server);
+                self.counts.directory_count -= u64::from(directory.inode.get_home() == self.shard);
                 self.cache.put_value(StripeKey(directory.inode), None, true);
             }
             Action::MoveDirectory { directory, parent, parent_rank_bound } => {
@@ -189,7 +189,7 @@ impl Namespace {
     fn create_stripe(&mut self, directory: &NewDirectory, time: Timestamp) {
         let NewDirectory { handle, parent, parent_rank_bound, .. } = *directory;
         let mut stripe = Stripe::from_template(directory, time);
-        if handle.inode.get_home() == self.server {
+        if handle.inode.get_home() == self.shard {
             self.counts.directory_count += 1;
             stripe.position = Some(ParentLink {
                 parent,

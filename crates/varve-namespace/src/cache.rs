@@ -82,7 +82,7 @@ impl Generation {
     }
 
     /// Returns an empty generation with the capacity for a quarter more keys than this one has.
-    /// Growing a large table would stall the server for milliseconds.
+    /// Growing a large table would stall the shard for milliseconds.
     fn create_successor(&self) -> Self {
         fn create_table<K, V>(table: &SlabMap<K, V>) -> SlabMap<K, V> {
             SlabMap::with_capacity(table.len() + table.len() / 4)
@@ -286,7 +286,7 @@ impl LoadedValue {
             StoreKey::FileLocks(_)
             | StoreKey::Queue(_)
             | StoreKey::Session(_)
-            | StoreKey::ServerState => {
+            | StoreKey::ShardState => {
                 return Err(create_decode_error(&key.encode(), "not a cached key"));
             }
         };

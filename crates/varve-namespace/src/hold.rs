@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use varve_proto::limits::add_drift_margin;
 use varve_proto::{ClientId, InodeId, MonotonicTime, PendingAppend};
 
-/// A running server reads its clock more often than this.
+/// A running shard reads its clock more often than this.
 const MAX_TIME_STEP: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
@@ -15,7 +15,7 @@ pub struct OpenFileLeases {
     /// Longer than the clients' term, for clocks whose rates differ.
     term: Duration,
     last_clock_reading: MonotonicTime,
-    /// Advances only while clients can renew, so that the server's own outage evicts none of them.
+    /// Advances only while clients can renew, so that the shard's own outage evicts none of them.
     now: MonotonicTime,
     grace_end: MonotonicTime,
     next_purge: MonotonicTime,
@@ -25,7 +25,7 @@ pub struct OpenFileLeases {
 }
 
 impl OpenFileLeases {
-    /// Returns the table of a server that starts at `now`.
+    /// Returns the table of a shard that starts at `now`.
     pub fn new(client_term: Duration, now: MonotonicTime) -> Self {
         let term = add_drift_margin(client_term);
         Self { term, last_clock_reading: now, now, grace_end: now + term, ..Self::default() }

@@ -8,7 +8,7 @@ const FILE_LOCK_PREFIX: u8 = b'l';
 const QUEUE_PREFIX: u8 = b'q';
 const STRIPE_PREFIX: u8 = b's';
 const SESSION_PREFIX: u8 = b'u';
-const SERVER_STATE_KEY: u8 = b'z';
+const SHARD_STATE_KEY: u8 = b'z';
 
 /// Encoded keys sort as these values do.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,7 +26,7 @@ pub enum StoreKey {
     /// The value holds the session's stored replies.
     Session(SessionId),
     /// The rest of a checkpoint.
-    ServerState,
+    ShardState,
 }
 
 impl StoreKey {
@@ -54,7 +54,7 @@ impl StoreKey {
                 output.push(SESSION_PREFIX);
                 output.extend_from_slice(&session.0.to_be_bytes());
             }
-            Self::ServerState => output.push(SERVER_STATE_KEY),
+            Self::ShardState => output.push(SHARD_STATE_KEY),
         }
     }
 
@@ -77,8 +77,8 @@ impl StoreKey {
 
     /// Returns `None` if `bytes` is not the encoding of a key.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        if bytes == [SERVER_STATE_KEY] {
-            return Some(Self::ServerState);
+        if bytes == [SHARD_STATE_KEY] {
+            return Some(Self::ShardState);
         }
         let (&prefix, bytes) = bytes.split_first()?;
         let (number, bytes) = bytes.split_first_chunk()?;

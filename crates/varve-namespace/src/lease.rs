@@ -1,13 +1,13 @@
 //! What leases cover: the keys that an action invalidates, and the values that grants carry.
 
 use varve_proto::{
-    Grant, InodeId, LeaseKey, LeasedFile, LeasedFileExtension, Node, ServerId, Sharing,
+    Grant, InodeId, LeaseKey, LeasedFile, LeasedFileExtension, Node, ShardId, Sharing,
     StripeHeader, Timestamp, TransactionId, Xattrs,
 };
 
 use crate::{Action, Inode, Repair, Stripe};
 
-/// Larger extended attributes are read from the server each time.
+/// Larger extended attributes are read from the shard each time.
 const MAX_LEASED_XATTR_BYTES: usize = 1024;
 
 fn copy_small_xattrs(xattrs: &Xattrs) -> Option<Xattrs> {
@@ -97,9 +97,9 @@ impl Stripe {
         }
     }
 
-    /// Returns the grant of the directory's inode by `server`, which holds this stripe.
-    pub fn create_inode_grant(&self, server: ServerId) -> Grant {
-        let is_home = Node::Directory(self.handle).get_home_servers().contains(server);
+    /// Returns the grant of the directory's inode by `shard`, which holds this stripe.
+    pub fn create_inode_grant(&self, shard: ShardId) -> Grant {
+        let is_home = Node::Directory(self.handle).get_home_shards().contains(shard);
         Grant::Directory {
             inode: self.handle.inode,
             permissions: self.permissions,

@@ -1,4 +1,4 @@
-//! The namespace on one server: the key schema, the cache in front of the store, and the
+//! The namespace on one shard: the key schema, the cache in front of the store, and the
 //! translation of each operation into preconditions and updates. It performs no I/O.
 
 mod action;

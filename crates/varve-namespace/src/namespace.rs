@@ -1,11 +1,11 @@
-//! Reads of this server's part of the namespace. None of them looks at locks.
+//! Reads of this shard's part of the namespace. None of them looks at locks.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     ACCESS_EXECUTE, Credentials, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node,
-    Permissions, ServerId,
+    Permissions, ShardId,
 };
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
@@ -37,7 +37,7 @@ impl From<StoreKey> for ReadError {
     }
 }
 
-/// Inodes whose home is this server.
+/// Inodes whose home is this shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InodeCounts {
     pub file_count: u64,
@@ -45,7 +45,7 @@ pub struct InodeCounts {
 }
 
 pub struct Namespace {
-    pub(crate) server: ServerId,
+    pub(crate) shard: ShardId,
     pub(crate) cache: Cache,
     pub(crate) name_filters: NameFilters,
     pub(crate) counts: InodeCounts,
@@ -57,9 +57,9 @@ pub struct Namespace {
 }
 
 impl Namespace {
-    pub fn new(server: ServerId, counts: InodeCounts) -> Self {
+    pub fn new(shard: ShardId, counts: InodeCounts) -> Self {
         Self {
-            server,
+            shard,
             cache: Cache::default(),
             name_filters: NameFilters::default(),
             counts,
@@ -87,7 +87,7 @@ impl Namespace {
         if inode.kind == file.kind { Ok(inode) } else { Err(Errno::ESTALE.into()) }
     }
 
-    /// Returns the handle of a directory whose home is this server.
+    /// Returns the handle of a directory whose home is this shard.
     pub fn get_handle(&mut self, directory: InodeId) -> Result<DirectoryHandle, ReadError> {
         Ok(self.cache.get_value(StripeKey(directory))?.ok_or(Errno::ENOENT)?.handle)
     }

@@ -4,8 +4,8 @@
 //! the [`RemoteStateHints`] of the next plan.
 
 use varve_proto::{
-    Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node, Permissions, ServerId,
-    ServerSet, Timestamp, TransactionId,
+    Change, ChangeOutput, DirectoryHandle, Errno, InodeId, Name, Node, Permissions, ShardId,
+    ShardSet, Timestamp, TransactionId,
 };
 use varve_txn::{LockMode, LockSet};
 
@@ -14,16 +14,16 @@ use crate::{
     get_entry_lock, get_inode_lock,
 };
 
-/// Chooses servers for new directories.
+/// Chooses shards for new directories.
 pub trait Placement {
-    /// Returns the servers of the cluster.
-    fn get_all_servers(&self) -> ServerSet;
+    /// Returns the shards of the cluster.
+    fn get_all_shards(&self) -> ShardSet;
 
-    /// Returns the servers that take no new directory.
-    fn get_closed_servers(&self) -> ServerSet;
+    /// Returns the shards that take no new directory.
+    fn get_closed_shards(&self) -> ShardSet;
 
-    /// `stripe_count` is -1, or from 1 to the count of all servers.
-    fn choose_servers(&mut self, stripe_count: i16) -> Result<ServerSet, PlanError>;
+    /// `stripe_count` is -1, or from 1 to the count of all shards.
+    fn choose_shards(&mut self, stripe_count: i16) -> Result<ShardSet, PlanError>;
 }
 
 pub struct PlanContext<'a> {
@@ -46,8 +46,8 @@ pub(crate) struct EntryState {
 #[derive(Debug, Clone, Default)]
 pub struct RemoteStateHints {
     target: EntryState,
-    /// An action that a server refused with an errno.
-    failure: Option<Box<(ServerId, Action, Errno)>>,
+    /// An action that a shard refused with an errno.
+    failure: Option<Box<(ShardId, Action, Errno)>>,
     /// An upper bound on the rank of the target's parent.
     pub target_parent_rank: Option<i64>,
     /// The same for the source's parent, to which an exchange moves the target.
@@ -55,14 +55,14 @@ pub struct RemoteStateHints {
 }
 
 impl RemoteStateHints {
-    /// Records that `server` found a false precondition in `steps[step_index]`. Returns the errno that ends the
+    /// Records that `shard` found a false precondition in `steps[step_index]`. Returns the errno that ends the
     /// operation, or `None` if it must be planned again.
     pub fn record_precondition_failure(
         &mut self,
         steps: &[Step],
         step_index: usize,
-        server: ServerId,
-        coordinator: ServerId,
+        shard: ShardId,
+        coordinator: ShardId,
         failure: PreconditionFailure,
     ) -> Option<Errno> {
         self.failure = None;
@@ -76,12 +76,12 @@ impl RemoteStateHints {
                 let is_final = steps.iter().enumerate().all(|(index, step)| {
                     !matches!(step.action, Action::SetEntry { .. })
                         || index == step_index
-                        || step.servers.contains(coordinator)
+                        || step.shards.contains(coordinator)
                 });
                 if is_final {
                     return Some(errno);
                 }
-                self.failure = Some(Box::new((server, steps[step_index].action.clone(), errno)));
+                self.failure = Some(Box::new((shard, steps[step_index].action.clone(), errno)));
             }
             PreconditionFailure::RankTooLow { .. } | PreconditionFailure::FailureDiffers => {}
         }
@@ -95,8 +95,8 @@ pub enum PlanError {
     /// The change fails. `plan_change` turns this into a plan's result.
     Errno(Errno),
     Miss(StoreKey),
-    /// The change needs this server, which is unreachable.
-    Unavailable(ServerId),
+    /// The change needs this shard, which is unreachable.
+    Unavailable(ShardId),
     /// Moving `moved`, whose home is the coordinator, to `parent` needs a `RankRepair`.
     RankTooLow {
         moved: InodeId,
@@ -130,8 +130,8 @@ pub struct Plan {
     pub locks: LockSet,
 }
 
-/// An entry's servers, directory, name and planned value.
-type EntryCheck<'a> = (ServerSet, DirectoryHandle, &'a Name, Option<Node>);
+/// An entry's shards, directory, name and planned value.
+type EntryCheck<'a> = (ShardSet, DirectoryHandle, &'a Name, Option<Node>);
 
 pub(crate) struct Planner<'a> {
     pub(crate) namespace: &'a mut Namespace,
@@ -144,7 +144,7 @@ pub(crate) struct Planner<'a> {
     failed_step: Option<Step>,
 }
 
-/// Plans `change`, whose coordinator is this server.
+/// Plans `change`, whose coordinator is this shard.
 pub fn plan_change<'a>(
     namespace: &'a mut Namespace,
     context: PlanContext<'a>,
@@ -167,7 +167,7 @@ pub fn plan_change<'a>(
 
 impl<'a> Planner<'a> {
     #[inline]
-    pub(crate) fn get_server(&self) -> ServerId {
+    pub(crate) fn get_shard(&self) -> ShardId {
         self.context.id.coordinator
     }
 
@@ -199,14 +199,14 @@ impl<'a> Planner<'a> {
         source_node: Node,
         (target_parent, target_name): (&DirectoryHandle, &'a Name),
     ) -> Result<EntryState, PlanError> {
-        let target_servers = target_parent.get_entry_servers(target_name);
-        if target_servers.contains(self.get_server()) {
+        let target_shards = target_parent.get_entry_shards(target_name);
+        if target_shards.contains(self.get_shard()) {
             return Ok(self.read_entry(target_parent, target_name)?.0);
         }
         let target = self.context.hints.target;
         self.entry_checks = Some([
-            (self.get_server().into(), *source_parent, source_name, Some(source_node)),
-            (target_servers, *target_parent, target_name, target.node),
+            (self.get_shard().into(), *source_parent, source_name, Some(source_node)),
+            (target_shards, *target_parent, target_name, target.node),
         ]);
         Ok(target)
     }
@@ -239,10 +239,10 @@ impl<'a> Planner<'a> {
             new,
             is_owner_required,
         };
-        self.add_step(parent.get_entry_servers(name), action)?;
+        self.add_step(parent.get_entry_shards(name), action)?;
         match old {
             Some(node) if is_owner_required && old != new => {
-                self.add_step(node.get_home_servers(), Action::RequireOwner { node })
+                self.add_step(node.get_home_shards(), Action::RequireOwner { node })
             }
             _ => Ok(()),
         }
@@ -251,23 +251,23 @@ impl<'a> Planner<'a> {
     /// Adds the step for an inode that loses an entry.
     pub(crate) fn release_node(&mut self, node: Node) -> Result<(), PlanError> {
         match node {
-            Node::File(file) => self.add_step(node.get_home_servers(), Action::DropLink { file }),
+            Node::File(file) => self.add_step(node.get_home_shards(), Action::DropLink { file }),
             Node::Directory(directory) => {
-                self.add_step(directory.servers, Action::RemoveDirectory { directory })
+                self.add_step(directory.shards, Action::RemoveDirectory { directory })
             }
         }
     }
 
-    /// Adds a step, and fails if it is known to fail here or on another server.
+    /// Adds a step, and fails if it is known to fail here or on another shard.
     #[inline]
-    pub(crate) fn add_step(&mut self, servers: ServerSet, action: Action) -> Result<(), PlanError> {
-        let step = Step { servers, action, expected_errno: None };
-        let server = self.get_server();
-        if servers.is_empty() {
-            // Only a forged handle has no server, and no server would reject it.
+    pub(crate) fn add_step(&mut self, shards: ShardSet, action: Action) -> Result<(), PlanError> {
+        let step = Step { shards, action, expected_errno: None };
+        let shard = self.get_shard();
+        if shards.is_empty() {
+            // Only a forged handle has no shard, and no shard would reject it.
             return Err(Errno::ESTALE.into());
         }
-        if servers.contains(server) {
+        if shards.contains(shard) {
             self.namespace.add_locks(&step.action, &mut self.locks);
             match self
                 .namespace
@@ -276,15 +276,15 @@ impl<'a> Planner<'a> {
             {
                 None => {}
                 Some(PreconditionFailure::Errno(errno)) => {
-                    return self.fail_step(server, step.action, errno);
+                    return self.fail_step(shard, step.action, errno);
                 }
                 Some(failure) => return Err(convert_precondition_failure(failure, &step.action)),
             }
         }
-        if let Some((server, action, errno)) = self.context.hints.failure.as_deref()
+        if let Some((shard, action, errno)) = self.context.hints.failure.as_deref()
             && *action == step.action
         {
-            return self.fail_step(*server, step.action, *errno);
+            return self.fail_step(*shard, step.action, *errno);
         }
         if self.steps.is_empty() {
             // Most transactions have two steps, and `Vec` would allocate four.
@@ -294,14 +294,8 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    fn fail_step(
-        &mut self,
-        server: ServerId,
-        action: Action,
-        errno: Errno,
-    ) -> Result<(), PlanError> {
-        self.failed_step =
-            Some(Step { servers: server.into(), action, expected_errno: Some(errno) });
+    fn fail_step(&mut self, shard: ShardId, action: Action, errno: Errno) -> Result<(), PlanError> {
+        self.failed_step = Some(Step { shards: shard.into(), action, expected_errno: Some(errno) });
         Err(errno.into())
     }
 
@@ -310,13 +304,13 @@ impl<'a> Planner<'a> {
         self.steps.clear();
         // A remote failure is known only to a plan that rests on a remote entry.
         let Some(entry_checks) = self.entry_checks.take() else { return };
-        for (servers, directory, name, node) in entry_checks {
+        for (shards, directory, name, node) in entry_checks {
             let action = Action::create_entry_check(directory, name, node);
-            self.steps.push(Step { servers, action, expected_errno: None });
+            self.steps.push(Step { shards, action, expected_errno: None });
         }
         self.steps.extend(self.failed_step.take());
-        let server = self.get_server();
-        for step in self.steps.iter().filter(|step| step.servers.contains(server)) {
+        let shard = self.get_shard();
+        for step in self.steps.iter().filter(|step| step.shards.contains(shard)) {
             self.namespace.add_locks(&step.action, &mut self.locks);
         }
     }

@@ -1,6 +1,6 @@
-//! Predicts the keys that a request or an action touches, so that a server can prefetch them.
+//! Predicts the keys that a request or an action touches, so that a shard can prefetch them.
 
-use varve_proto::{Change, DirectoryHandle, InodeId, Name, Node, Query, ServerId};
+use varve_proto::{Change, DirectoryHandle, InodeId, Name, Node, Query, ShardId};
 use varve_txn::{PrefetchStage, prefetch_value};
 
 use crate::cache::{EntryKey, InodeKey, StripeKey};
@@ -13,15 +13,15 @@ pub enum PrefetchKey {
     Stripe(InodeId),
 }
 
-/// Collects the keys that are on one server.
+/// Collects the keys that are on one shard.
 pub struct PrefetchKeys {
-    server: ServerId,
+    shard: ShardId,
     keys: Vec<PrefetchKey>,
 }
 
 impl PrefetchKeys {
-    pub fn new(server: ServerId) -> Self {
-        Self { server, keys: Vec::new() }
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, keys: Vec::new() }
     }
 
     pub fn as_slice(&self) -> &[PrefetchKey] {
@@ -44,7 +44,7 @@ impl PrefetchKeys {
             | Change::Exchange { source_parent, source_name, target_parent, target_name }
             | Change::LinkEntry { source_parent, source_name, target_parent, target_name } => {
                 self.add_entry(source_parent, source_name);
-                if target_parent.get_entry_server(target_name) == self.server {
+                if target_parent.get_entry_shard(target_name) == self.shard {
                     self.add_entry(target_parent, target_name);
                 }
             }

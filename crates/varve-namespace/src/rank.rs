@@ -2,7 +2,7 @@
 //! from the new parent, and then either proves a cycle or lowers the ranks on that chain.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{DirectoryHandle, InodeId, Name, ServerId};
+use varve_proto::{DirectoryHandle, InodeId, Name, ShardId};
 use varve_txn::coverage::record_mark;
 
 use crate::ParentLink;
@@ -21,10 +21,10 @@ pub enum RankRequest {
 }
 
 impl RankRequest {
-    pub fn get_server(&self) -> ServerId {
+    pub fn get_shard(&self) -> ShardId {
         match self {
             Self::Read { directory } | Self::Lower { directory, .. } => directory.get_home(),
-            Self::CheckEntry { parent, name, .. } => parent.get_entry_server(name),
+            Self::CheckEntry { parent, name, .. } => parent.get_entry_shard(name),
         }
     }
 }

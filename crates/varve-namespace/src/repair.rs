@@ -1,4 +1,4 @@
-//! Updates that only fsck makes. Each changes one server, and its precondition fails if a client
+//! Updates that only fsck makes. Each changes one shard, and its precondition fails if a client
 //! has changed what the repair was planned from.
 
 use std::sync::Arc;
@@ -96,7 +96,7 @@ impl Namespace {
         match *repair {
             Repair::CreateStripe(ref stripe) => {
                 let directory = stripe.handle.inode;
-                self.counts.directory_count += u64::from(directory.get_home() == self.server);
+                self.counts.directory_count += u64::from(directory.get_home() == self.shard);
                 self.cache.put_value(StripeKey(directory), Some(Arc::new(stripe.clone())), false);
             }
             Repair::SetCounts { directory, counts, .. } => {

@@ -119,7 +119,7 @@ pub struct ParentLink {
     pub move_count: u64,
 }
 
-/// One server's part of a directory: a stripe, a replica of the root, or a whole single directory.
+/// One shard's part of a directory: a stripe, a replica of the root, or a whole single directory.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Stripe {
     pub handle: DirectoryHandle,
@@ -133,9 +133,9 @@ pub struct Stripe {
     pub times: Times,
     /// `times.modify` was set by utimens, and no entry of this stripe has changed since.
     pub is_modify_time_explicit: bool,
-    /// On the home server only, and not for the root.
+    /// On the home shard only, and not for the root.
     pub position: Option<ParentLink>,
-    /// On the home server only; for the root, on each replica.
+    /// On the home shard only; for the root, on each replica.
     pub xattrs: Xattrs,
     /// The entries in `Name` order, or `None` if each has its own key. They move out when their
     /// count passes `MAX_INLINE_ENTRY_COUNT`, and the stripe is inline again when it is empty.
@@ -160,10 +160,10 @@ impl Stripe {
     }
 
     /// Returns a replica of the root of a new file system.
-    pub fn create_root(initial_server_count: usize, time: Timestamp) -> Self {
+    pub fn create_root(initial_shard_count: usize, time: Timestamp) -> Self {
         // As in /tmp, every user may create entries, and remove only their own.
         let permissions = Permissions { mode: 0o1777, uid: 0, gid: 0 };
-        let handle = DirectoryHandle::create_root(initial_server_count);
+        let handle = DirectoryHandle::create_root(initial_shard_count);
         Self { default_stripe_count: -1, ..Self::new(handle, permissions, time) }
     }
 }

@@ -11,7 +11,8 @@ use serde_bytes::ByteBuf;
 use tokio::time::{Instant, sleep, timeout};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    ChannelHeader, HostId, LeaderHint, SectionKind, ServerId, ServerSet, ServerStatus,
+    ChannelHeader, LeaderEpoch, LeaderHint, MetadataServerId, MetadataServerSet, SectionKind,
+    ShardId, ShardStatus,
 };
 
 use crate::{
@@ -28,7 +29,7 @@ const LEADER_QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 /// lose nothing: a changed delay also applies to the frames that are waiting.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkDelay {
-    pub peers: ServerSet,
+    pub peers: MetadataServerSet,
     /// [`Duration::MAX`] cuts the links in this direction.
     pub delay: Duration,
 }
@@ -43,7 +44,7 @@ pub struct Faults {
     /// Replaces the measured free space.
     pub free_bytes: Option<u64>,
     /// Connections with these peers are closed, and new ones are refused.
-    pub disconnected_peers: ServerSet,
+    pub disconnected_peers: MetadataServerSet,
     pub incoming_delay: LinkDelay,
     pub outgoing_delay: LinkDelay,
     /// The server ignores votes, outcomes and recovery messages, so its transactions stay in doubt.
@@ -63,12 +64,12 @@ pub enum AdminRequest {
     /// An encoded `varve_scan::MaintenanceRequest`. Answered by `Maintenance`.
     Maintenance(ByteBuf),
     /// Directs the connection's `Maintenance` requests to a shard that this server leads.
-    SelectShard(ServerId),
+    SelectShard(ShardId),
     /// An encoded `varve_replica::ReplicationRequest`. Answered by `Replication`.
     Replication(ByteBuf),
-    /// The encoded arguments of `varve_core::Server::log_rollback`, for the shard's next forced
+    /// The encoded arguments of `varve_core::ShardStateMachine::log_rollback`, for the shard's next forced
     /// recovery on this server.
-    PrepareRollback(ServerId, ByteBuf),
+    PrepareRollback(ShardId, ByteBuf),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +78,7 @@ pub enum AdminResponse {
     /// The cause.
     Failed(String),
     Status {
-        status: Box<ServerStatus>,
+        status: Box<ShardStatus>,
         is_serving: bool,
     },
     Maintenance(ByteBuf),
@@ -102,13 +103,15 @@ impl AdminConnection {
     pub async fn connect_shard(
         config: &ClusterConfig,
         credentials: &TlsCredentials,
-        shard: ServerId,
+        shard: ShardId,
     ) -> Result<Self, ConnectError> {
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
-        let mut leader = LeaderHint { host: config.get_first_leader(shard), epoch: 0 };
+        let mut leader =
+            LeaderHint { server: config.get_first_leader(shard), epoch: LeaderEpoch(0) };
         loop {
             let attempt = async {
-                let mut connection = Self::connect_server(config, credentials, leader.host).await?;
+                let mut connection =
+                    Self::connect_server(config, credentials, leader.server).await?;
                 connection.send_request(&AdminRequest::SelectShard(shard)).await?;
                 Ok::<_, ConnectError>(connection)
             };
@@ -123,7 +126,7 @@ impl AdminConnection {
                     continue;
                 }
             };
-            if config.replica_count == 1 && leader.epoch == 0 {
+            if config.replica_count == 1 && leader.epoch == LeaderEpoch(0) {
                 // The cluster file may be older than a change of the replica count.
                 leader = timeout(4 * LEADER_QUERY_INTERVAL, search).await.map_err(|_| error)?;
             } else if Instant::now() >= deadline {
@@ -157,17 +160,17 @@ async fn connect_listed_server(
     Connection::connect_server(&entry.address, credentials, hello).await
 }
 
-/// Sends `host` a section of `kind` that needs no channel, and returns the body of the reply.
+/// Sends `server` a section of `kind` that needs no channel, and returns the body of the reply.
 /// Client credentials suffice. Only the handshake has a timeout.
-pub async fn query_host(
+pub async fn query_server(
     config: &ClusterConfig,
     credentials: &TlsCredentials,
-    host: HostId,
+    server: MetadataServerId,
     kind: SectionKind,
 ) -> Result<Vec<u8>, ConnectError> {
     let mut connection =
-        connect_listed_server(config, credentials, host.into(), Purpose::Client).await?;
-    let header = ChannelHeader { kind, shard: ServerId(0), channel: 0 };
+        connect_listed_server(config, credentials, server.into(), Purpose::Client).await?;
+    let header = ChannelHeader { kind, shard: ShardId(0), channel: 0 };
     connection.write_frame(&header.encode_section(&[])).await?;
     let frame = connection.read_required_frame().await?;
     Ok(ChannelHeader::split_frame(frame).map_err(io::Error::other)?.1.to_vec())
@@ -177,19 +180,19 @@ pub async fn query_host(
 async fn wait_for_new_leader(
     config: &ClusterConfig,
     credentials: &TlsCredentials,
-    shard: ServerId,
+    shard: ShardId,
     known: LeaderHint,
 ) -> LeaderHint {
     let first_index = ClusterId::generate_random().0 as usize % config.metadata_servers.len();
-    let hosts = (0..).map(HostId).take(config.metadata_servers.len());
-    for host in hosts.cycle().skip(first_index) {
+    let servers = (0..).map(MetadataServerId).take(config.metadata_servers.len());
+    for server in servers.cycle().skip(first_index) {
         sleep(LEADER_QUERY_INTERVAL).await;
-        let query = query_host(config, credentials, host, SectionKind::Leaders);
+        let query = query_server(config, credentials, server, SectionKind::Leaders);
         if let Ok(Ok(body)) = timeout(LEADER_QUERY_TIMEOUT, query).await
             && let Ok(hints) = decode_value::<Vec<LeaderHint>>(&body)
             && let Some(hint) = hints.get(shard.to_index())
             && hint.epoch > known.epoch
-            && hint.host != known.host
+            && hint.server != known.server
         {
             return *hint;
         }

@@ -8,9 +8,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::limits::{MAX_METADATA_SERVER_COUNT, MAX_SHARD_COUNT};
 use varve_proto::{
-    DirectoryHandle, HostId, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, ServerId,
+    DirectoryHandle, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, MetadataServerId, ShardId,
 };
 
 use crate::{CredentialError, Role, ServerAddress, ServerKind, TlsCredentials};
@@ -217,21 +217,21 @@ impl ClusterConfig {
     /// Each added metadata server brings one shard, while there are free IDs.
     pub fn get_shard_count(&self) -> usize {
         let added_count = self.metadata_servers.len() - self.initial_server_count;
-        (self.get_initial_shard_count() + added_count).min(MAX_SERVER_COUNT)
+        (self.get_initial_shard_count() + added_count).min(MAX_SHARD_COUNT)
     }
 
     /// Returns the server on which `shard` is formatted, also for one that is added later.
-    pub fn get_first_leader(&self, shard: ServerId) -> HostId {
+    pub fn get_first_leader(&self, shard: ShardId) -> MetadataServerId {
         let index = match shard.to_index().checked_sub(self.get_initial_shard_count()) {
             Some(added_index) => self.initial_server_count + added_index,
             None => shard.to_index() % self.initial_server_count,
         };
-        HostId(index as u8)
+        MetadataServerId(index as u8)
     }
 
     /// Returns [`Self::get_first_leader`] for each shard.
-    pub fn list_first_leaders(&self) -> Vec<HostId> {
-        let shards = (0..).map(ServerId).take(self.get_shard_count());
+    pub fn list_first_leaders(&self) -> Vec<MetadataServerId> {
+        let shards = (0..).map(ShardId).take(self.get_shard_count());
         shards.map(|shard| self.get_first_leader(shard)).collect()
     }
 
@@ -275,7 +275,8 @@ impl ClusterConfig {
         }
         // Recovery assumes that shards fail separately, unless failover ends the failure.
         let shard_count = self.get_initial_shard_count();
-        let limit = if replica_count > 1 { MAX_SERVER_COUNT } else { initial_server_count };
+        let limit =
+            if replica_count > 1 { MAX_METADATA_SERVER_COUNT } else { initial_server_count };
         if !(initial_server_count..=limit).contains(&shard_count) {
             return Err(format!(
                 "initial_shard_count is {shard_count}; expected {initial_server_count} to {limit} \
@@ -287,9 +288,9 @@ impl ClusterConfig {
 
     pub(crate) fn validate(&self) -> Result<(), String> {
         let server_count = self.metadata_servers.len();
-        if !(1..=MAX_SERVER_COUNT).contains(&server_count) {
+        if !(1..=MAX_METADATA_SERVER_COUNT).contains(&server_count) {
             return Err(format!(
-                "metadata_servers has {server_count} entries; expected 1 to {MAX_SERVER_COUNT}"
+                "metadata_servers has {server_count} entries; expected 1 to {MAX_METADATA_SERVER_COUNT}"
             ));
         }
         if self.data_servers.len() > MAX_DATA_SERVER_COUNT {

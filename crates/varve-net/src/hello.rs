@@ -8,7 +8,7 @@ use std::fmt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::{append_encoded, decode_value};
-use varve_proto::{HostId, ServerId, WIRE_VERSION};
+use varve_proto::{MetadataServerId, WIRE_VERSION};
 
 use crate::{ClusterConfig, ClusterId, Role, append_frame_with};
 
@@ -31,15 +31,9 @@ impl ServerAddress {
     }
 }
 
-impl From<ServerId> for ServerAddress {
-    fn from(server: ServerId) -> Self {
+impl From<MetadataServerId> for ServerAddress {
+    fn from(server: MetadataServerId) -> Self {
         Self { kind: ServerKind::Metadata, index: server.0.into() }
-    }
-}
-
-impl From<HostId> for ServerAddress {
-    fn from(host: HostId) -> Self {
-        Self { kind: ServerKind::Metadata, index: host.0.into() }
     }
 }
 
@@ -58,7 +52,7 @@ pub enum Purpose {
     /// The client protocol of a metadata server.
     Client,
     /// From this metadata server, to a server of either kind. Requires server credentials.
-    Peer(ServerId),
+    Peer(MetadataServerId),
     /// Administration of a server of either kind. Requires server credentials.
     Admin,
     /// The client protocol of a data server.
@@ -157,7 +151,8 @@ impl ServerIdentity {
                 return Err(HandshakeError::ServerCredentialsRequired(purpose));
             }
             Purpose::Peer(peer) => {
-                peer.to_index() < varve_proto::limits::MAX_SERVER_COUNT && server != peer.into()
+                peer.to_index() < varve_proto::limits::MAX_METADATA_SERVER_COUNT
+                    && server != peer.into()
             }
             Purpose::Admin => true,
             Purpose::Client | Purpose::ServerList => server.kind == ServerKind::Metadata,

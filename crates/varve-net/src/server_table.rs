@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 use varve_proto::codec::{decode_value, encode_value};
 
 use crate::{
@@ -173,7 +173,9 @@ impl ServerTable {
     fn list_metadata_servers(&self) -> impl Iterator<Item = ServerAddress> + use<> {
         let server_count = self.current.borrow().metadata_servers.len();
         let first_index = ClusterId::generate_random().0 as usize % server_count;
-        (first_index..server_count).chain(0..first_index).map(|index| ServerId(index as u8).into())
+        (first_index..server_count)
+            .chain(0..first_index)
+            .map(|index| MetadataServerId(index as u8).into())
     }
 
     async fn exchange_lists(

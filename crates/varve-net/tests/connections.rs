@@ -8,7 +8,7 @@ use rustls::pki_types::pem::PemObject;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, TcpStream};
 use varve_net::*;
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 fn create_cluster() -> (TempDir, ClusterConfig) {
     let directory = tempfile::tempdir().unwrap();
@@ -19,7 +19,7 @@ fn create_cluster() -> (TempDir, ClusterConfig) {
 }
 
 fn create_hello(config: &ClusterConfig, purpose: Purpose) -> Hello {
-    Hello { expected: ServerIdentity::new(config, ServerId(0)), purpose }
+    Hello { expected: ServerIdentity::new(config, MetadataServerId(0)), purpose }
 }
 
 type HandshakeResults =
@@ -35,7 +35,7 @@ async fn run_handshake(
     let address = listener.local_addr().unwrap().to_string();
     tokio::join!(Connection::connect_server(&address, connector, hello), async {
         let (socket, _) = listener.accept().await.unwrap();
-        let identity = ServerIdentity::new(config, ServerId(0));
+        let identity = ServerIdentity::new(config, MetadataServerId(0));
         Connection::accept_connection(socket, &config.load_credentials(role).unwrap(), &identity)
             .await
     })
@@ -73,7 +73,7 @@ async fn client_exchanges_frames_without_the_server_key() {
 #[tokio::test]
 async fn peer_and_admin_purposes_require_server_credentials() {
     let (_directory, config) = create_cluster();
-    for purpose in [Purpose::Peer(ServerId(1)), Purpose::Admin] {
+    for purpose in [Purpose::Peer(MetadataServerId(1)), Purpose::Admin] {
         let hello = create_hello(&config, purpose);
         let credentials = config.load_credentials(Role::Client).unwrap();
         let results = run_handshake((&config, Role::Server), &credentials, hello).await;
@@ -89,7 +89,7 @@ async fn peer_and_admin_purposes_require_server_credentials() {
 async fn wrong_identity_is_named_at_both_ends() {
     let (_directory, config) = create_cluster();
     let credentials = config.load_credentials(Role::Client).unwrap();
-    let actual = ServerIdentity::new(&config, ServerId(0));
+    let actual = ServerIdentity::new(&config, MetadataServerId(0));
     let data_server = ServerAddress::from_data_index(0);
     for (expected, refusal) in [
         (
@@ -101,8 +101,11 @@ async fn wrong_identity_is_named_at_both_ends() {
             HandshakeError::InitialServerCount { actual: 1, expected: 2 },
         ),
         (
-            ServerIdentity { server: ServerId(3).into(), ..actual },
-            HandshakeError::WrongServer { actual: actual.server, expected: ServerId(3).into() },
+            ServerIdentity { server: MetadataServerId(3).into(), ..actual },
+            HandshakeError::WrongServer {
+                actual: actual.server,
+                expected: MetadataServerId(3).into(),
+            },
         ),
         (
             ServerIdentity { server: data_server, ..actual },
@@ -129,7 +132,7 @@ async fn credentials_of_another_cluster_are_refused_by_the_server() {
     std::fs::write(other.get_credentials_path(Role::Server), blocks.concat()).unwrap();
 
     let credentials = other.load_credentials(Role::Server).unwrap();
-    let hello = create_hello(&config, Purpose::Peer(ServerId(1)));
+    let hello = create_hello(&config, Purpose::Peer(MetadataServerId(1)));
     let (client, server) = run_handshake((&config, Role::Server), &credentials, hello).await;
     assert!(client.is_err());
     assert!(server.unwrap_err().to_string().contains("not valid in this cluster"));
@@ -165,7 +168,7 @@ async fn connection_without_credentials_is_refused() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client_socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (socket, _) = listener.accept().await.unwrap();
-    let identity = ServerIdentity::new(&config, ServerId(0));
+    let identity = ServerIdentity::new(&config, MetadataServerId(0));
     let connector = tokio_rustls::TlsConnector::from(Arc::new(anonymous));
     let (_client, server) = tokio::join!(
         connector.connect(get_tls_server_name(), client_socket),

@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use varve_net::*;
 use varve_proto::limits::MAX_FRAME_BYTES;
-use varve_proto::{ServerId, WIRE_VERSION};
+use varve_proto::{MetadataServerId, WIRE_VERSION};
 
 const CLUSTER_FILE: &str = r#"cluster_id = "00000000000000ff"
 initial_server_count = 2
@@ -71,7 +71,7 @@ fn oversized_frame_is_refused_from_its_header() {
 
 #[test]
 fn other_wire_version_is_named_at_both_ends() {
-    let identity = ServerIdentity::new(&parse_example(), ServerId(0));
+    let identity = ServerIdentity::new(&parse_example(), MetadataServerId(0));
     let other = WIRE_VERSION + 1;
     assert_eq!(
         identity.answer_hello(&other.to_le_bytes(), Role::Client, &mut Vec::new()),
@@ -124,9 +124,9 @@ proptest! {
 
     #[test]
     fn mutated_hello_never_admits_a_client_as_a_peer(mutations in vec(any::<(prop::sample::Index, u8)>(), 0..4)) {
-        let expected = ServerIdentity::new(&parse_example(), ServerId(0));
+        let expected = ServerIdentity::new(&parse_example(), MetadataServerId(0));
         let (mut frame, mut reply) = (Vec::new(), Vec::new());
-        Hello { expected, purpose: Purpose::Peer(ServerId(1)) }.append_frame(&mut frame);
+        Hello { expected, purpose: Purpose::Peer(MetadataServerId(1)) }.append_frame(&mut frame);
         let payload = &mut frame[FRAME_HEADER_BYTES..];
         mutate_bytes(payload, &mutations);
         let result = expected.answer_hello(payload, Role::Client, &mut reply);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use varve_net::*;
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 const ADDED_SERVER: ServerAddress = ServerAddress { kind: ServerKind::Data, index: 0 };
 
@@ -18,7 +18,7 @@ async fn start_cluster() -> (TempDir, ClusterConfig, Arc<ServerTable>) {
     let path = directory.path().join(CLUSTER_FILE_NAME);
     let config = ClusterConfig::new(vec![entry], Vec::new()).create_files(&path).unwrap();
     let table = create_table(&config, Role::Server, None);
-    let (identity, served) = (ServerIdentity::new(&config, ServerId(0)), table.clone());
+    let (identity, served) = (ServerIdentity::new(&config, MetadataServerId(0)), table.clone());
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
             let accepted =
@@ -69,7 +69,7 @@ async fn client_credentials_and_invalid_addresses_add_no_server() {
         (Role::Server, "127.0.0.1:1", true),
     ] {
         let hello = Hello {
-            expected: ServerIdentity::new(&config, ServerId(0)),
+            expected: ServerIdentity::new(&config, MetadataServerId(0)),
             purpose: Purpose::ServerList,
         };
         let (server, credentials) =

@@ -3,15 +3,15 @@
 use std::io;
 use std::ops::Range;
 
-use varve_proto::{DiskId, DiskVersion, InodeId, OBJECT_SHARD_COUNT};
+use varve_proto::{DiskId, DiskVersion, InodeId, OBJECT_BUCKET_COUNT};
 
 /// Returns a hash whose high bits depend on all of `inode`. Part of the disk format.
 pub(crate) fn hash_inode(inode: InodeId) -> u16 {
     (inode.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
 }
 
-pub fn get_shard(inode: InodeId) -> u16 {
-    hash_inode(inode) % OBJECT_SHARD_COUNT
+pub fn get_bucket_index(inode: InodeId) -> u16 {
+    hash_inode(inode) % OBJECT_BUCKET_COUNT
 }
 
 /// The free amounts exclude a reserve for the journal and the index.
@@ -53,8 +53,8 @@ pub trait Disk {
     fn open_or_create_object(&self, inode: InodeId) -> io::Result<Self::File>;
     /// Succeeds if there is no such file.
     fn remove_object(&self, inode: InodeId) -> io::Result<()>;
-    /// Returns the files of `shard`, in any order.
-    fn list_objects(&self, shard: u16) -> io::Result<Vec<InodeId>>;
+    /// Returns the files of `bucket_index`, in any order.
+    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<InodeId>>;
 
     fn get_length(&self, file: &Self::File) -> io::Result<u64>;
     /// Returns a lower bound on the first allocated offset from `offset` on, at most the length.

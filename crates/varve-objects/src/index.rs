@@ -9,10 +9,10 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{ClientId, DataError, InodeId, WriteId};
+use varve_proto::{ClientId, DataEpoch, DataError, InodeId, WriteId};
 
 use crate::checksum::ChecksumPage;
-use crate::disk::{Disk, IndexWrite, get_shard};
+use crate::disk::{Disk, IndexWrite, get_bucket_index};
 use crate::record::{IndexUpdate, ObjectState, ObjectUpdate};
 
 const SERVER_KEY: &[u8] = b"S";
@@ -25,16 +25,17 @@ const MIN_WRITER_COUNT: usize = 1 << 16;
 /// Write IDs of one client from its `oldest_pending` on.
 const MAX_PENDING_WRITE_COUNT: usize = 1 << 20;
 
-fn encode_key(table: u8, shard: u16, inode: InodeId) -> Vec<u8> {
-    [&[table][..], &OWN_GROUP.to_be_bytes(), &shard.to_be_bytes(), &inode.0.to_be_bytes()].concat()
+fn encode_key(table: u8, bucket_index: u16, inode: InodeId) -> Vec<u8> {
+    [&[table][..], &OWN_GROUP.to_be_bytes(), &bucket_index.to_be_bytes(), &inode.0.to_be_bytes()]
+        .concat()
 }
 
 fn encode_object_key(inode: InodeId) -> Vec<u8> {
-    encode_key(OBJECT_TABLE, get_shard(inode), inode)
+    encode_key(OBJECT_TABLE, get_bucket_index(inode), inode)
 }
 
 fn encode_page_key(inode: InodeId, page_index: u64) -> Vec<u8> {
-    let mut key = encode_key(PAGE_TABLE, get_shard(inode), inode);
+    let mut key = encode_key(PAGE_TABLE, get_bucket_index(inode), inode);
     key.extend(page_index.to_be_bytes());
     key
 }
@@ -55,7 +56,7 @@ pub fn create_initial_row(position: u64) -> IndexWrite {
 }
 
 /// Returns the row for a durable object file of disk format 1.
-pub fn create_legacy_row(inode: InodeId, epoch: u64, length: u64) -> IndexWrite {
+pub fn create_legacy_row(inode: InodeId, epoch: DataEpoch, length: u64) -> IndexWrite {
     let state =
         ObjectState { epoch, legacy_size: length, is_name_durable: true, ..Default::default() };
     IndexWrite::Put { key: encode_object_key(inode), value: encode_value(&state) }
@@ -197,20 +198,21 @@ impl Index {
         Ok(read_row(disk, &encode_page_key(inode, page_index))?.unwrap_or_default())
     }
 
-    /// Returns the next `max_count` objects of `shard`. Some may have been removed.
+    /// Returns the next `max_count` objects of `bucket_index`. Some may have been removed.
     pub(crate) fn list_inodes(
         &self,
         disk: &impl Disk,
-        shard: u16,
+        bucket_index: u16,
         after: Option<InodeId>,
         max_count: usize,
     ) -> io::Result<BTreeSet<InodeId>> {
         // Memory comes first, because a checkpoint moves rows from there to the disk.
-        let is_listed = |inode: &InodeId| get_shard(*inode) == shard && Some(*inode) > after;
+        let is_listed =
+            |inode: &InodeId| get_bucket_index(*inode) == bucket_index && Some(*inode) > after;
         let mut inodes: BTreeSet<_> =
             self.0.lock().merged_updates.0.keys().copied().filter(is_listed).collect();
-        let get_key_after = |inode| get_next_key(encode_key(OBJECT_TABLE, shard, inode));
-        let start = after.map_or(encode_key(OBJECT_TABLE, shard, InodeId(0)), get_key_after);
+        let get_key_after = |inode| get_next_key(encode_key(OBJECT_TABLE, bucket_index, inode));
+        let start = after.map_or(encode_key(OBJECT_TABLE, bucket_index, InodeId(0)), get_key_after);
         for key in disk.list_index_keys(start..get_key_after(InodeId(u64::MAX)), max_count)? {
             inodes.extend(key.last_chunk().map(|bytes| InodeId(u64::from_be_bytes(*bytes))));
         }

@@ -23,7 +23,7 @@ mod sync_group;
 mod write;
 
 pub use checksum::BLOCK_BYTES;
-pub use disk::{Disk, DiskSpace, IndexWrite, get_shard};
+pub use disk::{Disk, DiskSpace, IndexWrite, get_bucket_index};
 pub use index::{create_initial_row, create_legacy_row};
 pub use journal::visit_records;
 pub use scrub::Scrubber;

@@ -4,7 +4,8 @@ use std::io;
 use std::ops::Range;
 
 use varve_proto::{
-    DataError, DiskVersion, InodeId, ObjectReference, ObjectSummary, get_size_after_truncations,
+    DataEpoch, DataError, DiskVersion, InodeId, ObjectReference, ObjectSummary,
+    get_size_after_truncations,
 };
 
 use crate::checksum::{BLOCK_BYTES, Checksum, PAGE_BLOCK_COUNT};
@@ -247,8 +248,12 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         }
         let length = self.read_file_length()?;
         if !self.is_indexed {
-            let create_summary =
-                |size| ObjectSummary { inode: self.inode, epoch: 0, size, is_damaged: false };
+            let create_summary = |size| ObjectSummary {
+                inode: self.inode,
+                epoch: DataEpoch(0),
+                size,
+                is_damaged: false,
+            };
             return Ok(length.filter(|_| version.is_none()).map(create_summary));
         }
         let size = self.state.get_end_offset();

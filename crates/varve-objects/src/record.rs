@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::{ClientId, InodeId, ObjectStatus, WriteId};
+use varve_proto::{ClientId, DataEpoch, InodeId, ObjectStatus, WriteId};
 
 use crate::checksum::ChecksumPage;
 use crate::disk::Disk;
@@ -20,7 +20,7 @@ pub(crate) enum Damage {
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ObjectState {
-    pub epoch: u64,
+    pub epoch: DataEpoch,
     pub status: ObjectStatus,
     /// The file's length in disk format 1, lowered by truncations. It may include uncommitted writes.
     pub legacy_size: u64,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use varve_proto::{InodeId, OBJECT_SHARD_COUNT};
+use varve_proto::{InodeId, OBJECT_BUCKET_COUNT};
 
 use crate::checksum::{BLOCK_BYTES, Checksum, PAGE_BLOCK_COUNT};
 use crate::database::{Change, Database};
@@ -44,14 +44,14 @@ impl ScrubState {
 #[derive(Default)]
 struct Pass {
     request_count: u64,
-    finished_shard_count: u16,
+    finished_bucket_count: u16,
     last_inode: Option<InodeId>,
     listed_inodes: BTreeSet<InodeId>,
 }
 
 /// The progress of a scrub. Its owner sets the pace.
 pub struct Scrubber {
-    first_shard: u16,
+    first_bucket_index: u16,
     pass: Option<Pass>,
     object: Option<ObjectScrub>,
 }
@@ -59,7 +59,7 @@ pub struct Scrubber {
 impl Scrubber {
     /// `random` selects where passes start, so that a server that restarts often covers all objects.
     pub fn new(random: u16) -> Self {
-        Self { first_shard: random % OBJECT_SHARD_COUNT, pass: None, object: None }
+        Self { first_bucket_index: random % OBJECT_BUCKET_COUNT, pass: None, object: None }
     }
 
     /// Does nothing if a pass is running.
@@ -104,7 +104,7 @@ impl Scrubber {
             return Some(());
         }
         let pass = self.pass.as_mut()?;
-        if pass.finished_shard_count == OBJECT_SHARD_COUNT {
+        if pass.finished_bucket_count == OBJECT_BUCKET_COUNT {
             state.pass_count += 1;
             state.finished_request_count = state.finished_request_count.max(pass.request_count);
             self.pass = None;
@@ -112,9 +112,10 @@ impl Scrubber {
         }
         drop(state);
         let Database { disk, index, .. } = &store.database;
-        let shard = (self.first_shard + pass.finished_shard_count) % OBJECT_SHARD_COUNT;
+        let bucket_index =
+            (self.first_bucket_index + pass.finished_bucket_count) % OBJECT_BUCKET_COUNT;
         pass.listed_inodes =
-            match index.list_inodes(disk, shard, pass.last_inode, LISTING_INODE_COUNT) {
+            match index.list_inodes(disk, bucket_index, pass.last_inode, LISTING_INODE_COUNT) {
                 Ok(inodes) => inodes,
                 Err(error) => {
                     // The owner pauses before the retry.
@@ -123,7 +124,7 @@ impl Scrubber {
                 }
             };
         pass.last_inode = pass.listed_inodes.last().copied();
-        pass.finished_shard_count += u16::from(pass.last_inode.is_none());
+        pass.finished_bucket_count += u16::from(pass.last_inode.is_none());
         Some(())
     }
 }

@@ -10,7 +10,7 @@ use varve_log::{LogHeader, SimulatedStorage, format_log};
 use varve_proto::{DiskId, DiskVersion, InodeId};
 
 use crate::checksum::{BLOCK_BYTES, get_block_range};
-use crate::disk::{Disk, DiskSpace, IndexWrite, get_shard};
+use crate::disk::{Disk, DiskSpace, IndexWrite, get_bucket_index};
 use crate::index::create_initial_row;
 use crate::object::copy_overlap;
 
@@ -234,8 +234,12 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
-    fn list_objects(&self, shard: u16) -> io::Result<Vec<InodeId>> {
-        Ok(self.list_files().into_iter().filter(|inode| get_shard(*inode) == shard).collect())
+    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<InodeId>> {
+        Ok(self
+            .list_files()
+            .into_iter()
+            .filter(|inode| get_bucket_index(*inode) == bucket_index)
+            .collect())
     }
 
     fn get_length(&self, file: &InodeId) -> io::Result<u64> {

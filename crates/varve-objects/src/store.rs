@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use varve_proto::{
     ClientId, DataError, DataOutput, DataReply, DataRequest, DataServerStatus, DiskVersion,
     InodeId, MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, MAX_LISTED_OBJECT_COUNT,
-    MAX_WRITE_RANGE_COUNT, OBJECT_SHARD_COUNT, ObjectRange, ObjectReference, ObjectStatus,
+    MAX_WRITE_RANGE_COUNT, OBJECT_BUCKET_COUNT, ObjectRange, ObjectReference, ObjectStatus,
     ObjectSummary, compute_payload_checksum,
 };
 
@@ -237,8 +237,8 @@ impl<D: Disk> Store<D> {
                 }
                 DataOutput::Done
             }
-            DataRequest::List { shard, after } => {
-                DataOutput::Objects { disk, objects: self.list_objects(shard, after)? }
+            DataRequest::List { bucket_index, after } => {
+                DataOutput::Objects { disk, objects: self.list_objects(bucket_index, after)? }
             }
             DataRequest::Inspect { ref objects } => {
                 check_limit("object count", objects.len(), MAX_LISTED_OBJECT_COUNT)?;
@@ -324,18 +324,20 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    /// Includes files without a row. The result is empty only at the end of the shard.
+    /// Includes files without a row. The result is empty only at the end of the bucket.
     fn list_objects(
         &self,
-        shard: u16,
+        bucket_index: u16,
         mut after: Option<InodeId>,
     ) -> Result<Vec<ObjectSummary>, Failure> {
-        check_limit("shard", shard, OBJECT_SHARD_COUNT - 1)?;
+        check_limit("bucket_index", bucket_index, OBJECT_BUCKET_COUNT - 1)?;
         let Database { disk, index, .. } = &self.database;
         loop {
-            let mut inodes = index.list_inodes(disk, shard, after, MAX_LISTED_OBJECT_COUNT)?;
-            inodes
-                .extend(disk.list_objects(shard)?.into_iter().filter(|inode| Some(*inode) > after));
+            let mut inodes =
+                index.list_inodes(disk, bucket_index, after, MAX_LISTED_OBJECT_COUNT)?;
+            inodes.extend(
+                disk.list_objects(bucket_index)?.into_iter().filter(|inode| Some(*inode) > after),
+            );
             let objects: Vec<_> = inodes
                 .into_iter()
                 .take(MAX_LISTED_OBJECT_COUNT)

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use varve_objects::{Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::{
-    ClientId, DataError, DataOutput, DataReply, DataRequest, DiskId, InodeId, ObjectRange,
-    ObjectReference, Timestamp, Truncation, WriteId, compute_payload_checksum,
+    ClientId, DataEpoch, DataError, DataOutput, DataReply, DataRequest, DiskId, InodeId,
+    ObjectRange, ObjectReference, Timestamp, Truncation, WriteId, compute_payload_checksum,
 };
 
 const MAX_SIZE: usize = 40_000;
@@ -58,9 +58,9 @@ fn create_reference() -> ObjectReference {
     ObjectReference {
         disk: DiskId(0),
         inode: InodeId(7),
-        epoch: 0,
+        epoch: DataEpoch(0),
         truncations: Vec::new(),
-        confirmed_epoch: 0,
+        confirmed_epoch: DataEpoch(0),
         version: None,
     }
 }
@@ -111,7 +111,7 @@ fn run_seed(seed: u64) -> u32 {
                 let size = random.usize(..MAX_SIZE).saturating_sub(MAX_SIZE / 8);
                 expected.truncate(size);
                 previous.truncate(size);
-                object.epoch += 1;
+                object.epoch = object.epoch.get_next();
                 object.truncations = vec![Truncation { epoch: object.epoch, size: size as u64 }];
                 (
                     DataRequest::Read {
@@ -203,12 +203,12 @@ fn requests_from_an_earlier_connection_or_epoch_change_nothing() {
     assert!(server.send_request(&request, &payload).is_none());
     server.session = newer_session;
 
-    let fenced_object = ObjectReference { epoch: 1, ..create_reference() };
+    let fenced_object = ObjectReference { epoch: DataEpoch(1), ..create_reference() };
     assert_eq!(server.read_object(&fenced_object), b"");
     server.restart_server(true);
     assert_eq!(
         server.send_request(&request, &payload).unwrap().0,
-        Err(DataError::StaleEpoch { current: 1 })
+        Err(DataError::StaleEpoch { current: DataEpoch(1) })
     );
     assert_eq!(server.read_object(&fenced_object), b"");
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Errno, Node, Timestamp};
+use crate::{Errno, FileGeneration, Node, Timestamp};
 
 pub const ACCESS_READ: u16 = 0o4;
 pub const ACCESS_WRITE: u16 = 0o2;
@@ -89,7 +89,7 @@ pub struct Attributes {
     /// Device number of a device file, otherwise 0.
     pub device: u32,
     /// For a directory, the stripe count of directories made in it (1 single, -1 all reachable
-    /// servers). Otherwise 0.
+    /// shards). Otherwise 0.
     pub default_stripe_count: i16,
     pub access_time: Timestamp,
     pub modify_time: Timestamp,
@@ -101,7 +101,7 @@ pub struct Attributes {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ContentState {
     /// No other client has changed the contents since an earlier stat returned the same value.
-    Stable(u64),
+    Stable(FileGeneration),
     /// Another client may write at any time.
     Volatile,
     /// Like `Volatile`, but the size and the times omit uncommitted writes.
@@ -110,14 +110,14 @@ pub enum ContentState {
 
 impl Default for ContentState {
     fn default() -> Self {
-        Self::Stable(0)
+        Self::Stable(FileGeneration(0))
     }
 }
 
 /// A new value for a timestamp.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TimeChange {
-    /// The server's time. Write permission is sufficient if both times are set this way.
+    /// The shard's time. Write permission is sufficient if both times are set this way.
     Now,
     At(Timestamp),
 }
@@ -130,6 +130,6 @@ pub struct AttributeChanges {
     pub gid: Option<u32>,
     pub access_time: Option<TimeChange>,
     pub modify_time: Option<TimeChange>,
-    /// Directories only, by their owner: -1, or 1 to `MAX_SERVER_COUNT`.
+    /// Directories only, by their owner: -1, or 1 to `MAX_SHARD_COUNT`.
     pub default_stripe_count: Option<i16>,
 }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeChanges, ClientId, DataChange, DataLayout, DataState, DirectoryHandle, Errno,
-    FileHandle, FileKind, InodeId, Name, Node, Permissions, ServerId, ServerSet, Sharing,
-    Timestamp,
+    FileGeneration, FileHandle, FileKind, InodeId, Name, Node, Permissions, ShardId, ShardSet,
+    Sharing, Timestamp,
 };
 
 /// The layout of a new directory.
@@ -13,10 +13,10 @@ use crate::{
 pub enum LayoutRequest {
     /// The parent's default stripe count.
     Default,
-    /// 1 for a single directory, -1 for the reachable servers (at most 16), or an exact count.
+    /// 1 for a single directory, -1 for the reachable shards (at most 16), or an exact count.
     StripeCount(i16),
-    /// Exactly these servers.
-    Servers(ServerSet),
+    /// Exactly these shards.
+    Servers(ShardSet),
 }
 
 /// The type and the fixed contents of a new file.
@@ -144,7 +144,7 @@ pub enum Change {
         inode: InodeId,
         change: DataChange,
     },
-    /// A `Link` to the file that the source entry names, if that entry's server is the file's home.
+    /// A `Link` to the file that the source entry names, if that entry's shard is the file's home.
     /// For any other source, it changes nothing and returns [`ChangeOutput::SourceFound`].
     LinkEntry {
         source_parent: DirectoryHandle,
@@ -163,7 +163,7 @@ pub enum Change {
 
 impl Change {
     /// Returns the coordinator. It depends on the request alone, so a retry reaches the same one.
-    pub fn get_coordinator(&self) -> ServerId {
+    pub fn get_coordinator(&self) -> ShardId {
         match self {
             Self::Create { parent, name, .. }
             | Self::Mkdir { parent, name, .. }
@@ -173,7 +173,7 @@ impl Change {
             | Self::Rename { source_parent: parent, source_name: name, .. }
             | Self::Exchange { source_parent: parent, source_name: name, .. }
             | Self::LinkEntry { source_parent: parent, source_name: name, .. } => {
-                parent.get_entry_server(name)
+                parent.get_entry_shard(name)
             }
             Self::SetAttributes { node, .. } | Self::ChangeXattr { node, .. } => {
                 node.get_inode().get_home()
@@ -210,7 +210,7 @@ pub enum ChangeOutput {
     },
     /// The sender has the file's exclusive lease.
     Leased {
-        generation: u64,
+        generation: FileGeneration,
     },
     /// From `ReserveAppend`.
     AppendReserved {

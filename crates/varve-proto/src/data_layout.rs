@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::DataServerStatus;
+use crate::{DataServerId, DataServerStatus};
 
 /// Consecutive bytes of a file that one data server holds. Part of the disk format.
 pub const STRIPE_UNIT_BYTES: u64 = 1 << 20;
@@ -64,7 +64,7 @@ impl StripeVersions {
 /// A data server, and the disk that it had when the layout was chosen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataStripe {
-    pub server: u16,
+    pub server: DataServerId,
     pub disk: DiskId,
 }
 
@@ -108,7 +108,7 @@ impl DataLayout {
     /// Chooses among `servers`, from the one that `random` selects. Servers that are nearly full
     /// are used only if all are, and then those with at least half of the most free space. The
     /// result is empty if all are full.
-    pub fn select_stripes(servers: &[(u16, DataServerStatus)], random: u64) -> Self {
+    pub fn select_stripes(servers: &[(DataServerId, DataServerStatus)], random: u64) -> Self {
         let mut candidates: Vec<_> =
             servers.iter().filter(|(_, status)| !status.is_full()).collect();
         let Some(max_free_bytes) = candidates.iter().map(|(_, status)| status.free_bytes).max()
@@ -153,7 +153,7 @@ impl DataLayout {
     }
 
     /// Returns the servers of the units that start at `file_offset` or later.
-    pub fn list_servers_from(&self, file_offset: u64) -> Vec<u16> {
+    pub fn list_servers_from(&self, file_offset: u64) -> Vec<DataServerId> {
         let start = file_offset.next_multiple_of(STRIPE_UNIT_BYTES);
         let has_later_unit = |index: &usize| {
             self.get_object_size(*index, start) < self.get_object_size(*index, MAX_FILE_BYTES)
@@ -254,7 +254,7 @@ mod tests {
     use super::*;
 
     fn create_layout(servers: &[u16]) -> DataLayout {
-        let create_stripe = |&server| DataStripe { server, disk: DiskId(1) };
+        let create_stripe = |&server| DataStripe { server: DataServerId(server), disk: DiskId(1) };
         DataLayout::new(servers.iter().map(create_stripe).collect())
     }
 
@@ -282,8 +282,11 @@ mod tests {
                     total_inode_count: 1000,
                     ..Default::default()
                 });
-            let layout = DataLayout::select_stripes(&Vec::from_iter((0..).zip(statuses)), 1);
-            Vec::from_iter(layout.stripes.iter().map(|stripe| stripe.server))
+            let layout = DataLayout::select_stripes(
+                &Vec::from_iter((0..).map(DataServerId).zip(statuses)),
+                1,
+            );
+            Vec::from_iter(layout.stripes.iter().map(|stripe| stripe.server.0))
         };
         assert_eq!(
             select_servers(&[(20_000, 900), (30_000, 900), (900_000, 19), (900_000, 20)]),
@@ -312,7 +315,7 @@ mod tests {
                     assert_eq!(location, written[unit as usize]);
                 } else {
                     assert!(!written.contains(&location));
-                    assert!(servers.contains(&layout.stripes[index].server));
+                    assert!(servers.contains(&layout.stripes[index].server.0));
                 }
                 assert_eq!(layout.get_object_size(index, unit * UNIT + 7), offset);
                 assert_eq!(layout.get_file_size(index, offset), unit * UNIT + 7);

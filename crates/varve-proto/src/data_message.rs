@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, DiskId, DiskVersion, InodeId, STRIPE_UNIT_BYTES, Timestamp};
+use crate::{ClientId, DataEpoch, DiskId, DiskVersion, InodeId, STRIPE_UNIT_BYTES, Timestamp};
 
 /// Bytes in the payload of one read or write.
 pub const MAX_DATA_PAYLOAD_BYTES: usize = 4 << 20;
@@ -16,18 +16,18 @@ pub const MAX_WRITE_RANGE_COUNT: usize = 1024;
 pub const MAX_LISTED_OBJECT_COUNT: usize = 100_000;
 /// The tag of the `Status` that a server sends each second, unasked.
 pub const HEARTBEAT_TAG: u64 = 0;
-/// A data server keeps and lists its objects in this many groups. Part of the disk format.
-pub const OBJECT_SHARD_COUNT: u16 = 64;
+/// A data server keeps and lists its objects in this many buckets. Part of the disk format.
+pub const OBJECT_BUCKET_COUNT: u16 = 64;
 
 /// A truncation: bytes from offset `size` on that were written before `epoch` are discarded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Truncation {
-    pub epoch: u64,
+    pub epoch: DataEpoch,
     pub size: u64,
 }
 
 /// Returns the size that the `truncations` after `epoch` leave, if there are any.
-pub fn get_size_after_truncations(truncations: &[Truncation], epoch: u64) -> Option<u64> {
+pub fn get_size_after_truncations(truncations: &[Truncation], epoch: DataEpoch) -> Option<u64> {
     truncations
         .iter()
         .filter(|truncation| truncation.epoch > epoch)
@@ -48,11 +48,11 @@ pub struct ObjectReference {
     /// Only explains an error: a stripe without a `version` works on any disk.
     pub disk: DiskId,
     pub inode: InodeId,
-    pub epoch: u64,
+    pub epoch: DataEpoch,
     /// The truncations that the server may not have applied yet, in object offsets.
     pub truncations: Vec<Truncation>,
     /// The server has applied the truncations up to this epoch, unless its disk is an old copy.
-    pub confirmed_epoch: u64,
+    pub confirmed_epoch: DataEpoch,
     /// That of the latest committed write. With one, a missing object is damage and not a hole.
     pub version: Option<DiskVersion>,
 }
@@ -95,8 +95,8 @@ pub enum DataRequest {
     },
     /// Removes objects durably. Returns `Done`.
     Delete { inodes: Vec<InodeId> },
-    /// Returns `Objects`: the next objects of `shard` in inode order, or none at the end.
-    List { shard: u16, after: Option<InodeId> },
+    /// Returns `Objects`: the next objects of `bucket_index` in inode order, or none at the end.
+    List { bucket_index: u16, after: Option<InodeId> },
     /// Returns `Objects`: those of `objects` that exist, and whose version the disk contains.
     Inspect { objects: Vec<(InodeId, Option<DiskVersion>)> },
     /// Announces writes to `range`, so that the disk can run them concurrently. Returns `Done`.
@@ -126,7 +126,7 @@ pub enum DataError {
     #[error("the file's data is on disk {expected}, but the server now has disk {actual}")]
     WrongDisk { expected: DiskId, actual: DiskId },
     #[error("the object has data epoch {current}, which is newer than the request's")]
-    StaleEpoch { current: u64 },
+    StaleEpoch { current: DataEpoch },
     #[error("the file's object is missing from the disk")]
     MissingObject,
     #[error("the disk is an old copy that lacks a committed change to the file")]
@@ -167,7 +167,7 @@ pub struct ObjectStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectSummary {
     pub inode: InodeId,
-    pub epoch: u64,
+    pub epoch: DataEpoch,
     pub size: u64,
     pub is_damaged: bool,
 }

@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, DataLayout, InodeId, LockRequest, StripeVersions, Timestamp, Truncation,
-    get_size_after_truncations,
+    ClientId, DataEpoch, DataLayout, FileGeneration, InodeId, LockRequest, StripeVersions,
+    Timestamp, Truncation, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -53,11 +53,11 @@ pub struct DataState {
     /// The stripes that hold committed bytes.
     pub written_stripes: StripeVersions,
     /// A data server that has applied an epoch refuses the requests of earlier ones.
-    pub epoch: u64,
+    pub epoch: DataEpoch,
     /// Every data server of the layout has durably applied this epoch and its truncations.
-    pub confirmed_epoch: u64,
+    pub confirmed_epoch: DataEpoch,
     /// Confirmed truncations up to this epoch may be missing from `truncations`.
-    pub forgotten_epoch: u64,
+    pub forgotten_epoch: DataEpoch,
     /// In file offsets, with increasing epochs and sizes: a truncation replaces all larger ones.
     pub truncations: Vec<Truncation>,
     /// The end of the last range that an append reserved.
@@ -70,7 +70,7 @@ pub struct DataState {
     pub barrier: Option<Barrier>,
     /// Raised with each change of `epoch`, `sharing` or `barrier`. It identifies an exclusive
     /// lease and, with `Sharing::None`, the file's contents.
-    pub generation: u64,
+    pub generation: FileGeneration,
     /// Writes up to this time do not change the modification time, which was set later.
     pub time_floor: Option<Timestamp>,
     /// The only client that may have shared writable mappings.
@@ -78,7 +78,7 @@ pub struct DataState {
     /// Counts the calls of [`Self::evict_holder`]. A client that sees it change checks its locks.
     pub eviction_count: u64,
     /// That of the latest exclusive lease that ended without its holder's commit.
-    pub aborted_generation: Option<u64>,
+    pub aborted_generation: Option<FileGeneration>,
 }
 
 /// A range that an append has reserved and may not have written yet.
@@ -97,19 +97,19 @@ impl DataState {
 
     /// Returns the offset from which bytes written in `epoch` have been truncated (`u64::MAX` if
     /// none have), or `None` if that is forgotten.
-    pub fn get_surviving_size(&self, epoch: u64) -> Option<u64> {
+    pub fn get_surviving_size(&self, epoch: DataEpoch) -> Option<u64> {
         (epoch >= self.forgotten_epoch)
             .then(|| get_size_after_truncations(&self.truncations, epoch).unwrap_or(u64::MAX))
     }
 
     pub fn set_sharing(&mut self, sharing: Sharing) {
         self.sharing = sharing;
-        self.generation += 1;
+        self.generation = self.generation.get_next();
     }
 
     pub fn raise_epoch(&mut self) {
-        self.epoch += 1;
-        self.generation += 1;
+        self.epoch = self.epoch.get_next();
+        self.generation = self.generation.get_next();
         if self.layout.is_empty() {
             self.confirmed_epoch = self.epoch;
         }
@@ -155,7 +155,7 @@ impl DataState {
         self.mapping_holder.take_if(|mapping_holder| *mapping_holder == holder);
         match self.sharing {
             // Fails the holder's `AcquireLease`.
-            Sharing::None => self.generation += 1,
+            Sharing::None => self.generation = self.generation.get_next(),
             Sharing::Exclusive(writer) if writer == holder => self.abort_lease(committed_size),
             Sharing::Exclusive(_) => {}
             Sharing::Shared | Sharing::SharedAppend | Sharing::Ending => self.raise_epoch(),
@@ -208,7 +208,7 @@ pub enum DataChange {
     /// has `revision`. The file of `generation` has no writer, or the sender is its writer. See
     /// [`DataLayout::add_segment`]. Gives `ENOSPC` if there are too many segments.
     AddSegment {
-        generation: u64,
+        generation: FileGeneration,
         revision: u64,
         segment: DataLayout,
         written_end: u64,
@@ -217,13 +217,13 @@ pub enum DataChange {
     /// if another client has just used the file, which is then write-shared.
     AcquireLease {
         holder: ClientId,
-        generation: u64,
+        generation: FileGeneration,
         is_append: bool,
     },
     /// Commits durable writes under the exclusive lease of `generation`.
     CommitExclusive {
         holder: ClientId,
-        generation: u64,
+        generation: FileGeneration,
         writes: Option<WriteSummary>,
         releases_lease: bool,
         releases_mapping: bool,
@@ -231,26 +231,26 @@ pub enum DataChange {
     /// See [`DataState::abort_lease`].
     AbortLease {
         holder: ClientId,
-        generation: u64,
+        generation: FileGeneration,
     },
     /// Commits acknowledged writes of `epoch`, unless a later change supersedes them, and ends the
     /// pending append of `holder` if its sequence is at most `append_sequence`.
     CommitShared {
         holder: ClientId,
-        epoch: u64,
+        epoch: DataEpoch,
         writes: WriteSummary,
         append_sequence: u64,
     },
     /// Evicts the expired holder of the exclusive lease, or starts `Sharing::Ending`.
     EndWriting {
-        generation: u64,
+        generation: FileGeneration,
     },
     /// Sets the size. With `acquires_lease`, it may return `Leased`. `generation` identifies the
     /// sender's exclusive lease, if there is one. Gives `EBUSY` if `MAX_TRUNCATION_COUNT`
     /// truncations are unconfirmed.
     Truncate {
         holder: ClientId,
-        generation: u64,
+        generation: FileGeneration,
         eviction_count: u64,
         size: u64,
         acquires_lease: bool,
@@ -259,14 +259,14 @@ pub enum DataChange {
     RaiseEpoch,
     /// States that all data servers of the layout have applied `epoch`, and hold `writes`.
     ConfirmEpoch {
-        epoch: u64,
+        epoch: DataEpoch,
         writes: WriteSummary,
     },
     /// Reserves `length` bytes at the end of a write-shared file, and returns `AppendReserved`.
     /// This ends the earlier append of `holder`. With `Sharing::Shared`, it only starts `SharedAppend`.
     ReserveAppend {
         holder: ClientId,
-        epoch: u64,
+        epoch: DataEpoch,
         sequence: u64,
         length: u64,
     },
@@ -314,7 +314,7 @@ pub struct FileUse {
 /// The size and the time of the last write under the exclusive lease of `generation`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteReport {
-    pub generation: u64,
+    pub generation: FileGeneration,
     pub size: u64,
     pub time: Timestamp,
 }
@@ -335,7 +335,7 @@ pub enum QueueReason {
 pub enum Notice {
     /// The client commits its writes, releases its exclusive lease of `generation`, and then sends
     /// `Query::ReportWrites` with `tag`.
-    RecallLease { inode: InodeId, generation: u64, tag: u64 },
+    RecallLease { inode: InodeId, generation: FileGeneration, tag: u64 },
     /// The client sends `Query::ReportWrites` with `tag` at once.
     RequestReport { inode: InodeId, tag: u64 },
 }

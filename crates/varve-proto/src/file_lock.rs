@@ -10,7 +10,7 @@ use crate::{Errno, InodeId, Timestamp};
 pub const MAX_FILE_LOCK_COUNT: usize = 4096;
 /// Waits in one `QueryOutput::LockWaits`, and waits that one search for a deadlock visits.
 pub const MAX_LOCK_WAIT_COUNT: usize = 64;
-/// A server forgets a `LockQuery::BeginClose` or `LockQuery::BeginWait` after this time.
+/// A shard forgets a `LockQuery::BeginClose` or `LockQuery::BeginWait` after this time.
 pub const LOCK_HINT_TERM: Duration = Duration::from_secs(3);
 
 /// The random identity of one client, which its leases and locks belong to.

@@ -4,24 +4,29 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_SERVER_COUNT;
+use crate::limits::MAX_SHARD_COUNT;
 
-const SERVER_BITS: u32 = MAX_SERVER_COUNT.ilog2();
+const SHARD_BITS: u32 = MAX_SHARD_COUNT.ilog2();
 
 /// Index of a shard, from 0. With one replica, shard N is on metadata server N.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct ServerId(pub u8);
+pub struct ShardId(pub u8);
 
-impl ServerId {
+impl ShardId {
+    /// Returns the server of this shard in a cluster without replicas.
+    pub fn to_unreplicated_server(self) -> MetadataServerId {
+        MetadataServerId(self.0)
+    }
+
     #[inline]
     pub fn to_index(self) -> usize {
         usize::from(self.0)
     }
 }
 
-impl fmt::Display for ServerId {
+impl fmt::Display for ShardId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
     }
@@ -31,16 +36,21 @@ impl fmt::Display for ServerId {
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct HostId(pub u8);
+pub struct MetadataServerId(pub u8);
 
-impl HostId {
+impl MetadataServerId {
+    /// Returns the shard of this server in a cluster without replicas.
+    pub fn to_unreplicated_shard(self) -> ShardId {
+        ShardId(self.0)
+    }
+
     #[inline]
     pub fn to_index(self) -> usize {
         usize::from(self.0)
     }
 }
 
-impl fmt::Display for HostId {
+impl fmt::Display for MetadataServerId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
     }
@@ -49,7 +59,7 @@ impl fmt::Display for HostId {
 /// One attempt at one operation. A coordinator never reuses a sequence number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId {
-    pub coordinator: ServerId,
+    pub coordinator: ShardId,
     pub sequence: u64,
 }
 
@@ -59,22 +69,22 @@ impl fmt::Display for TransactionId {
     }
 }
 
-/// An inode number: the ID of the creating transaction, then the home server. Never reused.
+/// An inode number: the ID of the creating transaction, then the home shard. Never reused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct InodeId(pub u64);
 
 impl InodeId {
     /// The root directory. Sequence numbers start at 1, so no transaction yields this number.
-    pub const ROOT: Self = Self(1 << SERVER_BITS);
+    pub const ROOT: Self = Self(1 << SHARD_BITS);
 
-    pub fn new(creator: TransactionId, home: ServerId) -> Self {
-        let prefix = creator.sequence << SERVER_BITS | u64::from(creator.coordinator.0);
-        Self(prefix << SERVER_BITS | u64::from(home.0))
+    pub fn new(creator: TransactionId, home: ShardId) -> Self {
+        let prefix = creator.sequence << SHARD_BITS | u64::from(creator.coordinator.0);
+        Self(prefix << SHARD_BITS | u64::from(home.0))
     }
 
     #[inline]
-    pub fn get_home(self) -> ServerId {
-        ServerId((self.0 % MAX_SERVER_COUNT as u64) as u8)
+    pub fn get_home(self) -> ShardId {
+        ShardId((self.0 % MAX_SHARD_COUNT as u64) as u8)
     }
 }
 
@@ -84,7 +94,7 @@ impl fmt::Display for InodeId {
     }
 }
 
-/// A session on one server, which issues the number durably.
+/// A session on one shard, which issues the number durably.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
@@ -101,8 +111,61 @@ pub struct RequestId {
     pub sequence: u64,
 }
 
-/// Count of record bytes that a server has appended to its update log since it was formatted.
+/// Count of record bytes that a shard has appended to its update log since it was formatted.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct LogPosition(pub u64);
+
+/// Defines a newtype that is encoded and displayed as its `u64`. `: counter` adds `get_next`.
+macro_rules! define_u64_newtype {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+    ($(#[$attribute:meta])* $name:ident: counter) => {
+        define_u64_newtype!($(#[$attribute])* $name);
+
+        impl $name {
+            #[inline]
+            #[must_use]
+            pub fn get_next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+    };
+}
+
+define_u64_newtype! {
+    /// Counts a replication group's leaders. Epoch 0 is the time before the first takeover.
+    LeaderEpoch: counter
+}
+
+define_u64_newtype! {
+    /// Random number that identifies one run of a shard's state machine, and so its lease table.
+    ShardIncarnation
+}
+
+define_u64_newtype! {
+    /// A client's count of connection attempts to one metadata shard.
+    ConnectionGeneration: counter
+}
+
+define_u64_newtype! {
+    /// Version of a leased value in a client's cache.
+    LeaseGeneration: counter
+}
+
+define_u64_newtype! {
+    /// Distinguishes the stores of one shard on a server: 0 if formatted, otherwise a full copy.
+    StoreGeneration: counter
+}

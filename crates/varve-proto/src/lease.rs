@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, FileState, InodeId, Name, Node, Permissions, ServerId, Xattrs};
+use crate::{
+    Attributes, FileState, InodeId, Name, Node, Permissions, ShardId, ShardIncarnation, Xattrs,
+};
 
 /// What one lease covers, on the shard that granted it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -117,15 +119,15 @@ impl Grant {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     /// Differs for each instance of the shard's state machine.
-    #[serde(with = "postcard::fixint::le")]
-    pub epoch: u64,
+    #[serde(with = "fixed_width_incarnation")]
+    pub incarnation: ShardIncarnation,
     pub connection: u64,
 }
 
 /// Grants, and a renewal of the client's timer for `shard`. Any shard may relay it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseUpdate {
-    pub shard: ServerId,
+    pub shard: ShardId,
     /// The update is void unless this is the client's current attachment to `shard`.
     pub attachment: Attachment,
     /// A grant is void if its key was revoked with a higher number.
@@ -140,8 +142,8 @@ pub struct LeaseUpdate {
 /// Ends the grants of `keys` that have a lower number than `sequence`, also those in flight.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
-    #[serde(with = "postcard::fixint::le")]
-    pub epoch: u64,
+    #[serde(with = "fixed_width_incarnation")]
+    pub incarnation: ShardIncarnation,
     pub sequence: u64,
     pub keys: Vec<LeaseKey>,
     /// A change waits for `ClientMessage::ConfirmRevocation`.
@@ -151,9 +153,9 @@ pub struct Revocation {
 /// Names one grant.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantId {
-    pub shard: ServerId,
-    #[serde(with = "postcard::fixint::le")]
-    pub epoch: u64,
+    pub shard: ShardId,
+    #[serde(with = "fixed_width_incarnation")]
+    pub incarnation: ShardIncarnation,
     pub sequence: u64,
     pub key: LeaseKey,
 }
@@ -173,4 +175,24 @@ pub struct LeaseRequest {
     /// Grants that the client never uses again, so that they need no revocation: those that this
     /// request affects, and those that it has evicted.
     pub released_grants: Vec<GrantId>,
+}
+
+/// Encodes a [`ShardIncarnation`] in 8 bytes: the varint of a random number is longer.
+mod fixed_width_incarnation {
+    use serde::{Deserializer, Serializer};
+
+    use crate::ShardIncarnation;
+
+    pub(super) fn serialize<S: Serializer>(
+        incarnation: &ShardIncarnation,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        postcard::fixint::le::serialize(&incarnation.0, serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<ShardIncarnation, D::Error> {
+        postcard::fixint::le::deserialize(deserializer).map(ShardIncarnation)
+    }
 }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-/// Metadata servers in one cluster.
-pub const MAX_SERVER_COUNT: usize = 128;
+/// Shards in one cluster.
+pub const MAX_SHARD_COUNT: usize = 128;
+/// Metadata servers in one cluster. Each has brought at least one shard.
+pub const MAX_METADATA_SERVER_COUNT: usize = MAX_SHARD_COUNT;
 /// Stripes of a directory whose stripe count is -1.
 pub const MAX_AUTOMATIC_STRIPE_COUNT: usize = 16;
 /// Bytes in a name, and in the name of an extended attribute.
@@ -20,7 +22,7 @@ pub const MAX_XATTR_VALUE_BYTES: usize = 64 << 10;
 pub const MAX_XATTR_TOTAL_BYTES: usize = 128 << 10;
 /// Supplementary groups of a caller.
 pub const MAX_GROUP_COUNT: usize = 1024;
-/// Slots in a session, and so unacknowledged changes from one client to one server.
+/// Slots in a session, and so unacknowledged changes from one client to one shard.
 pub const MAX_SLOT_COUNT: u32 = 1 << 16;
 /// Bytes in one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;

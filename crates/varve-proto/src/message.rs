@@ -8,8 +8,9 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attachment, Change, ChangeReply, ClientId, Credentials, Errno, LeaseRequest, LeaseUpdate,
-    ListingId, Notice, Query, QueryOutput, RequestId, Revocation, ServerId, SessionId,
+    Attachment, Change, ChangeReply, ClientId, ConnectionGeneration, Credentials, Errno,
+    LeaseRequest, LeaseUpdate, ListingId, Notice, Query, QueryOutput, RequestId, Revocation,
+    SessionId, ShardId,
 };
 
 /// The arguments of a change. Retries must send identical bytes.
@@ -19,7 +20,7 @@ pub struct ChangeBody {
     pub change: Change,
 }
 
-/// From client to server. A `tag` is any number that the response repeats.
+/// From client to shard. A `tag` is any number that the response repeats.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage<'a> {
     /// `body` is an encoded [`ChangeBody`]. Answered by `Changed` or `Refused`.
@@ -69,7 +70,7 @@ pub enum ClientMessage<'a> {
     Attach {
         client: ClientId,
         /// Rises with each connection of `client` to this shard.
-        generation: u64,
+        generation: ConnectionGeneration,
         /// The client's last attachment, whose leases it has dropped.
         previous: Option<Attachment>,
     },
@@ -90,18 +91,18 @@ impl ClientMessage<'_> {
 /// Why a request has no final result.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    /// No attempt is running and none was applied; retry with the same ID. `server` is the one
+    /// No attempt is running and none was applied; retry with the same ID. `shard` is the one
     /// that is down, slow or overloaded, or that holds a contended key.
-    Unavailable { server: ServerId },
+    Unavailable { shard: ShardId },
     /// The ID was acknowledged or its session expired. It is never executed again.
     Expired,
     /// The ID was already used with different arguments.
     ArgumentMismatch,
 }
 
-/// From server to client. Responses may come in any order.
+/// From shard to client. Responses may come in any order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ServerMessage {
+pub enum ShardMessage {
     Changed {
         tag: u64,
         reply: ChangeReply,

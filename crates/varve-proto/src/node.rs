@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InodeId, Name, ServerId, ServerSet};
+use crate::{InodeId, Name, ShardId, ShardSet};
 
 /// Type of an inode that is not a directory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -26,11 +26,11 @@ pub struct FileHandle {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LayoutKind {
-    /// All entries are on the home server.
+    /// All entries are on the home shard.
     Single,
-    /// The name's hash selects one of the servers.
+    /// The name's hash selects one of the shards.
     Striped,
-    /// Each server holds all entries. Only the root has this layout.
+    /// Each shard holds all entries. Only the root has this layout.
     Replicated,
 }
 
@@ -38,52 +38,53 @@ pub enum LayoutKind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DirectoryHandle {
     pub inode: InodeId,
-    /// The servers that hold a stripe or a replica. The inode's home is one of them.
-    pub servers: ServerSet,
+    /// The shards that hold a stripe or a replica. The inode's home is one of them.
+    #[serde(rename = "servers")] // The key in request files.
+    pub shards: ShardSet,
     /// The rank at creation. Ranks only decrease, so it is an upper bound on the current one.
     #[serde(with = "crate::codec::fixed_i64")]
     pub initial_rank: i64,
 }
 
 impl DirectoryHandle {
-    /// Returns the root of a cluster that was formatted with `initial_server_count` servers.
-    pub fn create_root(initial_server_count: usize) -> Self {
-        let servers = ServerSet::from_count(initial_server_count.min(2));
-        Self { inode: InodeId::ROOT, servers, initial_rank: i64::MIN }
+    /// Returns the root of a cluster that was formatted with `initial_shard_count` shards.
+    pub fn create_root(initial_shard_count: usize) -> Self {
+        let shards = ShardSet::from_count(initial_shard_count.min(2));
+        Self { inode: InodeId::ROOT, shards, initial_rank: i64::MIN }
     }
 
     #[inline]
     pub fn get_layout_kind(&self) -> LayoutKind {
         if self.inode == InodeId::ROOT {
             LayoutKind::Replicated
-        } else if self.servers.len() == 1 {
+        } else if self.shards.len() == 1 {
             LayoutKind::Single
         } else {
             LayoutKind::Striped
         }
     }
 
-    /// Returns the servers that hold the entry `name`: one, or each replica of the root.
+    /// Returns the shards that hold the entry `name`: one, or each replica of the root.
     #[inline]
-    pub fn get_entry_servers(&self, name: &Name) -> ServerSet {
-        self.get_hash_servers(name.get_hash())
+    pub fn get_entry_shards(&self, name: &Name) -> ShardSet {
+        self.get_hash_shards(name.get_hash())
     }
 
-    /// Like [`Self::get_entry_servers`], for the name's hash.
+    /// Like [`Self::get_entry_shards`], for the name's hash.
     #[inline]
-    pub fn get_hash_servers(&self, name_hash: u64) -> ServerSet {
+    pub fn get_hash_shards(&self, name_hash: u64) -> ShardSet {
         if self.inode == InodeId::ROOT {
-            return self.servers;
+            return self.shards;
         }
         // The low bits select the stripe, so each stripe spans the whole listing order.
-        let index = (u64::from(name_hash as u32) * self.servers.len() as u64) >> 32;
-        self.servers.iter().nth(index as usize).unwrap_or(self.inode.get_home()).into()
+        let index = (u64::from(name_hash as u32) * self.shards.len() as u64) >> 32;
+        self.shards.iter().nth(index as usize).unwrap_or(self.inode.get_home()).into()
     }
 
-    /// Returns the server that coordinates changes to the entry `name`.
+    /// Returns the shard that coordinates changes to the entry `name`.
     #[inline]
-    pub fn get_entry_server(&self, name: &Name) -> ServerId {
-        self.get_entry_servers(name).get_first().unwrap_or(self.inode.get_home())
+    pub fn get_entry_shard(&self, name: &Name) -> ShardId {
+        self.get_entry_shards(name).get_first().unwrap_or(self.inode.get_home())
     }
 }
 
@@ -108,11 +109,11 @@ impl Node {
         matches!(self, Self::Directory(_))
     }
 
-    /// Returns the servers that answer reads of the inode: its home, or each replica of the root.
+    /// Returns the shards that answer reads of the inode: its home, or each replica of the root.
     #[inline]
-    pub fn get_home_servers(&self) -> ServerSet {
+    pub fn get_home_shards(&self) -> ShardSet {
         match self {
-            Self::Directory(directory) if directory.inode == InodeId::ROOT => directory.servers,
+            Self::Directory(directory) if directory.inode == InodeId::ROOT => directory.shards,
             _ => self.get_inode().get_home().into(),
         }
     }

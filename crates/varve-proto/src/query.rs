@@ -4,16 +4,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Activity, Attributes, ClientId, DirectoryEntry, DirectoryHandle, FileHandle, FileIntent,
-    FileLock, FileState, FileUse, InodeId, LockQuery, LockWait, Name, Node, Permissions, ServerId,
-    ServerSet, ServerStatus, WriteReport,
+    FileLock, FileState, FileUse, InodeId, LockQuery, LockWait, Name, Node, Permissions, ShardId,
+    ShardSet, ShardStatus, WriteReport,
 };
 
-/// A snapshot of one large stripe, held by its server while clients page through it.
+/// A snapshot of one large stripe, held by its shard while clients page through it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ListingId {
     pub directory: DirectoryHandle,
-    pub server: ServerId,
-    /// The stripe's version. If the server lost the snapshot and the stripe still has this
+    pub shard: ShardId,
+    /// The stripe's version. If the shard lost the snapshot and the stripe still has this
     /// version, it takes a new one; otherwise `ReadListing` gives `ESTALE`.
     pub version: u64,
 }
@@ -29,7 +29,7 @@ pub enum ListingCursor {
 /// A linearizable read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    /// Reads one entry and touches no other server. Returns `Entry`.
+    /// Reads one entry and touches no other shard. Returns `Entry`.
     ///
     /// With `stats_file`, an entry that names no directory is answered like `Stat` instead. A mount
     /// needs a file's attributes at each lookup, and must not wait for a directory's stripes.
@@ -73,7 +73,7 @@ pub enum Query {
         directory: DirectoryHandle,
     },
     /// Returns `Page`. The permission check is that of `OpenListing`, at the snapshot's instant.
-    /// With `allows_newer`, a newer snapshot of the stripe may replace one that the server has lost.
+    /// With `allows_newer`, a newer snapshot of the stripe may replace one that the shard has lost.
     ReadListing {
         listing: ListingId,
         cursor: ListingCursor,
@@ -81,23 +81,23 @@ pub enum Query {
     },
     /// Returns `Status`.
     GetStatus {
-        server: ServerId,
+        shard: ShardId,
     },
     /// Requires the `ACCESS_*` bits of `access`. Returns `FileState`.
     GetFileState {
         inode: InodeId,
         access: u16,
     },
-    /// Extends `holder`'s locks on `server`, and the holds on `inodes`, by one term. Returns
+    /// Extends `holder`'s locks on `shard`, and the holds on `inodes`, by one term. Returns
     /// `Done`, which proves nothing about a hold that had lapsed.
     RenewOpenLeases {
-        server: ServerId,
+        shard: ShardId,
         holder: ClientId,
         inodes: Vec<InodeId>,
     },
     /// Returns `Activity`.
     GetActivity {
-        server: ServerId,
+        shard: ShardId,
     },
     /// Returns `Location`.
     LocateDirectory {
@@ -112,7 +112,7 @@ pub enum Query {
     },
     /// Answers the `Notice` with `tag`. Returns `Done`.
     ReportWrites {
-        server: ServerId,
+        shard: ShardId,
         holder: ClientId,
         tag: u64,
         report: Option<WriteReport>,
@@ -124,28 +124,28 @@ pub enum Query {
 }
 
 impl Query {
-    /// Returns the servers that can answer. Any one of them is sufficient.
-    pub fn get_servers(&self) -> ServerSet {
+    /// Returns the shards that can answer. Any one of them is sufficient.
+    pub fn get_shards(&self) -> ShardSet {
         match self {
             Self::Lookup { parent, name, .. } | Self::Stat { parent, name } => {
-                parent.get_entry_servers(name)
+                parent.get_entry_shards(name)
             }
-            Self::GetPermissions { node: Node::Directory(directory) } => directory.servers,
+            Self::GetPermissions { node: Node::Directory(directory) } => directory.shards,
             Self::GetAttributes { node }
             | Self::GetPermissions { node }
             | Self::GetXattr { node, .. }
-            | Self::ListXattrs { node } => node.get_home_servers(),
+            | Self::ListXattrs { node } => node.get_home_shards(),
             Self::ReadLink { file } => file.inode.get_home().into(),
-            Self::OpenListing { directory } => Node::Directory(*directory).get_home_servers(),
-            Self::ReadListing { listing, .. } => listing.server.into(),
+            Self::OpenListing { directory } => Node::Directory(*directory).get_home_shards(),
+            Self::ReadListing { listing, .. } => listing.shard.into(),
             Self::GetFileState { inode, .. }
             | Self::UseFile { inode, .. }
             | Self::FileLocks { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_home().into(),
-            Self::GetStatus { server }
-            | Self::GetActivity { server }
-            | Self::ReportWrites { server, .. }
-            | Self::RenewOpenLeases { server, .. } => (*server).into(),
+            Self::GetStatus { shard }
+            | Self::GetActivity { shard }
+            | Self::ReportWrites { shard, .. }
+            | Self::RenewOpenLeases { shard, .. } => (*shard).into(),
         }
     }
 }
@@ -176,7 +176,7 @@ pub enum QueryOutput {
         entries: Vec<DirectoryEntry>,
         is_last: bool,
     },
-    Status(Box<ServerStatus>),
+    Status(Box<ShardStatus>),
     FileState(Box<FileState>),
     Done,
     Activity(Box<Activity>),

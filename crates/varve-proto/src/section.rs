@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, append_encoded, decode_next, encode_value};
-use crate::{HostId, ServerId};
+use crate::{LeaderEpoch, MetadataServerId, ShardId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SectionKind {
@@ -14,7 +14,7 @@ pub enum SectionKind {
     /// by `Opened` or `Close`. `Data` may follow before that answer.
     Open,
     Opened,
-    /// The body holds whole `ClientMessage`s or `ServerMessage`s.
+    /// The body holds whole `ClientMessage`s or `ShardMessage`s.
     Data,
     /// From either end. A server's body is an encoded `Option<LeaderHint>`.
     Close,
@@ -28,7 +28,7 @@ pub enum SectionKind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelHeader {
     pub kind: SectionKind,
-    pub shard: ServerId,
+    pub shard: ShardId,
     /// Chosen by the client. Both ends ignore sections of a channel that is not open.
     #[serde(with = "postcard::fixint::le")]
     pub channel: u32,
@@ -59,8 +59,8 @@ impl ChannelHeader {
 /// The leader of a shard, as far as the sender knows. The hint with the higher epoch is newer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderHint {
-    pub host: HostId,
-    pub epoch: u64,
+    pub server: MetadataServerId,
+    pub epoch: LeaderEpoch,
 }
 
 #[cfg(test)]
@@ -69,7 +69,7 @@ mod tests {
 
     #[test]
     fn header_has_a_fixed_size_and_precedes_the_body() {
-        let header = ChannelHeader { kind: SectionKind::Data, shard: ServerId(127), channel: 1 };
+        let header = ChannelHeader { kind: SectionKind::Data, shard: ShardId(127), channel: 1 };
         let mut frame = Vec::new();
         header.append_encoded(&mut frame);
         assert_eq!(frame.len(), ChannelHeader::BYTE_COUNT);

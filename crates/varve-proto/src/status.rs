@@ -2,19 +2,19 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ServerId;
+use crate::ShardId;
 
-/// Counts since the server process started.
+/// Counts since the state machine started.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServerCounters {
-    /// Changes that this server coordinated and answered finally, errors included.
+pub struct ShardCounters {
+    /// Changes that this shard coordinated and answered finally, errors included.
     pub change_count: u64,
     /// Those of them that succeeded with two or more participants.
     pub cross_server_change_count: u64,
     pub query_count: u64,
     /// All messages from clients, including renewals and confirmations.
     pub client_request_count: u64,
-    /// Records that this server prepared for other coordinators.
+    /// Records that this shard prepared for other coordinators.
     pub prepare_count: u64,
     pub abort_count: u64,
     pub lock_wait_count: u64,
@@ -32,14 +32,17 @@ pub struct ServerCounters {
 
 /// State of one metadata server.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ServerStatus {
-    pub server: ServerId,
+pub struct ShardStatus {
+    // `varve status --json` shows these fields, summed over each server's shards.
+    #[serde(rename = "server")]
+    pub shard: ShardId,
     /// Metadata servers that this one knows of.
-    pub server_count: usize,
-    /// The server takes no new directory.
+    #[serde(rename = "server_count")]
+    pub shard_count: usize,
+    /// The shard takes no new directory.
     pub is_closed: bool,
     pub uptime_milliseconds: u64,
-    /// Inodes whose home is this server.
+    /// Inodes whose home is this shard.
     pub file_count: u64,
     pub directory_count: u64,
     pub free_bytes: u64,
@@ -55,18 +58,18 @@ pub struct ServerStatus {
     /// Those of them that are in recovery.
     pub in_doubt_count: u64,
     /// The peers whose answers the in-doubt transactions wait for.
-    pub awaited_peers: Vec<ServerId>,
-    /// Transactions that the server cannot forget yet.
+    pub awaited_peers: Vec<ShardId>,
+    /// Transactions that the shard cannot forget yet.
     pub unsettled_count: u64,
     pub locked_key_count: u64,
-    pub unreachable_peers: Vec<ServerId>,
+    pub unreachable_peers: Vec<ShardId>,
     pub session_count: u64,
     /// Entries, inodes and stripes on which clients hold leases.
     pub leased_key_count: u64,
-    pub counters: ServerCounters,
+    pub counters: ShardCounters,
 }
 
-impl ServerStatus {
+impl ShardStatus {
     /// Adds the counts of another shard of the same server.
     pub fn add_shard(&mut self, shard: &Self) {
         self.file_count += shard.file_count;
@@ -92,7 +95,7 @@ impl ServerStatus {
     }
 }
 
-impl ServerCounters {
+impl ShardCounters {
     pub fn add_counts(&mut self, other: &Self) {
         *self = Self {
             change_count: self.change_count + other.change_count,

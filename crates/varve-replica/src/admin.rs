@@ -1,10 +1,10 @@
 //! Operators' requests, and what a replicator reports about itself.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{HostId, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT};
+use varve_proto::{MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, MetadataServerId};
 
 use crate::map::MapChange;
-use crate::{ClusterMap, GroupId, HostState, LogPoint};
+use crate::{ClusterMap, GroupId, LogPoint, ServerState};
 
 /// Each request is answered by a [`ReplicationStatus`] at once. A change has succeeded when a later
 /// status shows it in the map.
@@ -12,7 +12,7 @@ use crate::{ClusterMap, GroupId, HostState, LogPoint};
 pub enum ReplicationRequest {
     GetStatus,
     SetReplicaCount(usize),
-    SetHostState(HostId, HostState),
+    SetServerState(MetadataServerId, ServerState),
     /// Makes the receiving server the group's sole member, if the entry still has `version`.
     /// Durable records that its replica lacks are lost.
     ForceRecovery {
@@ -48,7 +48,7 @@ pub struct ReplicaStatus {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicationStatus {
-    pub host: HostId,
+    pub server: MetadataServerId,
     pub map: ClusterMap,
     pub replicas: Vec<ReplicaStatus>,
     /// The server hears a quorum of the voters, so the map can change.
@@ -66,38 +66,38 @@ impl ClusterMap {
                 "the replica count is {replica_count}; expected 1 to {MAX_REPLICA_COUNT}"
             ));
         }
-        self.check_capacity(replica_count, self.iterate_active_hosts().count())?;
+        self.check_capacity(replica_count, self.iterate_active_servers().count())?;
         Ok(MapChange::ReplicaCount { version: self.policy_version + 1, replica_count })
     }
 
-    pub(crate) fn plan_host_state(
+    pub(crate) fn plan_server_state(
         &self,
-        host: HostId,
-        state: HostState,
+        server: MetadataServerId,
+        state: ServerState,
     ) -> Result<MapChange, String> {
-        if host.to_index() >= self.hosts.len() {
-            return Err(format!("the cluster has no metadata server {host}"));
+        if server.to_index() >= self.servers.len() {
+            return Err(format!("the cluster has no metadata server {server}"));
         }
-        if state != HostState::Active {
-            let remaining_hosts = self.iterate_active_hosts().filter(|other| *other != host);
-            self.check_capacity(self.replica_count, remaining_hosts.count())?;
+        if state != ServerState::Active {
+            let remaining_servers = self.iterate_active_servers().filter(|other| *other != server);
+            self.check_capacity(self.replica_count, remaining_servers.count())?;
         }
-        if state == HostState::Removed && self.involves_host(host) {
-            return Err(format!("metadata server {host} has not been drained"));
+        if state == ServerState::Removed && self.involves_server(server) {
+            return Err(format!("metadata server {server} has not been drained"));
         }
-        Ok(MapChange::HostState { version: self.policy_version + 1, host, state })
+        Ok(MapChange::ServerState { version: self.policy_version + 1, server, state })
     }
 
-    fn check_capacity(&self, replica_count: usize, host_count: usize) -> Result<(), String> {
+    fn check_capacity(&self, replica_count: usize, server_count: usize) -> Result<(), String> {
         // Without failover, groups that share a server would not fail independently.
         let required_count = match replica_count {
             1 => self.groups.len(),
             _ => replica_count.max(MIN_REPLICATED_SERVER_COUNT),
         };
-        if host_count < required_count {
+        if server_count < required_count {
             return Err(format!(
                 "a replica count of {replica_count} needs {required_count} active metadata \
-                 servers, but the cluster would have {host_count}"
+                 servers, but the cluster would have {server_count}"
             ));
         }
         Ok(())

@@ -1,26 +1,26 @@
 //! What a replicator asks of its driver.
 
 use bytes::Bytes;
-use varve_proto::HostId;
+use varve_proto::{LeaderEpoch, MetadataServerId};
 
-use crate::{Batch, Epoch, GroupId, LogPoint, Message};
+use crate::{Batch, GroupId, LogPoint, Message};
 
 /// The driver carries out effects in order, and pops all of them after each call.
 #[derive(Debug, Clone)]
 pub enum Effect {
     /// A connection delivers messages in order, and loses some only when it ends.
-    Send { peer: HostId, message: Message },
+    Send { peer: MetadataServerId, message: Message },
     /// Writes become durable in order, and are reported with `handle_writes_durable`.
     Write(Write),
     /// The driver replays the group's store and log, and then appends a start record.
-    StartLeading { group: GroupId, epoch: Epoch },
+    StartLeading { group: GroupId, epoch: LeaderEpoch },
     /// The driver discards the group's state machine.
     StopLeading { group: GroupId },
     /// `StopLeading` will probably follow in about 1 s. A checkpoint shortens the next replay.
     PrepareHandover { group: GroupId },
     /// The driver fetches the store of `source` at a checkpoint. It then either replaces the
     /// group's store and log atomically and calls `install_copy`, or calls `abort_copy`.
-    FetchCopy { group: GroupId, source: HostId },
+    FetchCopy { group: GroupId, source: MetadataServerId },
     /// The copy is no longer needed. The driver still ends it with one of those two calls.
     CancelCopy { group: GroupId },
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use varve_proto::codec::encode_value;
-use varve_proto::{HostId, MonotonicTime};
+use varve_proto::{MetadataServerId, MonotonicTime};
 
 use crate::disk_monitor::{DiskMonitor, WriteNumber};
 use crate::effect::StateKey;
@@ -14,7 +14,7 @@ use crate::message::Body;
 use crate::{Effect, Message, Settings, Write};
 
 pub(crate) struct Environment {
-    pub(crate) host: HostId,
+    pub(crate) server: MetadataServerId,
     pub(crate) settings: Settings,
     pub(crate) now: MonotonicTime,
     pub(crate) random: fastrand::Rng,
@@ -27,8 +27,8 @@ pub(crate) struct Environment {
 
 impl Environment {
     /// Drops the message if `peer` is not connected.
-    pub(crate) fn send_message(&mut self, peer: HostId, body: Body) {
-        if peer == self.host {
+    pub(crate) fn send_message(&mut self, peer: MetadataServerId, body: Body) {
+        if peer == self.server {
             self.loopback.push_back(body);
         } else if self.health.is_connected(peer) {
             self.effects.push_back(Effect::Send { peer, message: Message(body) });

@@ -1,11 +1,11 @@
 //! Receives a leader's log, and remembers how long the leases that it has acknowledged can last.
 
-use varve_proto::{HostId, LogPosition, MonotonicTime};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{Append, Body, FollowerMessage};
-use crate::{Batch, Epoch, GroupId, LEADER_LEASE_TERM, LEASE_MARGIN, Member, Write};
+use crate::{Batch, GroupId, LEADER_LEASE_TERM, LEASE_MARGIN, Member, Write};
 
 /// What the latest `Append` of the current leader established.
 #[derive(Clone, Copy)]
@@ -19,24 +19,24 @@ struct Progress {
 pub(crate) struct Follower {
     group: GroupId,
     /// The highest epoch that this replica knows of.
-    epoch: Epoch,
+    epoch: LeaderEpoch,
     /// That epoch's leader, once it has sent a message.
-    leader: Option<HostId>,
+    leader: Option<MetadataServerId>,
     progress: Option<Progress>,
     /// When every lease has ended that this replica or an earlier incarnation acknowledged or held.
     lease_wait_end: MonotonicTime,
 }
 
 impl Follower {
-    pub(crate) fn new(group: GroupId, epoch: Epoch, now: MonotonicTime) -> Self {
+    pub(crate) fn new(group: GroupId, epoch: LeaderEpoch, now: MonotonicTime) -> Self {
         Self { group, epoch, leader: None, progress: None, lease_wait_end: now }
     }
 
-    pub(crate) fn get_epoch(&self) -> Epoch {
+    pub(crate) fn get_epoch(&self) -> LeaderEpoch {
         self.epoch
     }
 
-    pub(crate) fn raise_epoch(&mut self, epoch: Epoch) {
+    pub(crate) fn raise_epoch(&mut self, epoch: LeaderEpoch) {
         if epoch > self.epoch {
             self.epoch = epoch;
             self.leader = None;
@@ -49,7 +49,7 @@ impl Follower {
     }
 
     /// Returns whether `leader` is the newest one that this replica knows of.
-    pub(crate) fn accept_leader(&mut self, leader: HostId, epoch: Epoch) -> bool {
+    pub(crate) fn accept_leader(&mut self, leader: MetadataServerId, epoch: LeaderEpoch) -> bool {
         if epoch < self.epoch {
             return false;
         }

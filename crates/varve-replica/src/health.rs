@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{HostId, MonotonicTime};
+use varve_proto::{MetadataServerId, MonotonicTime};
 
 use crate::disk_monitor::DiskMonitor;
 use crate::{ClusterMap, Settings};
@@ -26,7 +26,7 @@ pub(crate) struct HealthReport {
 }
 
 #[derive(Default)]
-struct HostHealth {
+struct ServerHealth {
     is_connected: bool,
     is_reachable: bool,
     receive_time: MonotonicTime,
@@ -36,9 +36,9 @@ struct HostHealth {
 }
 
 pub(crate) struct Health {
-    host: HostId,
+    server: MetadataServerId,
     /// Includes this server.
-    hosts: BTreeMap<HostId, HostHealth>,
+    servers: BTreeMap<MetadataServerId, ServerHealth>,
     /// When this server was last paused or without a quorum. Earlier silence proves nothing.
     observation_start: MonotonicTime,
     slow_deadline: MonotonicTime,
@@ -48,10 +48,11 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    pub(crate) fn new(host: HostId, now: MonotonicTime) -> Self {
+    pub(crate) fn new(server: MetadataServerId, now: MonotonicTime) -> Self {
         Self {
-            host,
-            hosts: [(host, HostHealth { is_reachable: true, ..HostHealth::default() })].into(),
+            server,
+            servers: [(server, ServerHealth { is_reachable: true, ..ServerHealth::default() })]
+                .into(),
             observation_start: now,
             slow_deadline: now,
             is_disk_suspect: false,
@@ -59,18 +60,18 @@ impl Health {
         }
     }
 
-    pub(crate) fn set_connected(&mut self, peer: HostId, is_connected: bool) {
-        self.hosts.entry(peer).or_default().is_connected = is_connected;
+    pub(crate) fn set_connected(&mut self, peer: MetadataServerId, is_connected: bool) {
+        self.servers.entry(peer).or_default().is_connected = is_connected;
     }
 
-    pub(crate) fn record_message(&mut self, peer: HostId, now: MonotonicTime) {
-        let health = self.hosts.entry(peer).or_default();
+    pub(crate) fn record_message(&mut self, peer: MetadataServerId, now: MonotonicTime) {
+        let health = self.servers.entry(peer).or_default();
         health.receive_time = now;
         health.is_reachable = true;
     }
 
-    pub(crate) fn record_report(&mut self, peer: HostId, report: HealthReport) {
-        self.hosts.entry(peer).or_default().report = report;
+    pub(crate) fn record_report(&mut self, peer: MetadataServerId, report: HealthReport) {
+        self.servers.entry(peer).or_default().report = report;
     }
 
     pub(crate) fn restart_observation(&mut self, now: MonotonicTime) {
@@ -78,7 +79,10 @@ impl Health {
     }
 
     pub(crate) fn begin_shutdown(&mut self) {
-        self.record_report(self.host, HealthReport { is_stopping: true, ..self.get_own_report() });
+        self.record_report(
+            self.server,
+            HealthReport { is_stopping: true, ..self.get_own_report() },
+        );
     }
 
     pub(crate) fn update_state(
@@ -88,8 +92,8 @@ impl Health {
         map: &ClusterMap,
         settings: &Settings,
     ) {
-        self.record_message(self.host, now);
-        for health in self.hosts.values_mut() {
+        self.record_message(self.server, now);
+        for health in self.servers.values_mut() {
             health.is_reachable &= now - health.receive_time < settings.failure_timeout;
             if health.is_reachable && !health.report.is_slow {
                 health.healthy_time = now;
@@ -113,19 +117,19 @@ impl Health {
             is_stopping: self.is_stopping(),
             has_quorum,
         };
-        self.record_report(self.host, report);
+        self.record_report(self.server, report);
     }
 
     fn get_median_peer_latency(&self) -> Duration {
-        let peers = self.iterate_reachable().filter(|(host, _)| *host != self.host);
+        let peers = self.iterate_reachable().filter(|(server, _)| *server != self.server);
         let mut latencies: Vec<_> = peers.map(|(_, report)| report.peak_disk_latency).collect();
         latencies.sort_unstable();
         latencies.get(latencies.len() / 2).copied().unwrap_or(Duration::MAX)
     }
 
-    fn iterate_reachable(&self) -> impl Iterator<Item = (HostId, HealthReport)> {
-        let reachable = self.hosts.iter().filter(|(_, health)| health.is_reachable);
-        reachable.map(|(host, health)| (*host, health.report))
+    fn iterate_reachable(&self) -> impl Iterator<Item = (MetadataServerId, HealthReport)> {
+        let reachable = self.servers.iter().filter(|(_, health)| health.is_reachable);
+        reachable.map(|(server, health)| (*server, health.report))
     }
 
     /// Returns whether some disk is suspect. Idle servers then write too, to provide a comparison.
@@ -136,7 +140,7 @@ impl Health {
     }
 
     pub(crate) fn get_own_report(&self) -> HealthReport {
-        self.hosts[&self.host].report
+        self.servers[&self.server].report
     }
 
     pub(crate) fn get_observation_start(&self) -> MonotonicTime {
@@ -144,39 +148,39 @@ impl Health {
     }
 
     /// Returns the server that batches proposals and plans placement. Servers may disagree on it.
-    pub(crate) fn get_coordinator(&self) -> Option<HostId> {
-        self.iterate_reachable().find(|(_, report)| report.has_quorum).map(|(host, _)| host)
+    pub(crate) fn get_map_proposer(&self) -> Option<MetadataServerId> {
+        self.iterate_reachable().find(|(_, report)| report.has_quorum).map(|(server, _)| server)
     }
 
-    pub(crate) fn iterate_connected_peers(&self) -> impl Iterator<Item = HostId> {
-        self.hosts.iter().filter(|(_, health)| health.is_connected).map(|(host, _)| *host)
+    pub(crate) fn iterate_connected_peers(&self) -> impl Iterator<Item = MetadataServerId> {
+        self.servers.iter().filter(|(_, health)| health.is_connected).map(|(server, _)| *server)
     }
 
-    pub(crate) fn is_connected(&self, peer: HostId) -> bool {
-        self.hosts.get(&peer).is_some_and(|health| health.is_connected)
+    pub(crate) fn is_connected(&self, peer: MetadataServerId) -> bool {
+        self.servers.get(&peer).is_some_and(|health| health.is_connected)
     }
 
-    pub(crate) fn is_reachable(&self, host: HostId) -> bool {
-        self.hosts.get(&host).is_some_and(|health| health.is_reachable)
+    pub(crate) fn is_reachable(&self, server: MetadataServerId) -> bool {
+        self.servers.get(&server).is_some_and(|health| health.is_reachable)
     }
 
-    /// Returns whether `host` has reported that it is slow or stopping.
-    pub(crate) fn is_impaired(&self, host: HostId) -> bool {
-        let report = self.hosts.get(&host).map(|health| health.report);
+    /// Returns whether `server` has reported that it is slow or stopping.
+    pub(crate) fn is_impaired(&self, server: MetadataServerId) -> bool {
+        let report = self.servers.get(&server).map(|health| health.report);
         report.is_some_and(|report| report.is_slow || report.is_stopping)
     }
 
-    /// Returns whether `host` should be given replicas and leaderships.
-    pub(crate) fn is_usable(&self, host: HostId) -> bool {
-        self.is_reachable(host) && !self.is_impaired(host)
+    /// Returns whether `server` should be given replicas and leaderships.
+    pub(crate) fn is_usable(&self, server: MetadataServerId) -> bool {
+        self.is_reachable(server) && !self.is_impaired(server)
     }
 
-    pub(crate) fn get_receive_time(&self, host: HostId) -> MonotonicTime {
-        self.hosts.get(&host).map(|health| health.receive_time).unwrap_or_default()
+    pub(crate) fn get_receive_time(&self, server: MetadataServerId) -> MonotonicTime {
+        self.servers.get(&server).map(|health| health.receive_time).unwrap_or_default()
     }
 
-    pub(crate) fn get_healthy_time(&self, host: HostId) -> MonotonicTime {
-        self.hosts.get(&host).map(|health| health.healthy_time).unwrap_or_default()
+    pub(crate) fn get_healthy_time(&self, server: MetadataServerId) -> MonotonicTime {
+        self.servers.get(&server).map(|health| health.healthy_time).unwrap_or_default()
     }
 
     pub(crate) fn is_disk_suspect(&self) -> bool {

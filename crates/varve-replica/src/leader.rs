@@ -6,14 +6,14 @@ mod stream;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_proto::{HostId, LogPosition, MonotonicTime};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
 use self::in_sync_set::InSyncSet;
 use self::stream::Stream;
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
-use crate::{Effect, Epoch, GroupEntry, GroupId, LEADER_LEASE_TERM, LEASE_MARGIN, Member};
+use crate::{Effect, GroupEntry, GroupId, LEADER_LEASE_TERM, LEASE_MARGIN, Member};
 
 /// A suspect disk alone never shortens clients' leases below this.
 const MIN_GRANT_TERM: Duration = Duration::from_millis(400);
@@ -22,7 +22,7 @@ const TAKEOVER_TIME: Duration = Duration::from_millis(400);
 
 pub(crate) struct Leader {
     group: GroupId,
-    epoch: Epoch,
+    epoch: LeaderEpoch,
     /// When all leases of earlier epochs have ended.
     serve_time: MonotonicTime,
     /// End of the epoch's first batch. Only once that is on all members is the inherited log
@@ -30,7 +30,7 @@ pub(crate) struct Leader {
     start_record_end: Option<LogPosition>,
     /// False while a sole member may be on an old disk. It then changes no other replica.
     is_confirmed: bool,
-    streams: BTreeMap<HostId, Stream>,
+    streams: BTreeMap<MetadataServerId, Stream>,
     in_sync_set: InSyncSet,
     /// A follower that has reached this position, the log's end at the previous tick, may join.
     join_position: LogPosition,
@@ -62,7 +62,7 @@ impl Leader {
         }
     }
 
-    pub(crate) fn get_epoch(&self) -> Epoch {
+    pub(crate) fn get_epoch(&self) -> LeaderEpoch {
         self.epoch
     }
 
@@ -78,16 +78,16 @@ impl Leader {
         environment: &mut Environment,
     ) {
         self.in_sync_set.apply_entry(entry, environment);
-        self.streams.retain(|host, _| entry.involves_host(*host));
-        for host in entry.iterate_hosts() {
-            if host != environment.host && !self.streams.contains_key(&host) {
-                let stream = Stream::new(self.group, self.epoch, host);
+        self.streams.retain(|server, _| entry.involves_server(*server));
+        for server in entry.iterate_servers() {
+            if server != environment.server && !self.streams.contains_key(&server) {
+                let stream = Stream::new(self.group, self.epoch, server);
                 stream.send_heartbeat(log, environment);
-                self.streams.insert(host, stream);
+                self.streams.insert(server, stream);
             }
         }
-        for (&host, stream) in &mut self.streams {
-            stream.set_member(entry.members.iter().any(|member| member.host == host));
+        for (&server, stream) in &mut self.streams {
+            stream.set_member(entry.members.iter().any(|member| member.server == server));
         }
         self.update_durable_position(log);
     }
@@ -136,7 +136,7 @@ impl Leader {
 
     pub(crate) fn handle_connection(
         &mut self,
-        peer: HostId,
+        peer: MetadataServerId,
         log: &ReplicaLog,
         environment: &mut Environment,
     ) {
@@ -154,7 +154,7 @@ impl Leader {
         log: &mut ReplicaLog,
         environment: &mut Environment,
     ) -> bool {
-        let Some(stream) = self.streams.get_mut(&sender.host) else { return false };
+        let Some(stream) = self.streams.get_mut(&sender.server) else { return false };
         self.in_sync_set.record_incarnation(sender);
         match message {
             FollowerMessage::Summary(summary) if self.is_confirmed => {
@@ -188,7 +188,7 @@ impl Leader {
             && self.covers_start_record(position)
             && self.in_sync_set.start_join(sender, position, log, environment)
         {
-            self.streams[&sender.host].send_heartbeat(log, environment);
+            self.streams[&sender.server].send_heartbeat(log, environment);
         }
         let is_ready =
             self.in_sync_set.record_acknowledgement(sender, position, send_time, environment.now);
@@ -232,10 +232,10 @@ impl Leader {
         &self,
         entry: &GroupEntry,
         environment: &Environment,
-    ) -> Option<HostId> {
+    ) -> Option<MetadataServerId> {
         entry
-            .iterate_hosts()
-            .find(|host| self.in_sync_set.get_membership_time(*host, environment).is_some())
+            .iterate_servers()
+            .find(|server| self.in_sync_set.get_membership_time(*server, environment).is_some())
     }
 
     /// Starts, continues or cancels a handover. Returns the successor once the leader should stop.
@@ -243,14 +243,14 @@ impl Leader {
         &mut self,
         entry: &GroupEntry,
         environment: &mut Environment,
-    ) -> Option<HostId> {
+    ) -> Option<MetadataServerId> {
         let successor = self.find_successor(entry, environment).filter(|&successor| {
             let is_stable = self.in_sync_set.get_membership_time(successor, environment)
                 >= Some(environment.settings.stabilization_delay);
-            !environment.health.is_usable(environment.host)
+            !environment.health.is_usable(environment.server)
                 || (is_stable && entry.targets.first() == Some(&successor))
                 || (entry.targets.contains(&successor)
-                    && !entry.targets.contains(&environment.host))
+                    && !entry.targets.contains(&environment.server))
         });
         let now = environment.now;
         // Leases start to run out while it is still open whether the disk recovers.
@@ -267,7 +267,7 @@ impl Leader {
     }
 
     /// Tells `successor` to take over. The caller must discard this leader.
-    pub(crate) fn send_handover(&self, successor: HostId, environment: &mut Environment) {
+    pub(crate) fn send_handover(&self, successor: MetadataServerId, environment: &mut Environment) {
         let remaining_time = self.get_successor_serve_time(environment.now) - environment.now;
         let message = LeaderMessage::Handover { remaining_time };
         self.streams[&successor].send_message(message, environment);

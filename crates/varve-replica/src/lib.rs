@@ -27,7 +27,7 @@ mod takeover;
 pub use admin::*;
 pub use effect::{Effect, Write};
 pub use log::{Batch, LogPoint};
-pub use map::{ClusterMap, Epoch, GroupEntry, GroupId, HostState, Member};
+pub use map::{ClusterMap, GroupEntry, GroupId, Member, ServerState};
 pub use message::Message;
 pub use replicator::Replicator;
 pub use settings::*;

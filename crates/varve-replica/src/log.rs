@@ -4,23 +4,22 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::LogPosition;
+use varve_proto::{LeaderEpoch, LogPosition};
 
-use crate::Epoch;
 use crate::disk_monitor::{DiskMonitor, WriteNumber};
 
 /// A position, and the epoch that wrote the byte before it. Each epoch has one writer, so two logs
 /// that contain the same point are equal up to it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPoint {
-    pub epoch: Epoch,
+    pub epoch: LeaderEpoch,
     pub position: LogPosition,
 }
 
 /// Bytes that the leader of `epoch` appended at `position`.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Batch {
-    pub epoch: Epoch,
+    pub epoch: LeaderEpoch,
     pub position: LogPosition,
     pub bytes: Bytes,
 }
@@ -118,7 +117,7 @@ impl ReplicaLog {
     }
 
     /// Returns the last point that `epoch` or an earlier one wrote, or else the base.
-    fn find_last_point(&self, epoch: Epoch) -> LogPoint {
+    fn find_last_point(&self, epoch: LeaderEpoch) -> LogPoint {
         let batch_count = self.batches.partition_point(|batch| batch.epoch <= epoch);
         batch_count.checked_sub(1).map_or(self.base, |index| self.batches[index].get_end())
     }
@@ -126,7 +125,7 @@ impl ReplicaLog {
     pub(crate) fn create_summary(&self) -> LogSummary {
         let durable = self.get_point(self.durable_position).expect("durable bytes stay in the log");
         let epoch_ends = std::iter::successors(Some(self.get_end()), |end| {
-            (end.epoch > durable.epoch).then(|| self.find_last_point(end.epoch - 1))
+            (end.epoch > durable.epoch).then(|| self.find_last_point(LeaderEpoch(end.epoch.0 - 1)))
         });
         LogSummary { durable, epoch_ends: epoch_ends.collect() }
     }

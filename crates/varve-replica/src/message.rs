@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::LogPosition;
+use varve_proto::{LeaderEpoch, LogPosition};
 
 use crate::health::HealthReport;
 use crate::log::LogSummary;
 use crate::map::MapChange;
 use crate::register::RegisterMessage;
 use crate::takeover::LogReport;
-use crate::{ClusterMap, Epoch, GroupId, LogPoint};
+use crate::{ClusterMap, GroupId, LogPoint};
 
 /// A message between two servers. The driver only encodes and delivers it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -26,17 +26,17 @@ pub(crate) enum Body {
     },
     /// A chosen value of the register.
     Map(Arc<ClusterMap>),
-    /// All changes that the sender currently proposes, for the coordinator's next ballot.
+    /// All changes that the sender currently proposes, for the map proposer's next ballot.
     Propose(Vec<MapChange>),
     Register(RegisterMessage),
     FromLeader {
         group: GroupId,
-        epoch: Epoch,
+        epoch: LeaderEpoch,
         message: LeaderMessage,
     },
     FromFollower {
         group: GroupId,
-        epoch: Epoch,
+        epoch: LeaderEpoch,
         incarnation: u64,
         message: FollowerMessage,
     },
@@ -74,7 +74,7 @@ pub(crate) enum LeaderMessage {
 pub(crate) struct Append {
     pub(crate) previous: LogPoint,
     /// The bytes after `previous`, with the epoch that wrote them. A heartbeat has none.
-    pub(crate) batch: Option<(Epoch, Bytes)>,
+    pub(crate) batch: Option<(LeaderEpoch, Bytes)>,
     pub(crate) durable_position: LogPosition,
     /// Nanoseconds on the leader's clock.
     pub(crate) send_time: u64,

@@ -1,14 +1,14 @@
-//! The coordinator's policy: which servers should hold each group, lead it, and vote.
+//! The map proposer's policy: which servers should hold each group, lead it, and vote.
 //!
 //! It changes only targets. Each group's leader then moves the in-sync set towards them.
 
 use std::cmp::Reverse;
 
-use varve_proto::{HostId, MIN_REPLICATED_SERVER_COUNT};
+use varve_proto::{MIN_REPLICATED_SERVER_COUNT, MetadataServerId};
 
 use crate::environment::Environment;
 use crate::map::{MapChange, get_voter_count};
-use crate::{ClusterMap, GroupEntry, HostState};
+use crate::{ClusterMap, GroupEntry, ServerState};
 
 pub(crate) fn plan_changes(map: &ClusterMap, environment: &Environment) -> Vec<MapChange> {
     let mut plan = Plan::new(map, environment);
@@ -17,7 +17,7 @@ pub(crate) fn plan_changes(map: &ClusterMap, environment: &Environment) -> Vec<M
     }
     if plan.is_settled() {
         // One round moves at most one replica per server, which bounds the copying.
-        for _ in 0..plan.usable_hosts.len() {
+        for _ in 0..plan.usable_servers.len() {
             if plan.move_leader().or_else(|| plan.move_follower()).is_none() {
                 break;
             }
@@ -40,13 +40,13 @@ fn plan_voters(map: &ClusterMap, environment: &Environment) -> Option<MapChange>
         // `map` is a chosen value, so the joint configuration has been chosen.
         return Some(MapChange::Voters { version, next_voters: None });
     }
-    let is_eligible = |host: &HostId| {
-        let silence = environment.measure_wait(health.get_receive_time(*host));
-        health.is_usable(*host)
-            || (map.voters.contains(host) && silence < settings.voter_replacement_delay)
+    let is_eligible = |server: &MetadataServerId| {
+        let silence = environment.measure_wait(health.get_receive_time(*server));
+        health.is_usable(*server)
+            || (map.voters.contains(server) && silence < settings.voter_replacement_delay)
     };
-    let mut voters: Vec<_> = map.iterate_active_hosts().filter(is_eligible).collect();
-    voters.sort_by_key(|host| !map.voters.contains(host));
+    let mut voters: Vec<_> = map.iterate_active_servers().filter(is_eligible).collect();
+    voters.sort_by_key(|server| !map.voters.contains(server));
     voters.truncate(get_voter_count(voters.len()));
     voters.sort_unstable();
     let is_improvement = voters != map.voters
@@ -59,9 +59,9 @@ struct Plan<'a> {
     map: &'a ClusterMap,
     environment: &'a Environment,
     /// The servers that can take further replicas.
-    usable_hosts: Vec<HostId>,
+    usable_servers: Vec<MetadataServerId>,
     /// Per group.
-    targets: Vec<Vec<HostId>>,
+    targets: Vec<Vec<MetadataServerId>>,
     /// Per server, the groups whose targets include it, and those whose targets start with it.
     replica_counts: Vec<usize>,
     leader_counts: Vec<usize>,
@@ -69,14 +69,16 @@ struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     fn new(map: &'a ClusterMap, environment: &'a Environment) -> Self {
-        let active_hosts = map.iterate_active_hosts();
+        let active_servers = map.iterate_active_servers();
         let mut plan = Self {
             map,
             environment,
-            usable_hosts: active_hosts.filter(|host| environment.health.is_usable(*host)).collect(),
+            usable_servers: active_servers
+                .filter(|server| environment.health.is_usable(*server))
+                .collect(),
             targets: vec![Vec::new(); map.groups.len()],
-            replica_counts: vec![0; map.hosts.len()],
-            leader_counts: vec![0; map.hosts.len()],
+            replica_counts: vec![0; map.servers.len()],
+            leader_counts: vec![0; map.servers.len()],
         };
         for (index, entry) in map.groups.iter().enumerate() {
             plan.set_targets(index, entry.targets.clone());
@@ -84,14 +86,14 @@ impl<'a> Plan<'a> {
         plan
     }
 
-    fn set_targets(&mut self, index: usize, targets: Vec<HostId>) {
-        for (rank, host) in self.targets[index].iter().enumerate() {
-            self.replica_counts[host.to_index()] -= 1;
-            self.leader_counts[host.to_index()] -= usize::from(rank == 0);
+    fn set_targets(&mut self, index: usize, targets: Vec<MetadataServerId>) {
+        for (rank, server) in self.targets[index].iter().enumerate() {
+            self.replica_counts[server.to_index()] -= 1;
+            self.leader_counts[server.to_index()] -= usize::from(rank == 0);
         }
-        for (rank, host) in targets.iter().enumerate() {
-            self.replica_counts[host.to_index()] += 1;
-            self.leader_counts[host.to_index()] += usize::from(rank == 0);
+        for (rank, server) in targets.iter().enumerate() {
+            self.replica_counts[server.to_index()] += 1;
+            self.leader_counts[server.to_index()] += usize::from(rank == 0);
         }
         self.targets[index] = targets;
     }
@@ -101,26 +103,26 @@ impl<'a> Plan<'a> {
         let entry = &self.map.groups[index];
         let replica_count = self.map.replica_count;
         let (mut targets, replaceable): (Vec<_>, Vec<_>) =
-            entry.targets.iter().partition(|host| !self.should_replace(entry, **host));
+            entry.targets.iter().partition(|server| !self.should_replace(entry, **server));
         while targets.len() < replica_count
-            && let Some(host) = self.choose_target(index, &targets)
+            && let Some(server) = self.choose_target(index, &targets)
         {
-            targets.push(host);
+            targets.push(server);
         }
         // Without a substitute, a server remains a target, so that it rejoins when it returns.
-        for host in replaceable {
-            if targets.len() < replica_count && !targets.contains(&host) {
-                targets.push(host);
+        for server in replaceable {
+            if targets.len() < replica_count && !targets.contains(&server) {
+                targets.push(server);
             }
         }
         if targets.len() > replica_count {
-            targets.sort_by_key(|host| !entry.has_member(*host));
+            targets.sort_by_key(|server| !entry.has_member(*server));
             targets.truncate(replica_count);
         }
         self.set_targets(index, targets);
     }
 
-    fn should_replace(&self, entry: &GroupEntry, host: HostId) -> bool {
+    fn should_replace(&self, entry: &GroupEntry, server: MetadataServerId) -> bool {
         let Environment { health, settings, .. } = self.environment;
         let delay = match entry.members.len() {
             1 if entry.was_replicated => settings.failure_timeout,
@@ -128,31 +130,41 @@ impl<'a> Plan<'a> {
             1 => settings.stabilization_delay,
             _ => settings.rebuild_delay,
         };
-        let has_failed = !entry.has_member(host)
-            && self.environment.measure_wait(health.get_healthy_time(host)) >= delay;
-        has_failed || self.map.hosts[host.to_index()] != HostState::Active
+        let has_failed = !entry.has_member(server)
+            && self.environment.measure_wait(health.get_healthy_time(server)) >= delay;
+        has_failed || self.map.servers[server.to_index()] != ServerState::Active
     }
 
-    fn choose_target(&self, index: usize, targets: &[HostId]) -> Option<HostId> {
+    fn choose_target(
+        &self,
+        index: usize,
+        targets: &[MetadataServerId],
+    ) -> Option<MetadataServerId> {
         let entry = &self.map.groups[index];
-        let host_count = self.map.hosts.len();
+        let server_count = self.map.servers.len();
         // Each of a server's groups starts its search at another distance, which spreads the load
         // of that server's failure.
-        let get_distance = |host: HostId| {
+        let get_distance = |server: MetadataServerId| {
             let distance =
-                (host.to_index() + host_count - entry.leader.to_index() - 1) % host_count;
-            let follower_count = host_count.max(2) - 1;
-            let offset = index / host_count * (self.map.replica_count - 1) % follower_count;
+                (server.to_index() + server_count - entry.leader.to_index() - 1) % server_count;
+            let follower_count = server_count.max(2) - 1;
+            let offset = index / server_count * (self.map.replica_count - 1) % follower_count;
             (distance + follower_count - offset) % follower_count
         };
         if self.map.groups.iter().all(|entry| entry.targets.len() == 1 && !entry.was_replicated) {
             // The first placement is even over all servers, including those that start later.
-            let hosts = self.map.iterate_active_hosts().filter(|host| !targets.contains(host));
-            return hosts.min_by_key(|host| get_distance(*host));
+            let servers =
+                self.map.iterate_active_servers().filter(|server| !targets.contains(server));
+            return servers.min_by_key(|server| get_distance(*server));
         }
-        let hosts = self.usable_hosts.iter().copied().filter(|host| !targets.contains(host));
-        hosts.min_by_key(|&host| {
-            (!entry.has_member(host), self.replica_counts[host.to_index()], get_distance(host))
+        let servers =
+            self.usable_servers.iter().copied().filter(|server| !targets.contains(server));
+        servers.min_by_key(|&server| {
+            (
+                !entry.has_member(server),
+                self.replica_counts[server.to_index()],
+                get_distance(server),
+            )
         })
     }
 
@@ -162,15 +174,15 @@ impl<'a> Plan<'a> {
             entry.members.len() == targets.len()
                 && targets
                     .iter()
-                    .all(|host| entry.has_member(*host) && self.usable_hosts.contains(host))
+                    .all(|server| entry.has_member(*server) && self.usable_servers.contains(server))
         })
     }
 
     /// Returns the usable servers with the highest and the lowest count, if these differ by two.
-    fn find_imbalance(&self, counts: &[usize]) -> Option<(HostId, HostId)> {
-        let get_count = |host: &HostId| counts[host.to_index()];
-        let source = self.usable_hosts.iter().copied().max_by_key(get_count)?;
-        let destination = self.usable_hosts.iter().copied().min_by_key(get_count)?;
+    fn find_imbalance(&self, counts: &[usize]) -> Option<(MetadataServerId, MetadataServerId)> {
+        let get_count = |server: &MetadataServerId| counts[server.to_index()];
+        let source = self.usable_servers.iter().copied().max_by_key(get_count)?;
+        let destination = self.usable_servers.iter().copied().min_by_key(get_count)?;
         (get_count(&source) >= get_count(&destination) + 2).then_some((source, destination))
     }
 
@@ -180,8 +192,8 @@ impl<'a> Plan<'a> {
         let index = indices.max_by_key(|index| self.targets[*index].contains(&destination))?;
         let mut targets = self.targets[index].clone();
         // The first element is replaced: the destination itself, or else the fullest server.
-        targets.sort_by_key(|host| {
-            (*host != destination, Reverse(self.replica_counts[host.to_index()]))
+        targets.sort_by_key(|server| {
+            (*server != destination, Reverse(self.replica_counts[server.to_index()]))
         });
         targets[0] = destination;
         self.set_targets(index, targets);
@@ -193,7 +205,8 @@ impl<'a> Plan<'a> {
         let index = self.targets.iter().position(|targets| {
             targets[1..].contains(&source) && !targets.contains(&destination)
         })?;
-        let replace_source = |&host: &HostId| if host == source { destination } else { host };
+        let replace_source =
+            |&server: &MetadataServerId| if server == source { destination } else { server };
         self.set_targets(index, self.targets[index].iter().map(replace_source).collect());
         Some(())
     }

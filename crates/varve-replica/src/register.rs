@@ -10,7 +10,7 @@ mod proposer;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 
 pub(crate) use self::acceptor::Acceptor;
 pub(crate) use self::proposals::Proposals;
@@ -21,7 +21,7 @@ use crate::ClusterMap;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Ballot {
     round: u64,
-    host: HostId,
+    server: MetadataServerId,
     incarnation: u64,
 }
 

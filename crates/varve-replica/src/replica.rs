@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::{HostId, LogPosition, MonotonicTime};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
 use crate::disk_monitor::WriteNumber;
 use crate::effect::StateKey;
@@ -13,7 +13,7 @@ use crate::log::{LogSummary, ReplicaLog};
 use crate::message::{FollowerMessage, LeaderMessage};
 use crate::takeover::{Candidate, LogReport, Takeover};
 use crate::{
-    Batch, Effect, Epoch, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
+    Batch, Effect, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
 };
 
 /// What a disk records about one of its replicas.
@@ -22,14 +22,14 @@ pub(crate) enum DiskState {
     /// No in-sync set is known to have listed it, so it counts as empty whatever it holds.
     #[default]
     Unlisted,
-    Listed,
+    MembershipRecorded,
     /// It counts as empty, and only a full copy repairs it.
     Damaged,
 }
 
 /// A full copy that the driver is fetching. The replica changes nothing until it ends.
 struct Copy {
-    source: HostId,
+    source: MetadataServerId,
     is_cancelled: bool,
 }
 
@@ -65,7 +65,7 @@ impl Replica {
         takeover.record_leader_contact(environment.now);
         Self {
             group,
-            member: Member { host: environment.host, incarnation: environment.random.u64(1..) },
+            member: Member { server: environment.server, incarnation: environment.random.u64(1..) },
             follower: Follower::new(group, entry.epoch, environment.now),
             entry,
             entry_time: environment.now,
@@ -82,7 +82,7 @@ impl Replica {
 
     pub(crate) fn restore_log(&mut self, log: ReplicaLog, now: MonotonicTime) {
         assert!(self.log.is_none(), "group {} already has a log", self.group);
-        self.is_unreplicated = log.get_end().epoch == 0;
+        self.is_unreplicated = log.get_end().epoch == LeaderEpoch(0);
         self.follower.raise_epoch(log.get_end().epoch);
         self.follower.extend_lease_wait(now);
         self.log = Some(log);
@@ -123,7 +123,7 @@ impl Replica {
         self.entry_time = environment.now;
         self.takeover.set_version(entry.version);
         if self.is_member() {
-            self.set_disk_state(DiskState::Listed, environment);
+            self.set_disk_state(DiskState::MembershipRecorded, environment);
         }
         if is_new_epoch {
             self.stop_leading(environment);
@@ -131,7 +131,7 @@ impl Replica {
             self.takeover.record_leader_contact(environment.now);
             // A later leader may already have changed the log.
             let is_latest_epoch = self.follower.get_epoch() == entry.epoch;
-            if entry.leader == self.member.host && self.is_member() && is_latest_epoch {
+            if entry.leader == self.member.server && self.is_member() && is_latest_epoch {
                 self.start_leading(environment);
             }
         }
@@ -147,7 +147,7 @@ impl Replica {
             // The previous leader's lease did not depend on this replica.
             self.follower.extend_lease_wait(environment.now);
         }
-        let has_never_served = epoch == 1 && log.get_end() == LogPoint::default();
+        let has_never_served = epoch == LeaderEpoch(1) && log.get_end() == LogPoint::default();
         let serve_time =
             if has_never_served { environment.now } else { self.follower.get_lease_wait_end() };
         self.leader = Some(Leader::new(self.group, &self.entry, serve_time, log));
@@ -184,14 +184,14 @@ impl Replica {
         self.renew_incarnation(environment);
         self.is_damaged = true;
         // A sole member is tried again after a restart, because its disk may have been put back.
-        if self.entry.members.iter().any(|member| member.host != self.member.host) {
+        if self.entry.members.iter().any(|member| member.server != self.member.server) {
             self.set_disk_state(DiskState::Damaged, environment);
         }
     }
 
     pub(crate) fn append_batch(
         &mut self,
-        epoch: Epoch,
+        epoch: LeaderEpoch,
         bytes: Bytes,
         environment: &mut Environment,
     ) {
@@ -217,7 +217,11 @@ impl Replica {
         }
     }
 
-    pub(crate) fn handle_connection(&mut self, peer: HostId, environment: &mut Environment) {
+    pub(crate) fn handle_connection(
+        &mut self,
+        peer: MetadataServerId,
+        environment: &mut Environment,
+    ) {
         if let (Some(leader), Some(log)) = (&mut self.leader, &self.log) {
             leader.handle_connection(peer, log, environment);
         }
@@ -226,13 +230,13 @@ impl Replica {
     /// `may_copy` states that the server can fetch a further full copy.
     pub(crate) fn handle_leader_message(
         &mut self,
-        leader: HostId,
-        epoch: Epoch,
+        leader: MetadataServerId,
+        epoch: LeaderEpoch,
         message: LeaderMessage,
         may_copy: bool,
         environment: &mut Environment,
     ) {
-        if !self.entry.involves_host(self.member.host)
+        if !self.entry.involves_server(self.member.server)
             || !self.follower.accept_leader(leader, epoch)
         {
             return;
@@ -277,7 +281,7 @@ impl Replica {
     pub(crate) fn handle_follower_message(
         &mut self,
         sender: Member,
-        epoch: Epoch,
+        epoch: LeaderEpoch,
         message: FollowerMessage,
         environment: &mut Environment,
     ) -> bool {
@@ -309,7 +313,7 @@ impl Replica {
 
     fn create_candidate(&self) -> Option<Candidate> {
         let log = self.log.as_ref().filter(|_| !self.is_damaged)?;
-        let is_listed = self.disk_state == DiskState::Listed;
+        let is_listed = self.disk_state == DiskState::MembershipRecorded;
         Some(Candidate {
             group: self.group,
             member: self.member,
@@ -318,8 +322,10 @@ impl Replica {
         })
     }
 
-    fn start_copy(&mut self, source: HostId, environment: &mut Environment) {
-        if self.is_damaged || (self.log.is_none() && self.disk_state == DiskState::Listed) {
+    fn start_copy(&mut self, source: MetadataServerId, environment: &mut Environment) {
+        if self.is_damaged
+            || (self.log.is_none() && self.disk_state == DiskState::MembershipRecorded)
+        {
             // The copy may lack batches that the lost store had, so it must not count as listed.
             self.set_disk_state(DiskState::Damaged, environment);
         }
@@ -361,10 +367,11 @@ impl Replica {
             }
         }
         if let Some(log) = &mut self.log {
-            let is_complete = self.entry.targets.iter().all(|host| self.entry.has_member(*host));
+            let is_complete =
+                self.entry.targets.iter().all(|server| self.entry.has_member(*server));
             log.free_batches(if is_complete { 0 } else { retained_bytes });
         }
-        let is_needed = self.entry.involves_host(self.member.host);
+        let is_needed = self.entry.involves_server(self.member.server);
         match &mut self.copy {
             Some(copy) if copy.is_cancelled => {}
             Some(copy) => {
@@ -383,11 +390,10 @@ impl Replica {
 
     /// Deletes the store once all targets have been members for some time.
     fn drop_surplus_store(&mut self, environment: &mut Environment) {
-        let is_replaced =
-            self.entry.epoch > 0
-                && self.entry.targets.iter().all(|&host| {
-                    self.entry.has_member(host) && environment.health.is_reachable(host)
-                });
+        let is_replaced = self.entry.epoch > LeaderEpoch(0)
+            && self.entry.targets.iter().all(|&server| {
+                self.entry.has_member(server) && environment.health.is_reachable(server)
+            });
         if self.log.is_some()
             && is_replaced
             && environment.measure_wait(self.entry_time) >= environment.settings.stabilization_delay
@@ -458,8 +464,9 @@ impl Replica {
             return leader.find_successor(&self.entry, environment).is_none();
         }
         let members = self.entry.members.iter();
-        let usable_count = members.filter(|other| environment.health.is_usable(other.host)).count();
-        let required_count = if self.entry.leader == self.member.host { 1 } else { 2 };
+        let usable_count =
+            members.filter(|other| environment.health.is_usable(other.server)).count();
+        let required_count = if self.entry.leader == self.member.server { 1 } else { 2 };
         !self.is_member() || usable_count < required_count
     }
 
@@ -478,7 +485,7 @@ impl Replica {
             group: self.group,
             role,
             incarnation: self.member.incarnation,
-            is_listed: self.disk_state == DiskState::Listed,
+            is_listed: self.disk_state == DiskState::MembershipRecorded,
             log_end: self.log.as_ref().map(ReplicaLog::get_end),
             lag_bytes: leader_and_log.map_or(0, |(leader, log)| leader.get_lag_bytes(log)),
         })

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use varve_proto::codec::{DecodeError, decode_value, encode_value};
-use varve_proto::{HostId, LogPosition, MonotonicTime};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
 use crate::disk_monitor::DiskMonitor;
 use crate::effect::StateKey;
@@ -18,7 +18,7 @@ use crate::message::{Body, LeaderMessage};
 use crate::register::{Acceptor, Proposals, Proposer, RegisterMessage};
 use crate::replica::{DiskState, Replica};
 use crate::{
-    BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, Epoch, GroupId, LogPoint, Member, Message,
+    BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, GroupId, LogPoint, Member, Message,
     ReplicationRequest, ReplicationStatus, placement,
 };
 
@@ -39,7 +39,7 @@ pub struct Replicator {
     extension: MapChange,
     /// With the time at which it is withdrawn.
     operator_change: Option<(MapChange, MonotonicTime)>,
-    /// The coordinator's plan, as of the latest heartbeat.
+    /// The map proposer's plan, as of the latest heartbeat.
     placement_changes: Vec<MapChange>,
     next_tick_time: MonotonicTime,
     is_heartbeat_due: bool,
@@ -60,14 +60,14 @@ impl Replicator {
                 disk_states.insert(group, decode_value(bytes)?);
             }
         }
-        let Config { host, incarnation, host_count, first_leaders, settings, .. } = config;
+        let Config { server, incarnation, server_count, first_leaders, settings, .. } = config;
         let mut replicator = Self {
             environment: Environment {
-                host,
+                server,
                 settings,
                 now,
                 random: fastrand::Rng::with_seed(incarnation),
-                health: Health::new(host, now),
+                health: Health::new(server, now),
                 disk: DiskMonitor::default(),
                 effects: VecDeque::new(),
                 loopback: VecDeque::new(),
@@ -79,7 +79,7 @@ impl Replicator {
             acceptor: decode_state(&states, StateKey::Acceptor)?.unwrap_or_default(),
             proposer: Proposer::new(incarnation, now),
             proposals: Proposals::default(),
-            extension: MapChange::Extension { host_count, first_leaders },
+            extension: MapChange::Extension { server_count, first_leaders },
             operator_change: None,
             placement_changes: Vec::new(),
             next_tick_time: now,
@@ -101,8 +101,8 @@ impl Replicator {
     }
 
     /// Reports servers and groups that were added. See [`Config`] for the parameters.
-    pub fn extend_cluster(&mut self, host_count: usize, first_leaders: Vec<HostId>) {
-        self.extension = MapChange::Extension { host_count, first_leaders };
+    pub fn extend_cluster(&mut self, server_count: usize, first_leaders: Vec<MetadataServerId>) {
+        self.extension = MapChange::Extension { server_count, first_leaders };
     }
 
     /// Returns false while the cluster has never had more than one replica. Nothing leads then.
@@ -171,7 +171,7 @@ impl Replicator {
 
     fn plan_placement(&mut self) {
         self.placement_changes.clear();
-        if self.environment.health.get_coordinator() == Some(self.environment.host) {
+        if self.environment.health.get_map_proposer() == Some(self.environment.server) {
             self.placement_changes = placement::plan_changes(&self.map, &self.environment);
         }
     }
@@ -200,7 +200,7 @@ impl Replicator {
     }
 
     /// Reports a new connection to `peer`, which replaces any earlier one.
-    pub fn connect_peer(&mut self, peer: HostId) {
+    pub fn connect_peer(&mut self, peer: MetadataServerId) {
         self.environment.health.set_connected(peer, true);
         self.environment.send_message(peer, self.create_heartbeat());
         self.proposer.handle_connection(peer, &mut self.environment);
@@ -209,11 +209,11 @@ impl Replicator {
         }
     }
 
-    pub fn disconnect_peer(&mut self, peer: HostId) {
+    pub fn disconnect_peer(&mut self, peer: MetadataServerId) {
         self.environment.health.set_connected(peer, false);
     }
 
-    pub fn handle_message(&mut self, peer: HostId, message: Message) {
+    pub fn handle_message(&mut self, peer: MetadataServerId, message: Message) {
         self.environment.health.record_message(peer, self.environment.now);
         self.handle_body(peer, message.0);
         self.handle_loopback();
@@ -221,11 +221,11 @@ impl Replicator {
 
     fn handle_loopback(&mut self) {
         while let Some(body) = self.environment.loopback.pop_front() {
-            self.handle_body(self.environment.host, body);
+            self.handle_body(self.environment.server, body);
         }
     }
 
-    fn handle_body(&mut self, peer: HostId, body: Body) {
+    fn handle_body(&mut self, peer: MetadataServerId, body: Body) {
         let mut affects_proposals = false;
         match body {
             Body::Heartbeat { map_sequence, report } => {
@@ -250,7 +250,7 @@ impl Replicator {
                 });
             }
             Body::FromFollower { group, epoch, incarnation, message } => {
-                let sender = Member { host: peer, incarnation };
+                let sender = Member { server: peer, incarnation };
                 self.update_replica(group, |replica, environment| {
                     affects_proposals =
                         replica.handle_follower_message(sender, epoch, message, environment);
@@ -264,7 +264,7 @@ impl Replicator {
                 });
             }
             Body::CompareResponse { group, version, incarnation, report } => {
-                let sender = Member { host: peer, incarnation };
+                let sender = Member { server: peer, incarnation };
                 self.update_replica(group, |replica, _| {
                     replica.record_comparison(version, sender, report);
                 });
@@ -276,7 +276,7 @@ impl Replicator {
         }
     }
 
-    fn handle_register_message(&mut self, peer: HostId, message: RegisterMessage) {
+    fn handle_register_message(&mut self, peer: MetadataServerId, message: RegisterMessage) {
         let Self { environment, proposer, proposals, .. } = self;
         match message {
             RegisterMessage::Request { ballot, map } => {
@@ -354,7 +354,7 @@ impl Replicator {
     }
 
     /// Appends `bytes` to the group's log. Does nothing unless this server leads it in `epoch`.
-    pub fn append_batch(&mut self, group: GroupId, epoch: Epoch, bytes: Bytes) {
+    pub fn append_batch(&mut self, group: GroupId, epoch: LeaderEpoch, bytes: Bytes) {
         self.update_replica(group, |replica, environment| {
             replica.append_batch(epoch, bytes, environment);
         });
@@ -434,15 +434,15 @@ impl Replicator {
     /// Returns whether the shutdown has moved everything that the other servers can take.
     pub fn is_ready_to_stop(&self) -> bool {
         let environment = &self.environment;
-        let can_vote = |voter| voter == environment.host || environment.health.is_usable(voter);
+        let can_vote = |voter| voter == environment.server || environment.health.is_usable(voter);
         !self.map.has_quorum(can_vote)
             || self.replicas.iter().all(|replica| replica.is_ready_to_stop(environment))
     }
 
     pub fn get_status(&self) -> ReplicationStatus {
-        let Environment { host, now, health, .. } = &self.environment;
+        let Environment { server, now, health, .. } = &self.environment;
         ReplicationStatus {
-            host: *host,
+            server: *server,
             map: ClusterMap::clone(&self.map),
             replicas: self.replicas.iter().filter_map(|replica| replica.get_status(*now)).collect(),
             has_quorum: self.map.has_quorum(|voter| health.is_reachable(voter)),
@@ -460,11 +460,11 @@ impl Replicator {
                 return Ok(());
             }
             ReplicationRequest::SetReplicaCount(count) => map.plan_replica_count(count)?,
-            ReplicationRequest::SetHostState(host, state) => {
-                if map.hosts.get(host.to_index()) == Some(&state) {
+            ReplicationRequest::SetServerState(server, state) => {
+                if map.servers.get(server.to_index()) == Some(&state) {
                     return Ok(());
                 }
-                map.plan_host_state(host, state)?
+                map.plan_server_state(server, state)?
             }
             ReplicationRequest::ForceRecovery { group, version } => {
                 let replica = self.replicas.get_mut(usize::from(group.0));

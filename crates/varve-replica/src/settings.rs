@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 
 /// A leader lease ends this long after the send time of the message that was acknowledged.
 pub const LEADER_LEASE_TERM: Duration = Duration::from_secs(1);
@@ -17,14 +17,14 @@ pub(crate) const MAX_VOTER_COUNT: usize = 8;
 
 #[derive(Debug, Clone)]
 pub struct Config {
-    pub host: HostId,
+    pub server: MetadataServerId,
     /// A random number, new at each start.
     pub incarnation: u64,
     /// The count of servers at the cluster's creation. It determines the first voters.
-    pub initial_host_count: usize,
-    pub host_count: usize,
+    pub initial_server_count: usize,
+    pub server_count: usize,
     /// For each group, the server on which it is formatted.
-    pub first_leaders: Vec<HostId>,
+    pub first_leaders: Vec<MetadataServerId>,
     /// Applies until the map is first written. From then on the map's value does.
     pub replica_count: usize,
     pub settings: Settings,

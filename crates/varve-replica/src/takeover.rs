@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{HostId, MonotonicTime};
+use varve_proto::{MetadataServerId, MonotonicTime};
 
 use crate::environment::Environment;
 use crate::message::Body;
@@ -22,7 +22,7 @@ pub(crate) struct Takeover {
     /// The version of the entry that `reports` and `is_forced` apply to.
     version: u64,
     /// The responses of restarted members.
-    reports: BTreeMap<HostId, LogReport>,
+    reports: BTreeMap<MetadataServerId, LogReport>,
     /// An operator has accepted the loss of what this replica lacks.
     is_forced: bool,
 }
@@ -80,8 +80,8 @@ impl Takeover {
     ) {
         // A member that has not restarted can acknowledge further batches after it has responded.
         let is_restarted = !entry.members.contains(&responder);
-        if version == self.version && entry.has_member(responder.host) && is_restarted {
-            self.reports.insert(responder.host, report);
+        if version == self.version && entry.has_member(responder.server) && is_restarted {
+            self.reports.insert(responder.server, report);
         }
     }
 
@@ -95,9 +95,10 @@ impl Takeover {
         {
             return;
         }
-        for member in entry.members.iter().filter(|member| member.host != candidate.member.host) {
+        for member in entry.members.iter().filter(|member| member.server != candidate.member.server)
+        {
             let request = Body::CompareRequest { group: candidate.group, version: entry.version };
-            environment.send_message(member.host, request);
+            environment.send_message(member.server, request);
         }
     }
 
@@ -114,8 +115,8 @@ impl Takeover {
             return None;
         }
         let mut proposal = entry.create_successor();
-        proposal.epoch += 1;
-        proposal.leader = candidate.member.host;
+        proposal.epoch = proposal.epoch.get_next();
+        proposal.leader = candidate.member.server;
         if self.is_forced {
             proposal.members.clear();
             proposal.recovery_epoch = proposal.epoch;
@@ -125,19 +126,20 @@ impl Takeover {
     }
 
     fn is_due(&self, entry: &GroupEntry, candidate: &Candidate, environment: &Environment) -> bool {
-        let host = candidate.member.host;
-        if !entry.has_member(host) {
+        let server = candidate.member.server;
+        if !entry.has_member(server) {
             return false;
         }
         let is_restarted_leader =
-            entry.leader == host && !entry.members.contains(&candidate.member);
+            entry.leader == server && !entry.members.contains(&candidate.member);
         if self.is_successor || is_restarted_leader {
             return true;
         }
-        let mut preferred_hosts = entry.iterate_hosts().filter(|&other| {
+        let mut preferred_servers = entry.iterate_servers().filter(|&other| {
             other != entry.leader && entry.has_member(other) && environment.health.is_usable(other)
         });
-        let rank = preferred_hosts.position(|other| other == host).unwrap_or(entry.members.len());
+        let rank =
+            preferred_servers.position(|other| other == server).unwrap_or(entry.members.len());
         environment.measure_wait(self.contact_time)
             >= environment.settings.failure_timeout + CANDIDATE_INTERVAL * rank as u32
     }

@@ -1,18 +1,18 @@
-//! What a scan learns about an inode, and the digests that compare it across servers.
+//! What a scan learns about an inode, and the digests that compare it across shards.
 //!
 //! Every fact adds a number to the bucket of the inode that it is about. The numbers of a
-//! consistent inode sum to zero over all servers, so only buckets with another sum need their facts.
+//! consistent inode sum to zero over all shards, so only buckets with another sum need their facts.
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{ParentLink, Xattrs};
 use varve_proto::codec::append_encoded;
-use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, Node, Permissions, ServerId};
+use varve_proto::{DirectoryHandle, FileHandle, InodeId, Name, Node, Permissions, ShardId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// An entry as one server stores it.
+/// An entry as one shard stores it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredEntry {
-    pub server: ServerId,
+    pub shard: ShardId,
     pub directory: DirectoryHandle,
     pub name: Name,
     pub node: Node,
@@ -24,14 +24,14 @@ pub struct SharedAttributes {
     pub handle: DirectoryHandle,
     pub permissions: Permissions,
     pub default_stripe_count: i16,
-    /// Set for the root only. Other directories keep theirs on the home server.
+    /// Set for the root only. Other directories keep theirs on the home shard.
     pub xattrs: Option<Xattrs>,
 }
 
 /// A stripe without its entries.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredStripe {
-    pub server: ServerId,
+    pub shard: ShardId,
     pub attributes: SharedAttributes,
     pub position: Option<ParentLink>,
 }
@@ -59,23 +59,23 @@ impl Fact {
     /// `buffer` is scratch space.
     pub fn compute_digest(&self, buffer: &mut Vec<u8>) -> u64 {
         match self {
-            Self::Entry(StoredEntry { server, directory, name, node }) => {
+            Self::Entry(StoredEntry { shard, directory, name, node }) => {
                 let reference = hash_reference(*node, directory.inode, buffer);
                 if directory.inode != InodeId::ROOT {
                     return reference;
                 }
-                let copies = compare_copies(hash_value(&(name, node), buffer), directory, *server);
-                let is_home = *server == directory.inode.get_home();
+                let copies = compare_copies(hash_value(&(name, node), buffer), directory, *shard);
+                let is_home = *shard == directory.inode.get_home();
                 copies.wrapping_add(if is_home { reference } else { 0 })
             }
             Self::File { file, link_count } => {
                 let reference = hash_reference(Node::File(*file), file.inode, buffer);
                 reference.wrapping_mul((*link_count).into()).wrapping_neg()
             }
-            Self::Stripe(StoredStripe { server, attributes, position }) => {
+            Self::Stripe(StoredStripe { shard, attributes, position }) => {
                 let handle = &attributes.handle;
-                let copies = compare_copies(hash_value(attributes, buffer), handle, *server);
-                if *server != handle.inode.get_home() {
+                let copies = compare_copies(hash_value(attributes, buffer), handle, *shard);
+                if *shard != handle.inode.get_home() {
                     return copies;
                 }
                 // No directory has the number 0, so a missing position never matches.
@@ -101,12 +101,12 @@ fn hash_reference(node: Node, parent: InodeId, buffer: &mut Vec<u8>) -> u64 {
     hash_value(&(node, node.is_directory().then_some(parent)), buffer)
 }
 
-/// Returns numbers that sum to zero if each server of `directory` holds a value with this `hash`.
-fn compare_copies(hash: u64, directory: &DirectoryHandle, server: ServerId) -> u64 {
-    let hash_copy = |server: ServerId| xxh3_64_with_seed(&hash.to_le_bytes(), server.0.into());
-    if server != directory.inode.get_home() {
-        return hash_copy(server);
+/// Returns numbers that sum to zero if each shard of `directory` holds a value with this `hash`.
+fn compare_copies(hash: u64, directory: &DirectoryHandle, shard: ShardId) -> u64 {
+    let hash_copy = |shard: ShardId| xxh3_64_with_seed(&hash.to_le_bytes(), shard.0.into());
+    if shard != directory.inode.get_home() {
+        return hash_copy(shard);
     }
-    let others = directory.servers - server.into();
+    let others = directory.shards - shard.into();
     others.iter().map(hash_copy).fold(0, u64::wrapping_sub)
 }

@@ -4,28 +4,26 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{ParentLink, StripeCounts};
-use varve_proto::{
-    DataStripe, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ServerId,
-};
+use varve_proto::{DataStripe, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ShardId};
 
 use crate::fact::{SharedAttributes, StoredEntry};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
-    /// A key or value that cannot be decoded, or that belongs on another server.
+    /// A key or value that cannot be decoded, or that belongs on another shard.
     InvalidKey {
-        server: ServerId,
+        shard: ShardId,
         key: Vec<u8>,
         cause: String,
     },
     /// An entry's key that no lookup reads, because its stripe is missing or inline.
     StrayEntry {
-        server: ServerId,
+        shard: ShardId,
         directory: InodeId,
         name: Name,
     },
     WrongStripeCounts {
-        server: ServerId,
+        shard: ShardId,
         directory: InodeId,
         version: u64,
         stored: StripeCounts,
@@ -33,15 +31,15 @@ pub enum Fault {
     },
     /// `attributes` are those of a surviving stripe, and `parent` holds the directory's entry.
     MissingStripe {
-        server: ServerId,
+        shard: ShardId,
         attributes: SharedAttributes,
         parent: InodeId,
     },
     StripesDiffer {
-        server: ServerId,
+        shard: ShardId,
         expected: SharedAttributes,
     },
-    /// One replica of the root lacks an entry that the other has. `entry.server` is the former.
+    /// One replica of the root lacks an entry that the other has. `entry.shard` is the former.
     RootCopiesDiffer {
         entry: StoredEntry,
     },
@@ -104,7 +102,7 @@ pub enum Fault {
         stripe: DataStripe,
         object: ObjectSummary,
     },
-    /// An object that is ahead of its inode, or lacks a cut that its server confirmed.
+    /// An object that is ahead of its inode, or lacks a cut that its data server confirmed.
     WrongObjectEpoch {
         stripe: DataStripe,
         object: ObjectSummary,
@@ -167,29 +165,29 @@ impl Fault {
 impl fmt::Display for Fault {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&match self {
-            Self::InvalidKey { server, key, cause } => {
-                format!("key \"{}\" on server {server}: {cause}", key.escape_ascii())
+            Self::InvalidKey { shard, key, cause } => {
+                format!("key \"{}\" on shard {shard}: {cause}", key.escape_ascii())
             }
-            Self::StrayEntry { server, .. } => format!("no stripe on server {server} holds the entry"),
-            Self::WrongStripeCounts { server, stored, actual, .. } => format!(
-                "the stripe on server {server} counts {} entries and {} subdirectories, but has {} and {}",
+            Self::StrayEntry { shard, .. } => format!("no stripe on shard {shard} holds the entry"),
+            Self::WrongStripeCounts { shard, stored, actual, .. } => format!(
+                "the stripe on shard {shard} counts {} entries and {} subdirectories, but has {} and {}",
                 stored.entry_count, stored.subdirectory_count, actual.entry_count, actual.subdirectory_count,
             ),
-            Self::MissingStripe { server, .. } => format!("server {server} lacks its stripe"),
-            Self::StripesDiffer { server, .. } => {
-                format!("the attributes of the stripe on server {server} differ from the others")
+            Self::MissingStripe { shard, .. } => format!("shard {shard} lacks its stripe"),
+            Self::StripesDiffer { shard, .. } => {
+                format!("the attributes of the stripe on shard {shard} differ from the others")
             }
             Self::RootCopiesDiffer { entry } => {
-                format!("the root copy on server {} lacks the entry", entry.server)
+                format!("the root copy on shard {} lacks the entry", entry.shard)
             }
             Self::DanglingEntry { entry } => {
                 let inode = entry.node.get_inode();
-                format!("inode {inode} is not on server {}", inode.get_home())
+                format!("inode {inode} is not on shard {}", inode.get_home())
             }
             Self::MisplacedEntry { entry } => format!(
-                "the entry is on server {} instead of server {}",
-                entry.server,
-                entry.directory.get_entry_server(&entry.name),
+                "the entry is on shard {} instead of shard {}",
+                entry.shard,
+                entry.directory.get_entry_shard(&entry.name),
             ),
             Self::DuplicateEntry { entry } => {
                 format!("directory {} has another entry", entry.node.get_inode())

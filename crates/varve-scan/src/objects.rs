@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Inode, StoreKey, StoreReader};
 use varve_proto::codec::decode_value;
-use varve_proto::{DataStripe, DiskVersion, InodeId};
+use varve_proto::{DataServerId, DataStripe, DiskVersion, InodeId};
 
 /// Inodes that one request reads from a snapshot.
 pub(crate) const PAGE_INODE_COUNT: usize = 1 << 16;
@@ -20,7 +20,7 @@ pub struct WrittenObjects {
 }
 
 impl WrittenObjects {
-    pub fn group_by_server(&self) -> BTreeMap<u16, Vec<(InodeId, Option<DiskVersion>)>> {
+    pub fn group_by_server(&self) -> BTreeMap<DataServerId, Vec<(InodeId, Option<DiskVersion>)>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for &(stripe, inode, version) in &self.objects {
             groups.entry(stripe.server).or_default().push((inode, Some(version)));

@@ -1,11 +1,11 @@
-//! One pass over a server's keys, in steps of bounded time and memory.
+//! One pass over a shard's keys, in steps of bounded time and memory.
 
 use std::io;
 use std::ops::ControlFlow;
 
 use varve_namespace::{Inode, StoreKey, StoreReader, Stripe, StripeCounts};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, ServerId};
+use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, ShardId};
 
 use crate::fact::{Fact, SharedAttributes, StoredEntry, StoredStripe};
 use crate::fault::Fault;
@@ -29,7 +29,7 @@ struct EntryRange {
 }
 
 pub(crate) struct Pass {
-    server: ServerId,
+    shard: ShardId,
     output: Output,
     /// The remaining ranges of keys, last first. Other keys are not part of the namespace.
     ranges: Vec<(Vec<u8>, Vec<u8>)>,
@@ -48,19 +48,15 @@ pub(crate) fn read_stripe(
     Ok(stripe.filter(|stripe| stripe.handle.inode == directory))
 }
 
-pub fn summarize_stripe(server: ServerId, stripe: Stripe) -> StoredStripe {
+pub fn summarize_stripe(shard: ShardId, stripe: Stripe) -> StoredStripe {
     let Stripe { handle, permissions, default_stripe_count, position, xattrs, .. } = stripe;
     let xattrs = (handle.inode == InodeId::ROOT).then_some(xattrs);
     let attributes = SharedAttributes { handle, permissions, default_stripe_count, xattrs };
-    StoredStripe { server, attributes, position }
+    StoredStripe { shard, attributes, position }
 }
 
 impl Pass {
-    pub(crate) fn new(
-        server: ServerId,
-        bucket_count: u32,
-        selected_buckets: Option<&[u32]>,
-    ) -> Self {
+    pub(crate) fn new(shard: ShardId, bucket_count: u32, selected_buckets: Option<&[u32]>) -> Self {
         let bucket_count = bucket_count.max(1);
         let output = match selected_buckets {
             None => Output::Digests(vec![0; bucket_count as usize]),
@@ -70,7 +66,7 @@ impl Pass {
         };
         let ranges = StoreKey::list_namespace_ranges().into_iter().rev().collect();
         Self {
-            server,
+            shard,
             output,
             ranges,
             entry_range: None,
@@ -139,15 +135,15 @@ impl Pass {
     }
 
     fn check_key(&mut self, store: &dyn StoreReader, key: &[u8], value: &[u8]) -> io::Result<()> {
-        let server = self.server;
+        let shard = self.shard;
         let cause = match StoreKey::decode(key) {
             Some(StoreKey::Entry(directory, name)) => match decode_value(value) {
                 Ok(node) => return self.check_entry_key(store, directory, name, node),
                 Err(error) => error.to_string(),
             },
             Some(StoreKey::Inode(inode)) => match decode_value::<Inode>(value) {
-                Ok(_) if inode.get_home() != server => {
-                    format!("the inode belongs on server {}", inode.get_home())
+                Ok(_) if inode.get_home() != shard => {
+                    format!("the inode belongs on shard {}", inode.get_home())
                 }
                 Ok(value) if value.link_count == 0 && value.get_data().is_none() => {
                     "the inode has neither links nor data".into()
@@ -168,8 +164,8 @@ impl Pass {
                 Ok(stripe) if stripe.handle.inode != inode => {
                     "the handle differs from the key".into()
                 }
-                Ok(stripe) if !stripe.handle.servers.contains(server) => {
-                    format!("the directory's servers are {:?}", stripe.handle.servers)
+                Ok(stripe) if !stripe.handle.shards.contains(shard) => {
+                    format!("the directory's shards are {:?}", stripe.handle.shards)
                 }
                 Ok(stripe) if !are_entries_sorted(&stripe) => "the entries are not sorted".into(),
                 Ok(stripe) => return self.check_stripe(store, stripe),
@@ -177,7 +173,7 @@ impl Pass {
             },
             _ => "the key is malformed".into(),
         };
-        self.add_fault(Fault::InvalidKey { server, key: key.to_vec(), cause });
+        self.add_fault(Fault::InvalidKey { shard, key: key.to_vec(), cause });
         Ok(())
     }
 
@@ -213,12 +209,12 @@ impl Pass {
                 Some(EntryRange { directory, stripe, counts: StripeCounts::default() });
         }
         let Some(EntryRange { stripe: Some(stripe), counts, .. }) = &mut self.entry_range else {
-            self.add_fault(Fault::StrayEntry { server: self.server, directory, name });
+            self.add_fault(Fault::StrayEntry { shard: self.shard, directory, name });
             return Ok(());
         };
         counts.add_node(&node);
         let directory = stripe.handle;
-        self.check_entry(StoredEntry { server: self.server, directory, name, node });
+        self.check_entry(StoredEntry { shard: self.shard, directory, name, node });
         Ok(())
     }
 
@@ -232,35 +228,35 @@ impl Pass {
         let Stripe { entry_count, subdirectory_count, version, .. } = *stripe;
         let stored = StripeCounts { entry_count, subdirectory_count };
         if stored != actual {
-            let (server, directory) = (self.server, stripe.handle.inode);
-            self.add_fault(Fault::WrongStripeCounts { server, directory, version, stored, actual });
+            let (shard, directory) = (self.shard, stripe.handle.inode);
+            self.add_fault(Fault::WrongStripeCounts { shard, directory, version, stored, actual });
         }
     }
 
     /// A misplaced entry is no reference, because no lookup finds it.
     fn check_entry(&mut self, entry: StoredEntry) {
-        if !entry.directory.get_entry_servers(&entry.name).contains(self.server) {
+        if !entry.directory.get_entry_shards(&entry.name).contains(self.shard) {
             return self.add_fault(Fault::MisplacedEntry { entry });
         }
         let is_copy =
-            entry.directory.inode == InodeId::ROOT && self.server != InodeId::ROOT.get_home();
+            entry.directory.inode == InodeId::ROOT && self.shard != InodeId::ROOT.get_home();
         self.step.counts.entry_count += u64::from(!is_copy);
         self.add_fact(Fact::Entry(entry));
     }
 
     fn check_stripe(&mut self, store: &dyn StoreReader, mut stripe: Stripe) -> io::Result<()> {
-        let (server, directory) = (self.server, stripe.handle);
+        let (shard, directory) = (self.shard, stripe.handle);
         let mut counts = StripeCounts::default();
         if let Some(entries) = stripe.inline_entries.take() {
             for DirectoryEntry { name, node } in entries {
                 counts.add_node(&node);
-                self.check_entry(StoredEntry { server, directory, name, node });
+                self.check_entry(StoredEntry { shard, directory, name, node });
             }
             self.check_counts(&stripe, counts);
         } else if self.is_first_pass() && !has_entry_keys(store, directory.inode)? {
             self.check_counts(&stripe, counts);
         }
-        let is_home = server == directory.inode.get_home();
+        let is_home = shard == directory.inode.get_home();
         self.step.counts.directory_count += u64::from(is_home);
         // The driver reads the root's replicas directly, so that it also notices the loss of both.
         if directory.inode == InodeId::ROOT {
@@ -275,7 +271,7 @@ impl Pass {
                 self.step.rank_bounds.push(RankBound { parent, bound, child: directory.inode });
             }
         }
-        self.add_fact(Fact::Stripe(summarize_stripe(server, stripe)));
+        self.add_fact(Fact::Stripe(summarize_stripe(shard, stripe)));
         Ok(())
     }
 }

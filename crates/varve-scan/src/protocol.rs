@@ -1,9 +1,9 @@
-//! Messages between the driver of a check and the scanner on each server.
+//! Messages between the driver of a check and the scanner on each shard.
 
 use serde::{Deserialize, Serialize};
 use varve_core::{LostPeerStatus, Replacement, RootCopy};
 use varve_namespace::Action;
-use varve_proto::{InodeId, Name, ServerId, TransactionId};
+use varve_proto::{InodeId, Name, ShardId, TransactionId};
 
 use crate::fact::{Fact, StoredEntry, StoredStripe};
 use crate::fault::Fault;
@@ -75,7 +75,7 @@ pub struct PassStep {
 /// The contents of `AdminRequest::Maintenance`. Unless stated, the response is `Done`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MaintenanceRequest {
-    /// Answered once the server is ready for the cut `id`, or by `SnapshotAbandoned`.
+    /// Answered once the shard is ready for the cut `id`, or by `SnapshotAbandoned`.
     BeginSnapshot {
         id: u64,
     },
@@ -88,17 +88,17 @@ pub enum MaintenanceRequest {
     Repair(Vec<Action>),
     /// Answered by `LostPeer`.
     GetLostPeerStatus {
-        peer: ServerId,
+        peer: ShardId,
     },
     FencePeer {
-        peer: ServerId,
+        peer: ShardId,
         replacement: Replacement,
     },
     SettleWithoutPeer {
-        peer: ServerId,
+        peer: ShardId,
     },
     ForgetPeerTransactions {
-        peer: ServerId,
+        peer: ShardId,
         replacement: Replacement,
     },
 }

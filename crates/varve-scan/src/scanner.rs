@@ -1,4 +1,4 @@
-//! The part of a check that runs on each server.
+//! The part of a check that runs on each shard.
 
 use std::io;
 use std::ops::ControlFlow;
@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use varve_core::{CheckpointSummary, RootCopy};
 use varve_namespace::{StoreKey, StoreReader};
 use varve_proto::codec::decode_value;
-use varve_proto::{InodeId, Name, Node, ServerId};
+use varve_proto::{InodeId, Name, Node, ShardId};
 
 use crate::fact::StoredEntry;
 use crate::objects::{PAGE_INODE_COUNT, read_written_objects};
@@ -14,17 +14,17 @@ use crate::overlay::{Overlay, Writes};
 use crate::pass::{Pass, read_stripe, summarize_stripe};
 use crate::protocol::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse};
 
-/// The state of one check on one server.
+/// The state of one check on one shard.
 pub struct Scanner {
-    server: ServerId,
+    shard: ShardId,
     /// The effects of committed transactions that the snapshot holds as prepared.
     writes: Writes,
     pass: Option<Pass>,
 }
 
 impl Scanner {
-    pub fn new(server: ServerId) -> Self {
-        Self { server, writes: Writes::new(), pass: None }
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, writes: Writes::new(), pass: None }
     }
 
     /// `snapshot` must be the same in all calls. A call may read from disk for a while.
@@ -48,13 +48,13 @@ impl Scanner {
                 ids.sort_unstable();
                 let summary =
                     CheckpointSummary::read_from_store(snapshot).map_err(io::Error::other)?;
-                let batch = summary.compute_writes(self.server, &ids, snapshot)?;
+                let batch = summary.compute_writes(self.shard, &ids, snapshot)?;
                 self.writes =
                     batch.iter().map(|(key, value)| (key.into(), value.map(Vec::from))).collect();
                 ScanResponse::Done
             }
             ScanRequest::StartPass { bucket_count, selected_buckets } => {
-                self.pass = Some(Pass::new(self.server, bucket_count, selected_buckets.as_deref()));
+                self.pass = Some(Pass::new(self.shard, bucket_count, selected_buckets.as_deref()));
                 ScanResponse::Done
             }
             ScanRequest::ContinuePass => {
@@ -70,7 +70,7 @@ impl Scanner {
                 let mut stripes = Vec::new();
                 for directory in directories {
                     let stripe = read_stripe(store, directory)?;
-                    stripes.extend(stripe.map(|stripe| summarize_stripe(self.server, stripe)));
+                    stripes.extend(stripe.map(|stripe| summarize_stripe(self.shard, stripe)));
                 }
                 ScanResponse::Stripes(stripes)
             }
@@ -96,7 +96,7 @@ impl Scanner {
         let mut visit_entry = |name: Name, node: Node| {
             if pairs.binary_search(&(parent, node.get_inode())).is_ok() {
                 entries.push(StoredEntry {
-                    server: self.server,
+                    shard: self.shard,
                     directory: stripe.handle,
                     name,
                     node,

@@ -1,23 +1,23 @@
-//! Checks of all servers' logs against each other, as their records become durable.
+//! Checks of all shards' logs against each other, as their records become durable.
 
 use std::collections::BTreeMap;
 
 use varve_check::history::Recorder;
 use varve_core::{LogRecord, TransactionRecord};
-use varve_proto::{RequestId, ServerId, ServerSet, TransactionId};
+use varve_proto::{MetadataServerId, RequestId, ShardId, ShardSet, TransactionId};
 use varve_txn::{EngineRecord, Header, Outcome};
 
 use crate::description::decode_all;
 use crate::narrowing::Success;
 
-/// What the durable logs hold of one multi-server transaction.
+/// What the durable logs hold of one multi-shard transaction.
 #[derive(Debug)]
 pub struct LoggedTransaction {
     pub record: TransactionRecord,
-    /// The servers that have logged the record.
-    pub prepared: ServerSet,
-    /// The servers that have logged the outcome.
-    pub decided: ServerSet,
+    /// The shards that have logged the record.
+    pub prepared: ShardSet,
+    /// The shards that have logged the outcome.
+    pub decided: ShardSet,
     pub outcome: Option<Outcome>,
     /// The coordinator's count of starts when it logged the record.
     coordinator_start_count: u64,
@@ -27,7 +27,7 @@ pub struct LoggedTransaction {
 
 /// The transaction that answered each request on each coordinator.
 #[derive(Default)]
-struct Answers(BTreeMap<(ServerId, RequestId), (TransactionId, Option<Success>)>);
+struct Answers(BTreeMap<(ShardId, RequestId), (TransactionId, Option<Success>)>);
 
 impl Answers {
     fn observe_commit(&mut self, record: &TransactionRecord, time: u64) {
@@ -46,9 +46,9 @@ pub struct LogAudit {
     answers: Answers,
     /// Its clock dates the commits.
     pub(crate) recorder: Option<Recorder>,
-    start_counts: BTreeMap<ServerId, u64>,
-    /// The server that last logged a Paxos acceptance, until the fault injector takes it.
-    pub(crate) last_acceptor: Option<ServerId>,
+    start_counts: BTreeMap<ShardId, u64>,
+    /// The shard that last logged a Paxos acceptance, until the fault injector takes it.
+    pub(crate) last_acceptor: Option<MetadataServerId>,
 }
 
 impl LogAudit {
@@ -56,42 +56,42 @@ impl LogAudit {
         self.transactions.values()
     }
 
-    pub(crate) fn observe_start(&mut self, server: ServerId) {
-        *self.start_counts.entry(server).or_default() += 1;
+    pub(crate) fn observe_start(&mut self, shard: ShardId) {
+        *self.start_counts.entry(shard).or_default() += 1;
     }
 
-    pub(crate) fn observe_records(&mut self, server: ServerId, records: &[u8]) {
+    pub(crate) fn observe_records(&mut self, shard: ShardId, records: &[u8]) {
         let time = self.recorder.as_ref().map_or(0, Recorder::start_query);
         for record in decode_all(records) {
             match record {
                 LogRecord::Transaction(record) if record.is_local() => {
                     self.answers.observe_commit(&record, time);
                 }
-                LogRecord::Transaction(record) => self.observe_prepare(server, record, time),
+                LogRecord::Transaction(record) => self.observe_prepare(shard, record, time),
                 LogRecord::Engine(EngineRecord::Outcome { id, outcome }) => {
-                    self.observe_outcome(server, id, outcome);
+                    self.observe_outcome(shard, id, outcome);
                 }
                 LogRecord::Engine(EngineRecord::Accepted { .. }) => {
-                    self.last_acceptor = Some(server)
+                    self.last_acceptor = Some(shard.to_unreplicated_server())
                 }
                 _ => {}
             }
         }
     }
 
-    fn observe_prepare(&mut self, server: ServerId, record: TransactionRecord, time: u64) {
+    fn observe_prepare(&mut self, shard: ShardId, record: TransactionRecord, time: u64) {
         let id = record.header.id;
         let Some(transaction) = self.transactions.get_mut(&id) else {
             assert_eq!(
-                server, id.coordinator,
+                shard, id.coordinator,
                 "transaction {id} was not logged by its coordinator first"
             );
             let transaction = LoggedTransaction {
                 record,
-                prepared: server.into(),
-                decided: ServerSet::EMPTY,
+                prepared: shard.into(),
+                decided: ShardSet::EMPTY,
                 outcome: None,
-                coordinator_start_count: self.start_counts[&server],
+                coordinator_start_count: self.start_counts[&shard],
                 prepare_time: time,
             };
             self.transactions.insert(id, transaction);
@@ -99,30 +99,28 @@ impl LogAudit {
         };
         assert!(transaction.record == record, "two different records have the ID {id}");
         assert!(
-            !(transaction.decided - transaction.prepared).contains(server),
-            "server {server} prepared transaction {id} after it refused it"
+            !(transaction.decided - transaction.prepared).contains(shard),
+            "shard {shard} prepared transaction {id} after it refused it"
         );
-        if !transaction.prepared.contains(server) {
-            transaction.prepared.insert(server);
+        if !transaction.prepared.contains(shard) {
+            transaction.prepared.insert(shard);
             transaction.prepare_time = time;
         }
     }
 
-    fn observe_outcome(&mut self, server: ServerId, id: TransactionId, outcome: Outcome) {
+    fn observe_outcome(&mut self, shard: ShardId, id: TransactionId, outcome: Outcome) {
         let Some(transaction) = self.transactions.get_mut(&id) else {
-            panic!(
-                "server {server} logged an outcome of {id}, which its coordinator has not logged"
-            );
+            panic!("shard {shard} logged an outcome of {id}, which its coordinator has not logged");
         };
         let first_outcome = *transaction.outcome.get_or_insert(outcome);
         assert_eq!(
             first_outcome, outcome,
-            "transaction {id} has a second outcome on server {server}"
+            "transaction {id} has a second outcome on shard {shard}"
         );
-        transaction.decided.insert(server);
+        transaction.decided.insert(shard);
         if outcome == Outcome::Commit {
             let missing = transaction.record.header.participants - transaction.prepared;
-            assert!(missing.is_empty(), "transaction {id} committed without servers {missing:?}");
+            assert!(missing.is_empty(), "transaction {id} committed without shards {missing:?}");
             self.answers.observe_commit(&transaction.record, transaction.prepare_time);
         }
     }
@@ -131,34 +129,31 @@ impl LogAudit {
         self.answers.0.values().filter_map(|(_, success)| *success)
     }
 
-    /// Returns the transactions that are prepared and undecided on some of `live_servers`, each
-    /// with whether those servers alone must be able to decide it.
-    pub(crate) fn find_undecided(
-        &self,
-        live_servers: ServerSet,
-    ) -> Vec<(&LoggedTransaction, bool)> {
+    /// Returns the transactions that are prepared and undecided on some of `live_shards`, each
+    /// with whether those shards alone must be able to decide it.
+    pub(crate) fn find_undecided(&self, live_shards: ShardSet) -> Vec<(&LoggedTransaction, bool)> {
         let undecided = self.transactions.values().filter(|transaction| {
-            !((transaction.prepared - transaction.decided) & live_servers).is_empty()
+            !((transaction.prepared - transaction.decided) & live_shards).is_empty()
         });
         undecided
-            .map(|transaction| (transaction, self.is_decidable(transaction, live_servers)))
+            .map(|transaction| (transaction, self.is_decidable(transaction, live_shards)))
             .collect()
     }
 
     /// Restates the recovery rules, independently of the code under test.
-    fn is_decidable(&self, transaction: &LoggedTransaction, live_servers: ServerSet) -> bool {
+    fn is_decidable(&self, transaction: &LoggedTransaction, live_shards: ShardSet) -> bool {
         let Header { id, participants, witness } = transaction.record.header;
         let acceptors = witness.map_or(participants, |witness| participants | witness.into());
         let has_quorum = match acceptors.len() {
-            2 => live_servers.contains(id.coordinator),
-            count => (acceptors & live_servers).len() > count / 2,
+            2 => live_shards.contains(id.coordinator),
+            count => (acceptors & live_shards).len() > count / 2,
         };
-        let is_unacknowledged = live_servers.contains(id.coordinator)
+        let is_unacknowledged = live_shards.contains(id.coordinator)
             && self.start_counts[&id.coordinator] == transaction.coordinator_start_count;
-        let knowing_servers = transaction.decided | (participants - transaction.prepared);
-        !(knowing_servers & live_servers).is_empty()
+        let knowing_shards = transaction.decided | (participants - transaction.prepared);
+        !(knowing_shards & live_shards).is_empty()
             || has_quorum
                 && (is_unacknowledged
-                    || live_servers.contains_all(participants - id.coordinator.into()))
+                    || live_shards.contains_all(participants - id.coordinator.into()))
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use varve_core::{Server, Settings};
-use varve_proto::{ServerId, ServerSet};
+use varve_core::{Settings, ShardStateMachine};
+use varve_proto::{MetadataServerId, ShardId, ShardSet};
 use varve_replica::ReplicaRole;
 
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT};
@@ -15,12 +15,13 @@ use crate::server::ExitCause;
 
 impl Cluster {
     /// Waits until each of `servers` is serving and reaches the others.
-    pub fn wait_until_connected(&mut self, servers: ServerSet) {
+    pub fn wait_until_connected(&mut self, servers: ShardSet) {
         self.wait_until(PROGRESS_TIMEOUT, |cluster| {
             servers.iter().try_for_each(|id| {
                 cluster.check_running(id)?;
                 let unreachable = cluster.get_unreachable_peers(id);
-                let is_serving = cluster.get_server(id).is_some_and(|server| server.is_serving());
+                let is_serving =
+                    cluster.get_state_machine(id).is_some_and(|shard| shard.is_serving());
                 match is_serving && (unreachable & servers).is_empty() {
                     true => Ok(()),
                     false => Err(format!("server {id} does not reach servers {unreachable:?}")),
@@ -30,28 +31,32 @@ impl Cluster {
     }
 
     /// Waits until all other servers count `dead_servers` as down.
-    pub fn wait_until_down(&mut self, dead_servers: ServerSet) {
+    pub fn wait_until_down(&mut self, dead_servers: ShardSet) {
         self.wait_until(PROGRESS_TIMEOUT, |cluster| {
-            (cluster.get_all_servers() - dead_servers).iter().try_for_each(|id| {
-                // A late frame makes its sender seem alive again.
-                let has_late_frame = dead_servers.iter().any(|dead| {
-                    cluster
-                        .environment
-                        .network
-                        .has_frames_in_flight(Machine::Server(dead), Machine::Server(id))
-                });
-                match !has_late_frame && cluster.get_unreachable_peers(id) == dead_servers {
-                    true => Ok(()),
-                    false => {
-                        Err(format!("server {id} has not noticed that {dead_servers:?} are down"))
+            (cluster.get_all_servers() - dead_servers.to_unreplicated_servers())
+                .iter()
+                .try_for_each(|id| {
+                    // A late frame makes its sender seem alive again.
+                    let has_late_frame = dead_servers.iter().any(|dead| {
+                        cluster.environment.network.has_frames_in_flight(
+                            Machine::Server(dead.to_unreplicated_server()),
+                            Machine::Server(id),
+                        )
+                    });
+                    match !has_late_frame
+                        && cluster.get_unreachable_peers(id.to_unreplicated_shard()) == dead_servers
+                    {
+                        true => Ok(()),
+                        false => Err(format!(
+                            "server {id} has not noticed that {dead_servers:?} are down"
+                        )),
                     }
-                }
-            })
+                })
         });
     }
 
     /// With replicas, a shard has no state machine while its leader changes.
-    fn check_running(&self, id: ServerId) -> Result<(), String> {
+    fn check_running(&self, id: ShardId) -> Result<(), String> {
         self.find_leader(id).map(drop).ok_or_else(|| format!("shard {id} has no leader"))
     }
 
@@ -65,17 +70,17 @@ impl Cluster {
         }
     }
 
-    fn check_replicas(&self, id: ServerId) -> Result<(), String> {
+    fn check_replicas(&self, id: MetadataServerId) -> Result<(), String> {
         let host = self.get_host(id);
         let host =
             host.unwrap_or_else(|| panic!("server {id} stopped: {:?}", self.get_exit_cause(id)));
         let status = host.get_replicator().get_status();
         for (group, entry) in status.map.iterate_groups() {
             let role = status.replicas.iter().find(|it| it.group == group).map(|it| it.role);
-            let is_correct = match entry.targets.iter().position(|&host| host == status.host) {
+            let is_correct = match entry.targets.iter().position(|&host| host == status.server) {
                 Some(0) => role == Some(ReplicaRole::Leader) && host.is_serving(),
                 Some(_) => role == Some(ReplicaRole::Follower),
-                None => !entry.has_member(status.host),
+                None => !entry.has_member(status.server),
             };
             if !is_correct || entry.targets.len() != self.get_config().replica_count {
                 return Err(format!(
@@ -86,15 +91,15 @@ impl Cluster {
         Ok(())
     }
 
-    fn get_unreachable_peers(&self, id: ServerId) -> ServerSet {
+    fn get_unreachable_peers(&self, id: ShardId) -> ShardSet {
         self.get_status(id).unreachable_peers.into_iter().collect()
     }
 
     /// Waits until the only locks on `live_servers` are those of transactions that the recovery
     /// rules cannot decide without the other servers. Returns the count of those transactions.
-    pub fn wait_until_unlocked(&mut self, live_servers: ServerSet, timeout: Duration) -> usize {
+    pub fn wait_until_unlocked(&mut self, live_servers: ShardSet, timeout: Duration) -> usize {
         self.wait_until(timeout, |cluster| {
-            let mut blocked_servers = ServerSet::EMPTY;
+            let mut blocked_servers = ShardSet::EMPTY;
             for (transaction, is_decidable) in cluster.get_audit().find_undecided(live_servers) {
                 if is_decidable {
                     return Err(format!(
@@ -125,14 +130,15 @@ impl Cluster {
         assert!(undecided.is_empty(), "forgotten without a durable outcome: {undecided:?}");
     }
 
-    fn check_idle(&self, id: ServerId) -> Result<(), String> {
+    fn check_idle(&self, id: ShardId) -> Result<(), String> {
         self.check_running(id)?;
         let status = self.get_status(id);
         let counts = [
             ("locked keys", status.locked_key_count as usize),
             ("unsettled transactions", status.unsettled_count as usize),
         ];
-        let pending_work = self.get_server(id).into_iter().flat_map(Server::count_pending_work);
+        let pending_work =
+            self.get_state_machine(id).into_iter().flat_map(ShardStateMachine::count_pending_work);
         match counts.into_iter().chain(pending_work).find(|&(_, count)| count > 0) {
             Some((name, count)) => Err(format!("server {id} has {count} {name}")),
             None => Ok(()),
@@ -152,7 +158,7 @@ impl Cluster {
                 .for_each(|id| self.apply_fault(Fault::RequestCheckpoint(id)));
             self.wait_until(PROGRESS_TIMEOUT, |cluster| {
                 let is_late =
-                    |id: &ServerId| count_checkpoints(cluster, *id) == counts[id.to_index()];
+                    |id: &ShardId| count_checkpoints(cluster, *id) == counts[id.to_index()];
                 servers
                     .iter()
                     .find(is_late)
@@ -162,7 +168,7 @@ impl Cluster {
         run_fsck(Vec::from_iter(servers.iter().map(|id| self.copy_leader_store(id))).iter());
     }
 
-    fn copy_leader_store(&self, shard: ServerId) -> MemoryStore {
+    fn copy_leader_store(&self, shard: ShardId) -> MemoryStore {
         let find_store = || {
             let leader = self.find_leader(shard)?;
             let (store, _) =
@@ -174,17 +180,19 @@ impl Cluster {
 
     /// Starts server `id` on `disk`, which lacks something that a connected peer has seen. It must
     /// refuse without ever serving. Then starts it on its own disk again.
-    pub fn check_disk_refusal(&mut self, id: ServerId, disk: Disk) {
+    pub fn check_disk_refusal(&mut self, id: MetadataServerId, disk: Disk) {
         let peers = self.get_all_servers() - id.into();
         self.apply_fault(Fault::KillServer(id));
         self.run_for(Duration::from_millis(1));
-        self.wait_until_connected(peers);
+        self.wait_until_connected(peers.to_unreplicated_shards());
         // A shorter timeout can end before a peer has connected.
         self.environment.config.settings.start_timeout = Settings::default().start_timeout;
         let own_disk = self.replace_disk(id, disk);
         self.apply_fault(Fault::StartServer(id));
         self.run_until(PROGRESS_TIMEOUT, |cluster| {
-            cluster.get_server(id).is_none_or(|server| server.is_serving())
+            cluster
+                .get_state_machine(id.to_unreplicated_shard())
+                .is_none_or(|shard| shard.is_serving())
         });
         let cause = self.get_exit_cause(id);
         assert!(
@@ -193,6 +201,6 @@ impl Cluster {
         );
         self.replace_disk(id, own_disk);
         self.apply_fault(Fault::StartServer(id));
-        self.wait_until_connected(self.get_all_servers());
+        self.wait_until_connected(self.get_all_shards());
     }
 }

@@ -11,7 +11,7 @@ use futures::task::LocalSpawnExt;
 use varve_client::Client;
 use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
 use varve_proto::codec::decode_value;
-use varve_proto::{ChannelHeader, LeaderHint, MonotonicTime, SectionKind, ServerId};
+use varve_proto::{ChannelHeader, LeaderHint, MetadataServerId, MonotonicTime, SectionKind};
 
 use crate::data_client::DataClient;
 use crate::environment::Environment;
@@ -32,7 +32,7 @@ pub(crate) struct ClientMachine {
     tasks: LocalPool,
     sockets: BTreeMap<SocketId, ConnectionId>,
     /// By shard: the server to which the next connection goes.
-    routes: Vec<ServerId>,
+    routes: Vec<MetadataServerId>,
     tick_time: SimulatedTime,
     pub(crate) is_paused: bool,
 }
@@ -43,7 +43,7 @@ impl ClientMachine {
         let seed = environment.scheduler.random.u64(..);
         let config = EngineConfig {
             options: environment.config.client_options[index].clone(),
-            server_count: environment.config.get_shard_count(),
+            shard_count: environment.config.get_shard_count(),
             ..EngineConfig::new(environment.config.server_count, seed)
         };
         let shared_time = monotonic_time.clone();
@@ -69,7 +69,7 @@ impl ClientMachine {
             tasks: LocalPool::new(),
             sockets: BTreeMap::new(),
             routes: (0..environment.config.get_shard_count())
-                .map(|index| ServerId((index % environment.config.server_count) as u8))
+                .map(|index| MetadataServerId((index % environment.config.server_count) as u8))
                 .collect(),
             tick_time: SimulatedTime::NEVER,
             is_paused: false,
@@ -128,7 +128,7 @@ impl ClientMachine {
         let now = environment.scheduler.get_time();
         while let Some(packet) = environment.network.receive_packet(socket, now) {
             environment.trace_packet(
-                Machine::Server(connection.server),
+                Machine::Server(connection.shard.to_unreplicated_server()),
                 Machine::Client(self.index),
                 &packet,
             );
@@ -144,8 +144,7 @@ impl ClientMachine {
                     if header.kind == SectionKind::Close {
                         self.close_connection(socket, environment);
                         let hint: Option<LeaderHint> = decode_value(body).expect("a valid hint");
-                        self.routes[header.shard.to_index()] =
-                            ServerId(hint.expect("a known shard").host.0);
+                        self.routes[header.shard.to_index()] = hint.expect("a known shard").server;
                     }
                     if header.kind == SectionKind::Data
                         && let Err(error) = self.engine.handle_frame(connection, body)
@@ -206,7 +205,7 @@ impl ClientMachine {
         while let Some(event) = self.engine.pop_event() {
             match event {
                 DriverEvent::Connect(connection) => {
-                    let route = &mut self.routes[connection.server.to_index()];
+                    let route = &mut self.routes[connection.shard.to_index()];
                     let destination = Machine::Server(*route);
                     // Unless this server names the leader, the next attempt asks another.
                     if config.replica_count > 1 {
@@ -245,5 +244,5 @@ impl ClientMachine {
 }
 
 fn start_section(kind: SectionKind, connection: ConnectionId) -> Vec<u8> {
-    ChannelHeader { kind, shard: connection.server, channel: 0 }.encode_section(&[])
+    ChannelHeader { kind, shard: connection.shard, channel: 0 }.encode_section(&[])
 }

@@ -5,8 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::Client;
-use varve_core::Server;
-use varve_proto::{ServerId, ServerSet, ServerStatus};
+use varve_core::ShardStateMachine;
+use varve_proto::{
+    DataServerId, MetadataServerId, MetadataServerSet, ShardId, ShardSet, ShardStatus,
+};
 
 use crate::audit::LogAudit;
 use crate::client::ClientMachine;
@@ -57,13 +59,14 @@ impl Cluster {
     /// Formats and starts all servers, and returns when they reach each other.
     pub fn start_cluster(config: ClusterConfig) -> Self {
         let mut environment = Environment::new(config.clone());
-        let servers = (ServerSet::from_count(config.server_count).iter())
+        let servers = (MetadataServerSet::from_count(config.server_count).iter())
             .map(|id| ServerMachine::new(id, draw_clock(&mut environment), &config))
             .collect();
         let clients = (0..config.get_client_count())
             .map(|index| ClientMachine::new(index, draw_clock(&mut environment), &mut environment))
             .collect();
         let data_servers = (0..config.data_server_count)
+            .map(DataServerId)
             .map(|index| {
                 DataServerMachine::new(index, draw_clock(&mut environment), &mut environment)
             })
@@ -94,67 +97,70 @@ impl Cluster {
         &self.environment.audit
     }
 
-    pub fn get_all_servers(&self) -> ServerSet {
-        ServerSet::from_count(self.servers.len())
+    pub fn get_all_servers(&self) -> MetadataServerSet {
+        MetadataServerSet::from_count(self.servers.len())
     }
 
-    pub fn get_all_shards(&self) -> ServerSet {
-        ServerSet::from_count(self.get_config().get_shard_count())
+    pub fn get_all_shards(&self) -> ShardSet {
+        ShardSet::from_count(self.get_config().get_shard_count())
     }
 
     /// Returns the server that runs the latest state machine of `shard`.
-    pub fn find_leader(&self, shard: ServerId) -> Option<ServerId> {
+    pub fn find_leader(&self, shard: ShardId) -> Option<MetadataServerId> {
         if self.get_config().replica_count == 1 {
-            return Some(shard);
+            return Some(shard.to_unreplicated_server());
         }
         let find_epoch =
-            |machine: &ServerMachine| Some((machine.find_server(shard)?.0, machine.host.id));
+            |machine: &ServerMachine| Some((machine.find_state_machine(shard)?.0, machine.host.id));
         Some(self.servers.iter().filter_map(find_epoch).max()?.1)
     }
 
     /// Returns `None` while no process runs the shard.
-    pub fn get_server(&self, id: ServerId) -> Option<&Server> {
-        Some(self.servers[self.find_leader(id)?.to_index()].find_server(id)?.1)
+    pub fn get_state_machine(&self, id: ShardId) -> Option<&ShardStateMachine> {
+        Some(self.servers[self.find_leader(id)?.to_index()].find_state_machine(id)?.1)
     }
 
     /// Returns `None` while the server has no process.
-    pub fn get_host(&self, id: ServerId) -> Option<&varve_host::Host> {
+    pub fn get_host(&self, id: MetadataServerId) -> Option<&varve_host::Host> {
         self.servers[id.to_index()].get_host()
     }
 
     /// Calls `update` in an iteration of the server's event loop, unless it is down or paused.
-    pub fn update_server<T>(
+    pub fn update_state_machine<T>(
         &mut self,
-        id: ServerId,
-        update: impl FnOnce(&mut Server) -> T,
+        id: ShardId,
+        update: impl FnOnce(&mut ShardStateMachine) -> T,
     ) -> Option<T> {
         let leader = self.find_leader(id)?;
-        self.servers[leader.to_index()].update_server(id, update, &mut self.environment)
+        self.servers[leader.to_index()].update_state_machine(id, update, &mut self.environment)
     }
 
     /// The server must be running.
-    pub fn get_status(&self, id: ServerId) -> ServerStatus {
-        match self.get_server(id) {
+    pub fn get_status(&self, id: ShardId) -> ShardStatus {
+        match self.get_state_machine(id) {
             Some(server) => server.get_status(),
-            None => panic!("server {id} is not running: {:?}", self.get_exit_cause(id)),
+            None => panic!(
+                "server {id} is not running: {:?}",
+                self.get_exit_cause(id.to_unreplicated_server())
+            ),
         }
     }
 
-    pub fn get_exit_cause(&self, id: ServerId) -> Option<&ExitCause> {
+    pub fn get_exit_cause(&self, id: MetadataServerId) -> Option<&ExitCause> {
         self.servers[id.to_index()].exit_cause.as_ref()
     }
 
     /// Returns the bytes of a running server's log segments.
-    pub fn get_log_bytes(&self, id: ServerId) -> Option<u64> {
+    pub fn get_log_bytes(&self, id: MetadataServerId) -> Option<u64> {
         self.servers[id.to_index()].get_log_bytes()
     }
 
-    pub fn get_disk(&self, id: ServerId) -> &Disk {
+    pub fn get_disk(&self, id: MetadataServerId) -> &Disk {
         &self.servers[id.to_index()].host.disk
     }
 
     /// Returns the previous disk. The server must have no process.
-    pub fn replace_disk(&mut self, id: ServerId, disk: Disk) -> Disk {
+    pub fn replace_disk(&mut self, id: MetadataServerId, disk: Disk) -> Disk {
         assert!(self.get_host(id).is_none(), "server {id} is running");
         std::mem::replace(&mut self.servers[id.to_index()].host.disk, disk)
     }
@@ -196,7 +202,7 @@ impl Cluster {
                 Machine::Server(id) => servers[id.to_index()].read_socket(socket, environment),
                 Machine::Client(index) => clients[index].read_socket(socket, environment),
                 Machine::DataServer(index) => {
-                    data_servers[usize::from(index)].read_socket(socket, environment)
+                    data_servers[index.to_index()].read_socket(socket, environment)
                 }
             },
             Event::Server { server, generation, event } => {
@@ -206,7 +212,7 @@ impl Cluster {
                 }
             }
             Event::DataServer { server, generation, event } => {
-                data_servers[usize::from(server)].handle_event(generation, *event, environment);
+                data_servers[server.to_index()].handle_event(generation, *event, environment);
             }
             Event::WakeClient(index) => clients[index].run_process(environment),
         }

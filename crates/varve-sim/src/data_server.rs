@@ -10,7 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use varve_objects::{Response, Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG};
+use varve_proto::{
+    DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, HEARTBEAT_TAG,
+};
 use varve_txn::coverage::record_mark;
 
 use crate::environment::Environment;
@@ -57,7 +59,7 @@ struct Process {
 }
 
 pub(crate) struct DataServerMachine {
-    index: u16,
+    index: DataServerId,
     clock: Clock,
     pub(crate) disk: SimulatedDisk,
     disk_latency: Duration,
@@ -68,7 +70,7 @@ pub(crate) struct DataServerMachine {
 }
 
 impl DataServerMachine {
-    pub(crate) fn new(index: u16, clock: Clock, environment: &mut Environment) -> Self {
+    pub(crate) fn new(index: DataServerId, clock: Clock, environment: &mut Environment) -> Self {
         let mut machine = Self {
             index,
             clock,

@@ -8,7 +8,7 @@ use varve_host::{HostMessage, LogEntry};
 use varve_proto::codec::{decode_next, decode_value};
 use varve_proto::{
     ChangeBody, ChannelHeader, ClientMessage, DataReply, DataRequest, LogPosition, SectionKind,
-    ServerId, ServerMessage,
+    ShardId, ShardMessage,
 };
 
 use crate::data_server::DataFrame;
@@ -22,9 +22,9 @@ pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<
 }
 
 /// Returns the encoded records in a batch of a physical log, with their shards.
-pub(crate) fn decode_log_batch(batch: &[u8]) -> impl Iterator<Item = (ServerId, &[u8])> {
+pub(crate) fn decode_log_batch(batch: &[u8]) -> impl Iterator<Item = (ShardId, &[u8])> {
     // Only a batch of disk version 1 needs the first two arguments.
-    let entries = LogEntry::decode_batch(ServerId::default(), LogPosition::default(), batch);
+    let entries = LogEntry::decode_batch(ShardId::default(), LogPosition::default(), batch);
     entries.expect("the encoding is valid").into_iter().filter_map(|entry| match entry {
         LogEntry::Records { shard, records, .. } => Some((shard, records)),
         _ => None,
@@ -42,7 +42,7 @@ fn describe_value(value: impl Debug) -> String {
         "RequestId ",
         "Credentials ",
         "Header ",
-        "ServerId",
+        "ShardId",
         "InodeId",
         "SessionId",
         ", expected_errno: None",
@@ -101,6 +101,6 @@ fn describe_messages(source: Machine, destination: Machine, frame: &[u8]) -> Vec
                 message => describe_value(message),
             })
             .collect(),
-        _ => decode_all::<ServerMessage>(frame).map(describe_value).collect(),
+        _ => decode_all::<ShardMessage>(frame).map(describe_value).collect(),
     }
 }

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use varve_core::{ScanVisitor, StoreReader, WriteBatch, create_initial_writes};
 use varve_host::StoreId;
 use varve_log::{LogHeader, LogStart, SimulatedStorage, format_log};
-use varve_proto::{LogPosition, ServerId, Timestamp};
+use varve_proto::{LogPosition, MetadataServerId, ShardId, StoreGeneration, Timestamp};
 use varve_txn::coverage::record_mark;
 
 use crate::config::ClusterConfig;
@@ -103,7 +103,7 @@ pub struct Disk {
 
 impl Disk {
     /// Returns a newly formatted disk for `server`.
-    pub fn format_disk(server: ServerId, config: &ClusterConfig, time: Timestamp) -> Self {
+    pub fn format_disk(server: MetadataServerId, config: &ClusterConfig, time: Timestamp) -> Self {
         let log = SimulatedStorage::default();
         let header = LogHeader {
             log_id: server.0.into(),
@@ -115,11 +115,11 @@ impl Disk {
         let create_store = |shard| {
             let mut store = MemoryStore::default();
             store.apply_writes(&create_initial_writes(shard, config.server_count, time));
-            (StoreId { shard, generation: 0 }, store)
+            (StoreId { shard, generation: StoreGeneration(0) }, store)
         };
         let shards = (server.0..config.get_shard_count() as u8).step_by(config.server_count);
-        let other_stores = shards.skip(1).map(ServerId).map(create_store).collect();
-        let (store_id, store) = create_store(server);
+        let other_stores = shards.skip(1).map(ShardId).map(create_store).collect();
+        let (store_id, store) = create_store(server.to_unreplicated_shard());
         Self { log, store, store_id: Some(store_id), other_stores }
     }
 

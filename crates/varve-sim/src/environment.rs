@@ -3,7 +3,7 @@
 use varve_core::LogRecord;
 use varve_host::{Host, Leadership, LogReplay};
 use varve_proto::codec::decode_next;
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{LeaderEpoch, MetadataServerId, MetadataServerSet, ShardId};
 
 use crate::audit::LogAudit;
 use crate::config::ClusterConfig;
@@ -20,9 +20,9 @@ pub(crate) struct Environment {
     pub(crate) audit: LogAudit,
     replica_audit: ReplicaAudit,
     /// Servers whose process has stopped by itself since this set was last taken.
-    pub(crate) exited_servers: ServerSet,
+    pub(crate) exited_servers: MetadataServerSet,
     /// The count of log writes started, and the server of the last. Faults follow this activity.
-    pub(crate) last_log_write: (u64, ServerId),
+    pub(crate) last_log_write: (u64, MetadataServerId),
 }
 
 impl Environment {
@@ -32,7 +32,7 @@ impl Environment {
             network: Network::new(&config),
             audit: LogAudit::default(),
             replica_audit: ReplicaAudit::default(),
-            exited_servers: ServerSet::EMPTY,
+            exited_servers: MetadataServerSet::EMPTY,
             last_log_write: Default::default(),
             config,
         }
@@ -43,7 +43,7 @@ impl Environment {
         self.network.send_packet(socket, Packet::Frame(frame), &mut self.scheduler);
     }
 
-    pub(crate) fn observe_log_write(&mut self, server: ServerId, batch: &[u8]) {
+    pub(crate) fn observe_log_write(&mut self, server: MetadataServerId, batch: &[u8]) {
         self.last_log_write = (self.last_log_write.0 + 1, server);
         self.scheduler.update_digest(batch);
         if self.scheduler.is_tracing {
@@ -62,7 +62,7 @@ impl Environment {
     }
 
     /// With replicas, records on one disk are not durable yet: see [`Self::observe_replicas`].
-    fn observe_durable_records(&mut self, server: ServerId, records: &[u8]) {
+    fn observe_durable_records(&mut self, server: ShardId, records: &[u8]) {
         if self.config.is_auditing && self.config.replica_count == 1 {
             self.audit.observe_records(server, records);
         }
@@ -84,9 +84,11 @@ impl Environment {
     }
 
     /// Call before the shards of `host` learn of new durable positions.
-    pub(crate) fn observe_replicas(&mut self, server: ServerId, host: &Host) {
+    pub(crate) fn observe_replicas(&mut self, server: MetadataServerId, host: &Host) {
         let last_acceptor = self.audit.last_acceptor.take();
-        for Leadership { shard, .. } in host.iterate_leaderships().filter(|it| it.epoch > 0) {
+        for Leadership { shard, .. } in
+            host.iterate_leaderships().filter(|it| it.epoch > LeaderEpoch(0))
+        {
             let mut records = self.replica_audit.take_new_records(shard, host.get_replicator());
             while self.config.is_auditing && !records.is_empty() {
                 let start = records;
@@ -100,7 +102,7 @@ impl Environment {
         self.audit.last_acceptor = self.audit.last_acceptor.and(Some(server)).or(last_acceptor);
     }
 
-    pub(crate) fn observe_checkpoint(&mut self, shard: ServerId, store: &MemoryStore) {
+    pub(crate) fn observe_checkpoint(&mut self, shard: ShardId, store: &MemoryStore) {
         if self.config.replica_count > 1 {
             self.replica_audit.check_checkpoint(shard, store);
         }

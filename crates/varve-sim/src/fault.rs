@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use varve_proto::ServerId;
+use varve_proto::{DataServerId, MetadataServerId};
 
 use crate::cluster::Cluster;
 use crate::data_server::DataFault;
@@ -16,21 +16,21 @@ const MAX_RESET_DELAY: Duration = Duration::from_millis(300);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
     /// `kill -9`: the page cache survives.
-    KillServer(ServerId),
+    KillServer(MetadataServerId),
     /// Unsynced writes are lost or torn, and peers notice late.
-    CutPower(ServerId),
-    StartServer(ServerId),
+    CutPower(MetadataServerId),
+    StartServer(MetadataServerId),
     /// A server that is down starts to repair its log, and loses power before it has finished.
-    InterruptStart(ServerId),
-    PauseServer(ServerId),
-    ResumeServer(ServerId),
-    SetDiskLatency(ServerId, Duration),
-    SetDiskSpace(ServerId, DiskSpace),
+    InterruptStart(MetadataServerId),
+    PauseServer(MetadataServerId),
+    ResumeServer(MetadataServerId),
+    SetDiskLatency(MetadataServerId, Duration),
+    SetDiskSpace(MetadataServerId, DiskSpace),
     /// Sets whether the next fsync of the log fails, and loses the pages that it was to write.
-    SetSyncFailing(ServerId, bool),
-    RequestCheckpoint(ServerId),
+    SetSyncFailing(MetadataServerId, bool),
+    RequestCheckpoint(MetadataServerId),
     ShiftWallClock {
-        server: ServerId,
+        server: MetadataServerId,
         nanoseconds: i64,
     },
     /// Affects one direction only.
@@ -46,7 +46,7 @@ pub enum Fault {
     },
     /// Loses a suffix of the frames in flight, in each direction.
     BreakConnections(Machine, Machine),
-    DataServer(u16, DataFault),
+    DataServer(DataServerId, DataFault),
     PauseClient(usize),
     ResumeClient(usize),
     /// The process dies with its calls and leases, and a new one starts.
@@ -97,7 +97,7 @@ impl Cluster {
                 }
             }
             Fault::DataServer(index, fault) => {
-                data_servers[usize::from(index)].apply_fault(fault, environment)
+                data_servers[index.to_index()].apply_fault(fault, environment)
             }
             Fault::PauseClient(index) => clients[index].is_paused = true,
             Fault::ResumeClient(index) => clients[index].resume_process(environment),

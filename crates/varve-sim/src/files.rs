@@ -13,7 +13,7 @@ use fastrand::Rng;
 use varve_check::coherence::FileOperation;
 use varve_client::{Client, ClientOptions};
 use varve_core::{Settings, scan_queue};
-use varve_proto::{Errno, InodeId, QueueReason, STRIPE_UNIT_BYTES};
+use varve_proto::{DataServerId, Errno, InodeId, QueueReason, STRIPE_UNIT_BYTES};
 
 use self::caller::{Caller, WINDOW_BYTES, Workload};
 use self::history::History;
@@ -29,7 +29,7 @@ use crate::scheduler::{Stragglers, trace};
 /// Seeds from this one on run the file workload.
 pub const FIRST_FILE_SEED: u64 = 2_000_000_000_000;
 
-const MAX_SERVER_COUNT: usize = 4;
+const MAX_SHARD_COUNT: usize = 4;
 const HOLD_TERM: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The node of the client that reads the final contents.
@@ -73,7 +73,7 @@ pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
 
 fn draw_config(random: &mut Rng) -> ClusterConfig {
     let mut config = ClusterConfig::draw_config(random);
-    config.server_count = config.server_count.min(MAX_SERVER_COUNT);
+    config.server_count = config.server_count.min(MAX_SHARD_COUNT);
     if random.draw_one_in(8) {
         config.draw_replication(random);
     }
@@ -246,7 +246,7 @@ impl FileRun {
         let servers = self.cluster.get_all_servers();
         servers.iter().for_each(|id| self.cluster.apply_fault(Fault::CutPower(id)));
         servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
-        for server in 0..self.cluster.get_config().data_server_count {
+        for server in (0..self.cluster.get_config().data_server_count).map(DataServerId) {
             let fault = DataFault::Crash { loses_power: true, downtime: Duration::ZERO };
             self.cluster.apply_fault(Fault::DataServer(server, fault));
         }

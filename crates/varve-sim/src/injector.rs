@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::cluster::Cluster;
 use crate::disk::DiskSpace;
@@ -165,7 +165,7 @@ impl Injector {
     }
 
     /// Repairs every fault now, but leaves `dead_servers` down.
-    pub(crate) fn repair_faults(&mut self, cluster: &mut Cluster, dead_servers: ServerSet) {
+    pub(crate) fn repair_faults(&mut self, cluster: &mut Cluster, dead_servers: MetadataServerSet) {
         cluster.environment.scheduler.stragglers = None;
         take_exited_servers(cluster);
         for (_, fault, is_repair) in self.pending.drain(..) {
@@ -180,7 +180,7 @@ impl Injector {
     }
 
     /// The fault starts within a few round trips, and most often affects `target`.
-    fn schedule_random_fault(&mut self, cluster: &Cluster, target: ServerId) {
+    fn schedule_random_fault(&mut self, cluster: &Cluster, target: MetadataServerId) {
         let config = cluster.get_config();
         let max_delay = (config.disk_latency + config.network_latency) * 4;
         let start = cluster.get_time() + self.random.draw_duration(max_delay / 32, max_delay);
@@ -205,13 +205,20 @@ impl Injector {
     }
 
     /// Returns faults that start together, each with its repair if it needs one.
-    fn draw_faults(&mut self, cluster: &Cluster, target: ServerId) -> Vec<(Fault, Option<Fault>)> {
+    fn draw_faults(
+        &mut self,
+        cluster: &Cluster,
+        target: MetadataServerId,
+    ) -> Vec<(Fault, Option<Fault>)> {
         let (config, random) = (cluster.get_config(), &mut self.random);
         let machines: Vec<_> = (cluster.get_all_servers().iter().map(Machine::Server))
             .chain((0..config.get_client_count()).map(Machine::Client))
             .collect();
-        let id =
-            if random.bool() { target } else { ServerId(random.u8(..config.server_count as u8)) };
+        let id = if random.bool() {
+            target
+        } else {
+            MetadataServerId(random.u8(..config.server_count as u8))
+        };
         let client = random.u32(..config.get_client_count() as u32) as usize;
         let mut ends = [Machine::Server(id), random.draw_from(&machines)];
         ends.rotate_left(random.draw_from(&[0, 1]));
@@ -274,7 +281,7 @@ impl Injector {
 }
 
 /// A failed fsync is the only legitimate reason for a server on its own disk to stop.
-fn take_exited_servers(cluster: &mut Cluster) -> ServerSet {
+fn take_exited_servers(cluster: &mut Cluster) -> MetadataServerSet {
     let servers = std::mem::take(&mut cluster.environment.exited_servers);
     for id in servers.iter() {
         match cluster.get_exit_cause(id) {

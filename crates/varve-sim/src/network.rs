@@ -74,9 +74,7 @@ impl Network {
         match machine {
             Machine::Server(server) => server.to_index(),
             Machine::Client(index) => self.server_count + index,
-            Machine::DataServer(index) => {
-                self.server_count + self.client_count + usize::from(index)
-            }
+            Machine::DataServer(index) => self.server_count + self.client_count + index.to_index(),
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use varve_core::{Config, Replay, ServerState, StartError, compute_state_digest};
+use varve_core::{Config, Replay, ShardState, StartError, compute_state_digest};
 use varve_host::LogReplay;
-use varve_proto::{LogPosition, ServerId};
+use varve_proto::{LeaderEpoch, LogPosition, ShardId};
 use varve_replica::{GroupId, Replicator};
 use varve_txn::coverage::record_mark;
 
@@ -13,18 +13,18 @@ use crate::disk::MemoryStore;
 #[derive(Default)]
 pub(crate) struct ReplicaAudit {
     /// Each shard's log, as far as some server has counted it as durable.
-    logs: BTreeMap<ServerId, Vec<u8>>,
+    logs: BTreeMap<ShardId, Vec<u8>>,
     /// The latest epoch in each of those logs.
-    epochs: BTreeMap<ServerId, u64>,
+    epochs: BTreeMap<ShardId, LeaderEpoch>,
     /// The digest of each checkpoint that some replica has written.
-    digests: BTreeMap<(ServerId, LogPosition), u64>,
+    digests: BTreeMap<(ShardId, LogPosition), u64>,
     /// The base from which replay must reproduce the next checkpoint.
-    latest_checkpoints: BTreeMap<ServerId, (LogPosition, MemoryStore)>,
+    latest_checkpoints: BTreeMap<ShardId, (LogPosition, MemoryStore)>,
 }
 
 impl ReplicaAudit {
     /// Returns the records of `shard` that `replicator` is the first to count as durable.
-    pub(crate) fn take_new_records(&mut self, shard: ServerId, replicator: &Replicator) -> &[u8] {
+    pub(crate) fn take_new_records(&mut self, shard: ShardId, replicator: &Replicator) -> &[u8] {
         let group = GroupId(shard.0.into());
         let log = self.logs.entry(shard).or_default();
         let start = log.len();
@@ -41,22 +41,22 @@ impl ReplicaAudit {
     }
 
     /// The leader of `epoch`, unless it has been deposed, must replay every durable record.
-    pub(crate) fn check_replay(&self, epoch: u64, store: &MemoryStore, replay: &LogReplay) {
-        let shard = replay.config.server;
+    pub(crate) fn check_replay(&self, epoch: LeaderEpoch, store: &MemoryStore, replay: &LogReplay) {
+        let shard = replay.config.shard;
         let Some(log) = self.logs.get(&shard).filter(|_| self.epochs.get(&shard) < Some(&epoch))
         else {
             return;
         };
-        let Ok(state) = ServerState::read_from_store(store) else { return };
+        let Ok(state) = ShardState::read_from_store(store) else { return };
         assert!(
             replay.batches.concat().starts_with(&log[state.position.0 as usize..]),
             "the leader of shard {shard} in epoch {epoch} lacks durable records"
         );
     }
 
-    pub(crate) fn check_checkpoint(&mut self, shard: ServerId, store: &MemoryStore) {
+    pub(crate) fn check_checkpoint(&mut self, shard: ShardId, store: &MemoryStore) {
         let store = &store.without_damage();
-        let position = ServerState::read_from_store(store).expect("it has a checkpoint").position;
+        let position = ShardState::read_from_store(store).expect("it has a checkpoint").position;
         let digest = compute_state_digest(store).expect("the store is readable");
         let expected = *self.digests.entry((shard, position)).or_insert(digest);
         assert_eq!(digest, expected, "two replicas of shard {shard} differ at {position:?}");
@@ -76,11 +76,11 @@ impl ReplicaAudit {
 }
 
 fn compute_replayed_digest(
-    shard: ServerId,
+    shard: ShardId,
     base: &MemoryStore,
     records: &[u8],
 ) -> Result<u64, StartError> {
-    let config = Config { server: shard, server_count: 1, settings: Default::default() };
+    let config = Config { shard, shard_count: 1, settings: Default::default() };
     let mut replay = Replay::load_checkpoint(config, base)?;
     replay.apply_records(records, base)?;
     let mut store = base.clone();

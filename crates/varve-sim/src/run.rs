@@ -9,7 +9,7 @@ use fastrand::Rng;
 use varve_check::history::Recorder;
 use varve_check::linearizability::{CheckOptions, check_history};
 use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
-use varve_proto::{LayoutRequest, Name, ServerId, ServerSet};
+use varve_proto::{LayoutRequest, MetadataServerId, MetadataServerSet, Name};
 use varve_txn::coverage::record_mark;
 
 use crate::cache_audit::{AuditedClient, CacheAudit};
@@ -155,8 +155,8 @@ impl Run {
         }
     }
 
-    fn draw_server(&mut self) -> ServerId {
-        ServerId(self.random.u8(..self.cluster.get_config().server_count as u8))
+    fn draw_server(&mut self) -> MetadataServerId {
+        MetadataServerId(self.random.u8(..self.cluster.get_config().server_count as u8))
     }
 
     fn start_operation(&mut self, timeout: Duration) {
@@ -171,9 +171,9 @@ impl Run {
 
     fn advance_fsck(&mut self) {
         let server = self.draw_server();
-        if let Some(fsck) =
-            self.fsck.take_if(|fsck| fsck.advance_cluster_snapshot(&mut self.cluster, server))
-        {
+        if let Some(fsck) = self.fsck.take_if(|fsck| {
+            fsck.advance_cluster_snapshot(&mut self.cluster, server.to_unreplicated_shard())
+        }) {
             fsck.end_cluster_snapshot(&mut self.cluster);
         } else if self.fsck.is_none()
             && self.cluster.get_config().replica_count == 1
@@ -225,7 +225,7 @@ impl Run {
     /// Some servers stay dead, and all else is healthy. The live ones must unlock and serve.
     fn run_with_dead_servers(&mut self, injector: &mut Injector) {
         let dead_count = self.random.draw_from(&[0, 1, 1, 2, 3]);
-        let dead_servers: ServerSet = (0..dead_count).map(|_| self.draw_server()).collect();
+        let dead_servers: MetadataServerSet = (0..dead_count).map(|_| self.draw_server()).collect();
         trace!(self.cluster.environment.scheduler, "phase: servers {dead_servers:?} stay dead");
         for id in dead_servers.iter() {
             self.cluster
@@ -237,10 +237,13 @@ impl Run {
         }
         let (live_servers, death_time) =
             (self.cluster.get_all_servers() - dead_servers, self.cluster.get_time());
-        self.cluster.wait_until_connected(live_servers);
+        self.cluster.wait_until_connected(live_servers.to_unreplicated_shards());
         // Until then, new transactions may involve the dead servers.
-        self.cluster.wait_until_down(dead_servers);
-        let is_unlocked = self.cluster.wait_until_unlocked(live_servers, RECOVERY_TIMEOUT) == 0;
+        self.cluster.wait_until_down(dead_servers.to_unreplicated_shards());
+        let is_unlocked = self
+            .cluster
+            .wait_until_unlocked(live_servers.to_unreplicated_shards(), RECOVERY_TIMEOUT)
+            == 0;
         let (delay, is_only_fault) = (
             self.cluster.get_time() - death_time,
             dead_servers.len() == 1 && !injector.has_disturbed_servers(),
@@ -260,11 +263,13 @@ impl Run {
         self.cluster.apply_fault(Fault::RestartClient(0));
         let (probe, recorder) = (self.probe.clone(), self.recorder.clone());
         self.cluster.run_task(0, async move |client| {
-            if let Err(error) = probe.run_job(&client, live_servers).await {
+            if let Err(error) = probe.run_job(&client, live_servers.to_unreplicated_shards()).await
+            {
                 panic!("a job on servers {live_servers:?} failed: {error}");
             }
             if is_unlocked {
-                use_live_directories(&client, &recorder, live_servers).await;
+                use_live_directories(&client, &recorder, live_servers.to_unreplicated_shards())
+                    .await;
             }
         });
     }
@@ -284,7 +289,7 @@ impl Run {
         assert!(has_finished, "a call has not ended after {timeout:?} without a new fault");
     }
 
-    fn restart_servers(&mut self, servers: ServerSet) {
+    fn restart_servers(&mut self, servers: MetadataServerSet) {
         servers.iter().for_each(|id| self.cluster.apply_fault(Fault::CutPower(id)));
         servers.iter().for_each(|id| self.cluster.apply_fault(Fault::StartServer(id)));
     }
@@ -309,9 +314,9 @@ impl Run {
     }
 
     /// A server must refuse an old copy of its disk, and a newly formatted one.
-    fn check_old_disk(&mut self, id: ServerId, backup: Disk) {
+    fn check_old_disk(&mut self, id: MetadataServerId, backup: Disk) {
         trace!(self.cluster.environment.scheduler, "phase: server {id} gets an old disk");
-        let layout = LayoutRequest::Servers(id.into());
+        let layout = LayoutRequest::Servers(id.to_unreplicated_shard().into());
         // A change that is resent in a session that has timed out must get `Expired`.
         self.cluster.apply_fault(Fault::RestartClient(0));
         let result = self

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_proto::ServerId;
+use varve_proto::{DataServerId, MetadataServerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::data_server::DataServerEvent;
@@ -17,9 +17,9 @@ use crate::time::SimulatedTime;
 /// A host with one process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Machine {
-    Server(ServerId),
+    Server(MetadataServerId),
     Client(usize),
-    DataServer(u16),
+    DataServer(DataServerId),
 }
 
 impl fmt::Display for Machine {
@@ -36,12 +36,12 @@ pub(crate) enum Event {
     Readable(SocketId),
     /// Dropped unless the server's process still has this `generation`.
     Server {
-        server: ServerId,
+        server: MetadataServerId,
         generation: u64,
         event: ServerEvent,
     },
     DataServer {
-        server: u16,
+        server: DataServerId,
         generation: u64,
         event: Box<DataServerEvent>,
     },

@@ -6,9 +6,9 @@ mod process;
 
 use std::time::Duration;
 
-use varve_core::Server;
+use varve_core::ShardStateMachine;
 use varve_log::{LogError, LogStart, LogWriter, Storage};
-use varve_proto::ServerId;
+use varve_proto::{LeaderEpoch, MetadataServerId, ShardId};
 
 use self::process::Process;
 pub(crate) use self::process::ServerEvent;
@@ -25,7 +25,7 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What outlasts a process.
 pub(crate) struct Host {
-    pub(crate) id: ServerId,
+    pub(crate) id: MetadataServerId,
     pub(crate) clock: Clock,
     pub(crate) disk: Disk,
     pub(crate) disk_latency: Duration,
@@ -55,7 +55,7 @@ pub enum ExitCause {
 }
 
 impl ServerMachine {
-    pub(crate) fn new(id: ServerId, clock: Clock, config: &ClusterConfig) -> Self {
+    pub(crate) fn new(id: MetadataServerId, clock: Clock, config: &ClusterConfig) -> Self {
         let disk = Disk::format_disk(id, config, clock.get_wall_time(Default::default()));
         let disk_latency = config.disk_latency;
         let host = Host {
@@ -70,13 +70,16 @@ impl ServerMachine {
         Self { host, exit_cause: None, process: None, deferred_events: None }
     }
 
-    pub(crate) fn get_server(&self) -> Option<&Server> {
-        Some(self.find_server(self.host.id)?.1)
+    pub(crate) fn get_state_machine(&self) -> Option<&ShardStateMachine> {
+        Some(self.find_state_machine(self.host.id.to_unreplicated_shard())?.1)
     }
 
     /// Returns the epoch and the state machine of `shard`, if this machine runs it.
-    pub(crate) fn find_server(&self, shard: ServerId) -> Option<(u64, &Server)> {
-        self.process.as_ref()?.find_server(shard)
+    pub(crate) fn find_state_machine(
+        &self,
+        shard: ShardId,
+    ) -> Option<(LeaderEpoch, &ShardStateMachine)> {
+        self.process.as_ref()?.find_state_machine(shard)
     }
 
     pub(crate) fn get_host(&self) -> Option<&varve_host::Host> {
@@ -166,16 +169,16 @@ impl ServerMachine {
         }
     }
 
-    pub(crate) fn update_server<T>(
+    pub(crate) fn update_state_machine<T>(
         &mut self,
-        shard: ServerId,
-        update: impl FnOnce(&mut Server) -> T,
+        shard: ShardId,
+        update: impl FnOnce(&mut ShardStateMachine) -> T,
         environment: &mut Environment,
     ) -> Option<T> {
         let mut output = None;
         if self.deferred_events.is_none() {
             self.run_process(environment, |process, host, environment| {
-                output = process.update_server(shard, host.read_clocks(environment), update);
+                output = process.update_state_machine(shard, host.read_clocks(environment), update);
                 Ok(())
             });
         }

@@ -1,6 +1,6 @@
 //! Recovery as an acceptor. Every answer waits for the log, because it is a promise.
 
-use varve_proto::{ServerId, TransactionId};
+use varve_proto::{ShardId, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::engine::Phase;
@@ -9,7 +9,7 @@ use crate::{Ballot, Effects, Engine, EngineMessage, EngineRecord, Outcome, SendP
 impl<P> Engine<P> {
     pub(crate) fn handle_query(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         id: TransactionId,
         ballot: Ballot,
         is_witness: bool,
@@ -43,7 +43,7 @@ impl<P> Engine<P> {
 
     pub(crate) fn handle_accept(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         id: TransactionId,
         ballot: Ballot,
         outcome: Outcome,

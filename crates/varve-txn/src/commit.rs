@@ -1,6 +1,6 @@
 //! The normal path: prepare, vote, outcome, confirmation.
 
-use varve_proto::{ServerId, ServerSet, TransactionId};
+use varve_proto::{ShardId, ShardSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::engine::{Phase, Transaction};
@@ -9,13 +9,13 @@ use crate::{
 };
 
 impl<P> Engine<P> {
-    /// Returns the ID that this server's next transaction takes.
+    /// Returns the ID that this shard's next transaction takes.
     #[inline]
     pub fn get_next_id(&self) -> TransactionId {
-        TransactionId { coordinator: self.server, sequence: self.next_sequence }
+        TransactionId { coordinator: self.shard, sequence: self.next_sequence }
     }
 
-    /// Marks `id` as used by a logged record of this server.
+    /// Marks `id` as used by a logged record of this shard.
     #[inline]
     pub fn consume_id(&mut self, id: TransactionId) {
         self.next_sequence = self.next_sequence.max(id.sequence.saturating_add(1));
@@ -24,11 +24,11 @@ impl<P> Engine<P> {
     /// Returns the header of the next transaction, or a participant that is down or whose window
     /// is full.
     #[inline]
-    pub fn create_header(&self, participants: ServerSet) -> Result<Header, ServerId> {
+    pub fn create_header(&self, participants: ShardSet) -> Result<Header, ShardId> {
         let id = self.get_next_id();
         let window_share = self.settings.total_window_size / self.reachable.len() as u32;
         let window_size = self.settings.window_size.min(window_share);
-        for peer in (participants - self.server.into()).iter() {
+        for peer in (participants - self.shard.into()).iter() {
             if !self.reachable.contains(peer) || self.window_usage[peer.to_index()] >= window_size {
                 return Err(peer);
             }
@@ -42,7 +42,7 @@ impl<P> Engine<P> {
 
     /// Prefers a shard that does not fail together with a participant.
     #[inline]
-    fn choose_witness(&self, id: TransactionId, participants: ServerSet) -> Option<ServerId> {
+    fn choose_witness(&self, id: TransactionId, participants: ShardSet) -> Option<ShardId> {
         let mut candidates = self.reachable;
         for participant in participants.iter() {
             candidates = candidates - self.topology.get_colocated(participant);
@@ -65,7 +65,7 @@ impl<P> Engine<P> {
         self.insert_prepared(header, payload, true);
         self.schedule_tick();
         let TransactionId { coordinator, sequence } = header.id;
-        if coordinator != self.server {
+        if coordinator != self.shard {
             effects.send_engine_message(
                 coordinator.into(),
                 EngineMessage::Prepared { sequence },
@@ -76,7 +76,7 @@ impl<P> Engine<P> {
 
     #[inline]
     fn insert_prepared(&mut self, header: Header, payload: P, is_live: bool) {
-        let is_coordinator = header.id.coordinator == self.server;
+        let is_coordinator = header.id.coordinator == self.shard;
         let mut deadline = self.now + self.settings.decision_timeout;
         if is_coordinator {
             self.consume_id(header.id);
@@ -84,7 +84,7 @@ impl<P> Engine<P> {
             self.announcer.mark_participants(header.get_voters(), header.id.sequence);
         } else {
             // The coordinator goes first, because only it can abort without a silent participant.
-            deadline = deadline + self.settings.retry_interval * (2 + u32::from(self.server.0 % 4));
+            deadline = deadline + self.settings.retry_interval * (2 + u32::from(self.shard.0 % 4));
         }
         let transaction = self.get_or_create_transaction(header.id);
         assert!(
@@ -102,12 +102,12 @@ impl<P> Engine<P> {
         }
     }
 
-    /// Returns, by server index, the count of this coordinator's transactions that wait for a peer.
+    /// Returns, by shard index, the count of this coordinator's transactions that wait for a peer.
     pub fn get_window_usage(&self) -> &[u32] {
         &self.window_usage
     }
 
-    pub(crate) fn occupy_windows(&mut self, peers: ServerSet) {
+    pub(crate) fn occupy_windows(&mut self, peers: ShardSet) {
         peers.iter().for_each(|peer| self.window_usage[peer.to_index()] += 1);
     }
 
@@ -126,11 +126,11 @@ impl<P> Engine<P> {
     }
 
     /// Notes that `peer` has prepared `id`, and returns the transaction if it is undecided. The
-    /// peer's window slot is free until the outcome, so that a slow server fills no other's window.
+    /// peer's window slot is free until the outcome, so that a slow shard fills no other's window.
     #[inline]
     pub(crate) fn mark_prepared(
         &mut self,
-        peer: ServerId,
+        peer: ShardId,
         id: TransactionId,
     ) -> Option<&Transaction<P>> {
         let transactions = &mut self.tables.get_mut(id.coordinator.to_index())?.transactions;
@@ -145,11 +145,11 @@ impl<P> Engine<P> {
 
     pub(crate) fn handle_vote(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         sequence: u64,
         effects: &mut impl Effects,
     ) {
-        let id = TransactionId { coordinator: self.server, sequence };
+        let id = TransactionId { coordinator: self.shard, sequence };
         let Some(transaction) = self.mark_prepared(sender, id) else { return };
         if !transaction.awaited.is_empty() {
             return;
@@ -182,8 +182,8 @@ impl<P> Engine<P> {
 
     /// Returns the peers that must confirm the outcome, or `None` if it was known.
     #[inline]
-    pub(crate) fn set_outcome(&mut self, id: TransactionId, outcome: Outcome) -> Option<ServerSet> {
-        let (server, deadline) = (self.server, self.now + self.settings.decision_timeout);
+    pub(crate) fn set_outcome(&mut self, id: TransactionId, outcome: Outcome) -> Option<ShardSet> {
+        let (shard, deadline) = (self.shard, self.now + self.settings.decision_timeout);
         let transaction = self.get_or_create_transaction(id);
         if let Phase::Decided(known_outcome) = transaction.phase {
             if known_outcome != outcome {
@@ -193,9 +193,9 @@ impl<P> Engine<P> {
         }
         transaction.recovery = None;
         let phase = std::mem::replace(&mut transaction.phase, Phase::Decided(outcome));
-        let Phase::Prepared { header, payload } = phase else { return Some(ServerSet::EMPTY) };
-        let mut unconfirmed = ServerSet::EMPTY;
-        if id.coordinator == server {
+        let Phase::Prepared { header, payload } = phase else { return Some(ShardSet::EMPTY) };
+        let mut unconfirmed = ShardSet::EMPTY;
+        if id.coordinator == shard {
             unconfirmed = header.get_voters();
             transaction.deadline = deadline;
             let without_vote = std::mem::replace(&mut transaction.awaited, unconfirmed);
@@ -207,7 +207,7 @@ impl<P> Engine<P> {
 
     pub(crate) fn handle_outcome(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         id: TransactionId,
         outcome: Outcome,
         effects: &mut impl Effects,
@@ -219,14 +219,14 @@ impl<P> Engine<P> {
         } else {
             self.learn_outcome(id, outcome, effects);
         }
-        if sender == id.coordinator && sender != self.server {
+        if sender == id.coordinator && sender != self.shard {
             let message = EngineMessage::OutcomeLogged { sequence: id.sequence };
             effects.send_engine_message(sender.into(), message, SendPolicy::AfterLazySync);
         }
     }
 
-    pub(crate) fn handle_confirmation(&mut self, sender: ServerId, sequence: u64) {
-        let transactions = &mut self.tables[self.server.to_index()].transactions;
+    pub(crate) fn handle_confirmation(&mut self, sender: ShardId, sequence: u64) {
+        let transactions = &mut self.tables[self.shard.to_index()].transactions;
         let Some(transaction) = transactions.get_mut(&sequence) else { return };
         if !matches!(transaction.phase, Phase::Decided(_)) || !transaction.awaited.contains(sender)
         {
@@ -235,7 +235,7 @@ impl<P> Engine<P> {
         transaction.awaited.remove(sender);
         self.window_usage[sender.to_index()] -= 1;
         if transaction.awaited.is_empty() {
-            // Peers forget only after an announcement, which waits for this server's own outcome
+            // Peers forget only after an announcement, which waits for this shard's own outcome
             // record to be durable.
             transactions.remove(&sequence);
             self.announcer.mark_settled(sequence);
@@ -247,14 +247,14 @@ impl<P> Engine<P> {
 mod tests {
     use super::*;
     use crate::{EngineSettings, Topology};
-    use varve_proto::HostId;
+    use varve_proto::MetadataServerId;
 
     #[test]
     fn window_is_an_equal_share_of_the_total() {
-        let count_admitted = |server_count| {
-            let mut engine = Engine::new(ServerId(0), EngineSettings::default());
-            engine.reachable = ServerSet::from_count(server_count);
-            while let Ok(header) = engine.create_header(ServerSet::from_count(2)) {
+        let count_admitted = |shard_count| {
+            let mut engine = Engine::new(ShardId(0), EngineSettings::default());
+            engine.reachable = ShardSet::from_count(shard_count);
+            while let Ok(header) = engine.create_header(ShardSet::from_count(2)) {
                 engine.restore_prepared(header, ());
             }
             engine.get_window_usage()[1]
@@ -263,19 +263,19 @@ mod tests {
     }
 
     #[test]
-    fn witness_is_on_a_third_host_if_one_is_reachable() {
-        let mut engine = Engine::new(ServerId(0), EngineSettings::default());
-        engine.set_topology(Topology::from_leaders(&[0, 1, 0, 1, 2, 2].map(HostId)));
+    fn witness_is_on_a_third_server_if_one_is_reachable() {
+        let mut engine = Engine::new(ShardId(0), EngineSettings::default());
+        engine.set_topology(Topology::from_leaders(&[0, 1, 0, 1, 2, 2].map(MetadataServerId)));
         for (reachable_count, expected) in [(6, [4, 5]), (4, [2, 3])] {
-            engine.reachable = ServerSet::from_count(reachable_count);
+            engine.reachable = ShardSet::from_count(reachable_count);
             let witnesses = (0..8).map(|_| {
-                let header = engine.create_header(ServerSet::from_count(2)).unwrap();
+                let header = engine.create_header(ShardSet::from_count(2)).unwrap();
                 engine.restore_prepared(header, ());
                 header.witness.unwrap()
             });
             assert_eq!(
-                witnesses.collect::<ServerSet>(),
-                expected.into_iter().map(ServerId).collect()
+                witnesses.collect::<ShardSet>(),
+                expected.into_iter().map(ShardId).collect()
             );
         }
     }

@@ -1,10 +1,10 @@
-//! The transaction table of one server: its state, replay, timers and peer events.
+//! The transaction table of one shard: its state, replay, timers and peer events.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{MonotonicTime, ServerId, ServerSet, TransactionId};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::proposer::Proposer;
@@ -58,7 +58,7 @@ pub struct EngineStatus {
     pub undecided_count: u64,
     pub in_doubt_count: u64,
     pub unsettled_count: u64,
-    pub awaited_peers: ServerSet,
+    pub awaited_peers: ShardSet,
 }
 
 pub(crate) enum Phase<P> {
@@ -79,14 +79,14 @@ pub(crate) struct Recovery {
     pub(crate) proposer: Option<Proposer>,
     pub(crate) highest_round: u64,
     pub(crate) attempt_count: u32,
-    /// Until then this server starts no ballot, because another server has one.
+    /// Until then this shard starts no ballot, because another shard has one.
     pub(crate) deferral_end: MonotonicTime,
 }
 
 pub(crate) struct Transaction<P> {
     pub(crate) phase: Phase<P>,
     /// On the coordinator: peers whose vote, and later whose confirmation, is missing.
-    pub(crate) awaited: ServerSet,
+    pub(crate) awaited: ShardSet,
     /// This incarnation coordinates the transaction, so it knows whether it replied.
     pub(crate) is_created_here: bool,
     /// When to start or continue recovery, or to resend the outcome.
@@ -97,36 +97,36 @@ pub(crate) struct Transaction<P> {
 impl<P> Transaction<P> {
     pub(crate) fn new(phase: Phase<P>) -> Self {
         let deadline = MonotonicTime::default();
-        Self { phase, awaited: ServerSet::EMPTY, is_created_here: false, deadline, recovery: None }
+        Self { phase, awaited: ShardSet::EMPTY, is_created_here: false, deadline, recovery: None }
     }
 }
 
-/// What this server knows of one coordinator's transactions.
+/// What this shard knows of one coordinator's transactions.
 pub(crate) struct CoordinatorTable<P> {
     pub(crate) transactions: SlabMap<u64, Transaction<P>>,
     pub(crate) watermark: Watermark,
 }
 
-/// Commit, recovery and forgetting on one server. `P` is the caller's prepared transaction.
+/// Commit, recovery and forgetting on one shard. `P` is the caller's prepared transaction.
 ///
 /// After each call that takes `effects`, the caller drains [`Engine::pop_decision`] before it
 /// appends any other record, because replay applies a transaction at its outcome record.
 pub struct Engine<P> {
-    pub(crate) server: ServerId,
+    pub(crate) shard: ShardId,
     pub(crate) incarnation: u64,
     pub(crate) settings: EngineSettings,
     pub(crate) now: MonotonicTime,
     pub(crate) random: fastrand::Rng,
     pub(crate) next_sequence: u64,
     pub(crate) tables: Vec<CoordinatorTable<P>>,
-    /// Includes this server.
-    pub(crate) reachable: ServerSet,
-    /// Servers whose disk is lost and not yet replaced. They never answer again.
-    pub(crate) lost: ServerSet,
+    /// Includes this shard.
+    pub(crate) reachable: ShardSet,
+    /// Shards whose disk is lost and not yet replaced. They never answer again.
+    pub(crate) lost: ShardSet,
     pub(crate) topology: Topology,
     /// A transaction for which a message or a record contradicted the known outcome.
     pub(crate) conflicting_outcome: Option<TransactionId>,
-    pub(crate) window_usage: [u32; MAX_SERVER_COUNT],
+    pub(crate) window_usage: [u32; MAX_SHARD_COUNT],
     pub(crate) announcer: SettlementPublisher,
     pub(crate) decisions: VecDeque<Decision<P>>,
     next_tick: MonotonicTime,
@@ -135,25 +135,25 @@ pub struct Engine<P> {
 }
 
 impl<P> Engine<P> {
-    pub fn new(server: ServerId, settings: EngineSettings) -> Self {
+    pub fn new(shard: ShardId, settings: EngineSettings) -> Self {
         let create_table = |_| CoordinatorTable {
             transactions: SlabMap::default(),
             watermark: Watermark::default(),
         };
         Self {
-            server,
+            shard,
             incarnation: 0,
             recovery_budget: settings.recovery_message_count,
             settings,
             now: MonotonicTime::default(),
             random: fastrand::Rng::with_seed(0),
             next_sequence: 1,
-            tables: (0..MAX_SERVER_COUNT).map(create_table).collect(),
-            reachable: server.into(),
-            lost: ServerSet::EMPTY,
+            tables: (0..MAX_SHARD_COUNT).map(create_table).collect(),
+            reachable: shard.into(),
+            lost: ShardSet::EMPTY,
             topology: Topology::default(),
             conflicting_outcome: None,
-            window_usage: [0; MAX_SERVER_COUNT],
+            window_usage: [0; MAX_SHARD_COUNT],
             announcer: SettlementPublisher::default(),
             decisions: VecDeque::new(),
             next_tick: MonotonicTime::default(),
@@ -167,8 +167,8 @@ impl<P> Engine<P> {
         // A checkpoint omits settled transactions, whether they were announced or not.
         if self.next_sequence > 1 {
             self.announcer.mark_settled(0);
-            let all_servers = ServerSet::from_count(MAX_SERVER_COUNT);
-            self.announcer.mark_participants(all_servers, self.next_sequence - 1);
+            let all_shards = ShardSet::from_count(MAX_SHARD_COUNT);
+            self.announcer.mark_participants(all_shards, self.next_sequence - 1);
             self.announcer.mark_settled(self.next_sequence - 1);
         }
     }
@@ -187,7 +187,7 @@ impl<P> Engine<P> {
     }
 
     /// Returns a transaction that was reported with both outcomes. The engine kept the first. Only
-    /// a damaged or old disk can cause this, so the caller stops the server.
+    /// a damaged or old disk can cause this, so the caller stops the shard.
     #[inline]
     pub fn get_conflicting_outcome(&self) -> Option<TransactionId> {
         self.conflicting_outcome
@@ -213,13 +213,13 @@ impl<P> Engine<P> {
     pub(crate) fn is_forgotten(&self, id: TransactionId) -> bool {
         let Some(table) = self.tables.get(id.coordinator.to_index()) else { return true };
         // A coordinator logs a record before anyone else hears of it.
-        (id.coordinator == self.server || table.watermark.covers(id.sequence))
+        (id.coordinator == self.shard || table.watermark.covers(id.sequence))
             && !table.transactions.contains_key(&id.sequence)
     }
 
     fn iterate_transactions(&self) -> impl Iterator<Item = (TransactionId, &Transaction<P>)> {
         self.tables.iter().enumerate().flat_map(|(index, table)| {
-            let coordinator = ServerId(index as u8);
+            let coordinator = ShardId(index as u8);
             let transactions = table.transactions.iter();
             transactions
                 .map(move |(&sequence, entry)| (TransactionId { coordinator, sequence }, entry))
@@ -258,7 +258,7 @@ impl<P> Engine<P> {
 
     pub fn handle_message(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         message: EngineMessage,
         effects: &mut impl Effects,
     ) {
@@ -335,7 +335,7 @@ impl<P> Engine<P> {
         emit(EngineRecord::NextSequence(self.next_sequence));
         for (index, table) in self.tables.iter().enumerate() {
             if let Some(announcement) = table.watermark.to_announcement() {
-                emit(EngineRecord::Settled { coordinator: ServerId(index as u8), announcement });
+                emit(EngineRecord::Settled { coordinator: ShardId(index as u8), announcement });
             }
         }
         for (id, transaction) in self.iterate_transactions() {
@@ -404,7 +404,7 @@ impl<P> Engine<P> {
                 continue;
             }
             let recipients = match &transaction.phase {
-                Phase::Prepared { header, .. } => header.get_queried_servers(),
+                Phase::Prepared { header, .. } => header.get_queried_shards(),
                 _ => transaction.awaited,
             };
             if let Phase::Decided(outcome) = transaction.phase {
@@ -424,7 +424,7 @@ impl<P> Engine<P> {
     }
 
     /// Resends whatever `peer` may have missed.
-    pub fn handle_peer_up(&mut self, peer: ServerId, effects: &mut impl Effects) {
+    pub fn handle_peer_up(&mut self, peer: ShardId, effects: &mut impl Effects) {
         self.reachable.insert(peer);
         self.lost.remove(peer);
         self.send_watermark(peer.into(), effects);
@@ -433,28 +433,28 @@ impl<P> Engine<P> {
                 let is_proposing =
                     transaction.recovery.as_ref().is_some_and(|state| state.proposer.is_some());
                 id.coordinator == peer
-                    || (is_proposing && header.get_queried_servers().contains(peer))
+                    || (is_proposing && header.get_queried_shards().contains(peer))
             }
             _ => transaction.awaited.contains(peer),
         });
     }
 
-    /// Starts recovery of the transactions that wait for `peer`. One server goes first for each,
+    /// Starts recovery of the transactions that wait for `peer`. One shard goes first for each,
     /// so that proposers rarely compete; the others follow after a delay.
-    pub fn handle_peer_down(&mut self, peer: ServerId, effects: &mut impl Effects) {
+    pub fn handle_peer_down(&mut self, peer: ShardId, effects: &mut impl Effects) {
         self.reachable.remove(peer);
-        let (server, reachable) = (self.server, self.reachable);
+        let (shard, reachable) = (self.shard, self.reachable);
         for transaction in self.tables.iter_mut().flat_map(|table| table.transactions.values_mut())
         {
             let promised = transaction.recovery.as_ref().map(|recovery| recovery.promised);
             let is_deferring =
-                promised.is_some_and(|ballot| ballot.round > 0 && ballot.server == peer);
+                promised.is_some_and(|ballot| ballot.round > 0 && ballot.shard == peer);
             if let Phase::Prepared { header, .. } = &transaction.phase
                 && (header.id.coordinator == peer || is_deferring)
             {
                 let order = (header.participants & reachable)
                     .iter()
-                    .take_while(|&other| other != server)
+                    .take_while(|&other| other != shard)
                     .count();
                 let delay = self.settings.retry_interval * order.min(4) as u32;
                 transaction.deadline = transaction.deadline.min(self.now + delay);
@@ -471,12 +471,12 @@ impl<P> Engine<P> {
     }
 
     /// Lets recovery decide without `peer`, which must never answer for its old disk again.
-    pub fn mark_disk_lost(&mut self, peer: ServerId) {
-        self.lost = self.lost | (ServerSet::from(peer) - self.reachable);
+    pub fn mark_disk_lost(&mut self, peer: ShardId) {
+        self.lost = self.lost | (ShardSet::from(peer) - self.reachable);
     }
 
-    /// Returns a number above every sequence number of `coordinator` that this server has seen.
-    pub fn get_sequence_bound(&self, coordinator: ServerId) -> u64 {
+    /// Returns a number above every sequence number of `coordinator` that this shard has seen.
+    pub fn get_sequence_bound(&self, coordinator: ShardId) -> u64 {
         let Some(table) = self.tables.get(coordinator.to_index()) else { return 0 };
         let last_sequence =
             table.transactions.iter().map(|(&sequence, _)| sequence).max().unwrap_or(0);
@@ -496,10 +496,10 @@ impl<P> Engine<P> {
                 let answered =
                     recovery.proposer.as_ref().map_or(self.reachable, Proposer::get_responders);
                 status.awaited_peers =
-                    status.awaited_peers | (header.get_queried_servers() - answered);
+                    status.awaited_peers | (header.get_queried_shards() - answered);
             }
         }
-        status.awaited_peers.remove(self.server);
+        status.awaited_peers.remove(self.shard);
         let window_usage: u32 = self.window_usage.iter().sum();
         assert_eq!(window_usage as usize, awaited_count, "window_usage counts each awaited peer");
         status

@@ -1,4 +1,4 @@
-//! Per-key locks. A caller takes all its keys on a server or none, so it never waits while it
+//! Per-key locks. A caller takes all its keys on a shard or none, so it never waits while it
 //! holds one of them. Waiters are not granted anything: they are woken, in order, to try again.
 
 use std::collections::VecDeque;
@@ -29,12 +29,12 @@ pub enum LockMode {
     Escrow {
         max_holder_count: u32,
     },
-    /// Keeps all changes out, for a reader of several servers.
+    /// Keeps all changes out, for a reader of several shards.
     Shared,
     Exclusive,
 }
 
-/// The keys that one operation needs on one server.
+/// The keys that one operation needs on one shard.
 #[derive(Debug, Clone, Default)]
 pub struct LockSet(SmallVec<[(LockKey, LockMode); 6]>);
 
@@ -250,14 +250,14 @@ impl LockTable {
 
 #[cfg(test)]
 mod tests {
-    use varve_proto::ServerId;
+    use varve_proto::ShardId;
 
     use super::*;
 
     const KEY: LockKey = LockKey(7);
 
     fn create_holder(sequence: u64) -> LockHolder {
-        let id = TransactionId { coordinator: ServerId(0), sequence };
+        let id = TransactionId { coordinator: ShardId(0), sequence };
         LockHolder { id, priority: Timestamp(sequence as i64), since: MonotonicTime(0) }
     }
 

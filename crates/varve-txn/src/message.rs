@@ -1,36 +1,36 @@
 //! Messages and log records of the commit protocol.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{ServerId, ServerSet, TransactionId};
+use varve_proto::{ShardId, ShardSet, TransactionId};
 
 /// The part of a transaction record that the protocol reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub id: TransactionId,
     /// Includes the coordinator.
-    pub participants: ServerSet,
+    pub participants: ShardSet,
     /// The third acceptor of a transaction with two participants.
-    pub witness: Option<ServerId>,
+    pub witness: Option<ShardId>,
 }
 
 impl Header {
-    /// Returns the servers that recovery queries.
-    pub fn get_queried_servers(&self) -> ServerSet {
+    /// Returns the shards that recovery queries.
+    pub fn get_queried_shards(&self) -> ShardSet {
         self.witness.map_or(self.participants, |witness| self.participants | witness.into())
     }
 
     /// Returns the participants other than the coordinator.
-    pub fn get_voters(&self) -> ServerSet {
+    pub fn get_voters(&self) -> ShardSet {
         self.participants - self.id.coordinator.into()
     }
 
     /// With two participants and no witness, the coordinator is the only acceptor.
-    pub(crate) fn is_quorum(&self, servers: ServerSet) -> bool {
-        let acceptors = self.get_queried_servers();
+    pub(crate) fn is_quorum(&self, shards: ShardSet) -> bool {
+        let acceptors = self.get_queried_shards();
         if acceptors.len() == 2 {
-            servers.contains(self.id.coordinator)
+            shards.contains(self.id.coordinator)
         } else {
-            (servers & acceptors).len() * 2 > acceptors.len()
+            (shards & acceptors).len() * 2 > acceptors.len()
         }
     }
 }
@@ -45,7 +45,7 @@ pub enum Outcome {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
     pub round: u64,
-    pub server: ServerId,
+    pub shard: ShardId,
     pub incarnation: u64,
 }
 
@@ -122,20 +122,20 @@ pub enum EngineRecord {
         outcome: Outcome,
     },
     Settled {
-        coordinator: ServerId,
+        coordinator: ShardId,
         announcement: SettledRange,
     },
     /// In checkpoints only: a decided transaction, and the peers that have not confirmed it.
     Decided {
         id: TransactionId,
         outcome: Outcome,
-        unconfirmed: ServerSet,
+        unconfirmed: ShardSet,
     },
-    /// In checkpoints only: the lowest sequence number that this server has not used.
+    /// In checkpoints only: the lowest sequence number that this shard has not used.
     NextSequence(u64),
 }
 
-/// When a message may leave the server.
+/// When a message may leave the shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SendPolicy {
     /// The message depends on nothing that a crash could undo.
@@ -150,11 +150,6 @@ pub enum SendPolicy {
 pub trait Effects {
     fn append_engine_record(&mut self, record: EngineRecord);
 
-    /// `servers` may include this server. Delivery is not guaranteed.
-    fn send_engine_message(
-        &mut self,
-        servers: ServerSet,
-        message: EngineMessage,
-        policy: SendPolicy,
-    );
+    /// `shards` may include this shard. Delivery is not guaranteed.
+    fn send_engine_message(&mut self, shards: ShardSet, message: EngineMessage, policy: SendPolicy);
 }

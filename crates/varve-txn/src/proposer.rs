@@ -2,37 +2,37 @@
 
 use std::time::Duration;
 
-use varve_proto::{ServerId, ServerSet, TransactionId};
+use varve_proto::{ShardId, ShardSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::engine::{Phase, Recovery};
 use crate::{Ballot, Effects, Engine, EngineMessage, Header, Outcome, SendPolicy};
 
-/// One ballot of this server. It is volatile.
+/// One ballot of this shard. It is volatile.
 pub(crate) struct Proposer {
     ballot: Ballot,
     /// Who has promised or, once `proposal` is set, accepted.
-    responders: ServerSet,
+    responders: ShardSet,
     highest_accepted: Option<(Ballot, Outcome)>,
     is_unacknowledged: bool,
     proposal: Option<Outcome>,
 }
 
 impl Proposer {
-    pub(crate) fn get_responders(&self) -> ServerSet {
+    pub(crate) fn get_responders(&self) -> ShardSet {
         self.responders
     }
 
     /// Returns whether every acceptor has responded whose disk is not `lost`.
-    fn has_all_survivors(&self, header: &Header, lost: ServerSet) -> bool {
-        self.responders.contains_all(header.get_queried_servers() - lost)
+    fn has_all_survivors(&self, header: &Header, lost: ShardSet) -> bool {
+        self.responders.contains_all(header.get_queried_shards() - lost)
     }
 
-    fn has_quorum(&self, header: &Header, lost: ServerSet) -> bool {
+    fn has_quorum(&self, header: &Header, lost: ShardSet) -> bool {
         header.is_quorum(self.responders) || self.has_all_survivors(header, lost)
     }
 
-    fn choose_outcome(&self, header: &Header, lost: ServerSet) -> Option<Outcome> {
+    fn choose_outcome(&self, header: &Header, lost: ShardSet) -> Option<Outcome> {
         if !self.has_quorum(header, lost) {
             None
         } else if let Some((_, outcome)) = self.highest_accepted {
@@ -82,7 +82,7 @@ impl<P> Engine<P> {
     }
 
     /// During a deferral, asks for the outcome with a ballot that preempts none, because the
-    /// proposer may have finished while it could not reach this server. Returns whether it did.
+    /// proposer may have finished while it could not reach this shard. Returns whether it did.
     fn poll_while_deferring(&mut self, id: TransactionId, effects: &mut impl Effects) -> bool {
         let now = self.now;
         let Some((header, recovery)) = self.get_or_create_recovery(id) else { return false };
@@ -106,11 +106,11 @@ impl<P> Engine<P> {
             return;
         }
         self.schedule_attempt(id, self.settings.decision_timeout);
-        let (server, incarnation, reachable) = (self.server, self.incarnation, self.reachable);
+        let (shard, incarnation, reachable) = (self.shard, self.incarnation, self.reachable);
         let Some((header, recovery)) = self.get_or_create_recovery(id) else { return };
         recovery.attempt_count += 1;
         let proposer = recovery.proposer.get_or_insert_with(|| {
-            record_mark(if id.coordinator == server {
+            record_mark(if id.coordinator == shard {
                 "coordinator_ballot"
             } else {
                 "participant_ballot"
@@ -118,25 +118,25 @@ impl<P> Engine<P> {
             recovery.highest_round =
                 recovery.highest_round.max(recovery.promised.round).saturating_add(1);
             Proposer {
-                ballot: Ballot { round: recovery.highest_round, server, incarnation },
-                responders: ServerSet::EMPTY,
+                ballot: Ballot { round: recovery.highest_round, shard, incarnation },
+                responders: ShardSet::EMPTY,
                 highest_accepted: None,
                 is_unacknowledged: false,
                 proposal: None,
             }
         });
-        // Servers that have answered are asked again, because they may know the outcome by now.
-        let (ballot, servers) = (proposer.ballot, header.get_queried_servers() & reachable);
+        // Shards that have answered are asked again, because they may know the outcome by now.
+        let (ballot, shards) = (proposer.ballot, header.get_queried_shards() & reachable);
         if let Some(outcome) = proposer.proposal {
             let message = EngineMessage::Accept { id, ballot, outcome };
-            effects.send_engine_message(servers, message, SendPolicy::AfterSync);
+            effects.send_engine_message(shards, message, SendPolicy::AfterSync);
         }
         // Also after a proposal: a participant without the record ends recovery with no quorum.
-        for (servers, is_witness) in
-            [(servers & header.participants, false), (servers - header.participants, true)]
+        for (shards, is_witness) in
+            [(shards & header.participants, false), (shards - header.participants, true)]
         {
             effects.send_engine_message(
-                servers,
+                shards,
                 EngineMessage::Query { id, ballot, is_witness },
                 SendPolicy::AfterSync,
             );
@@ -145,7 +145,7 @@ impl<P> Engine<P> {
 
     pub(crate) fn handle_promise(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         id: TransactionId,
         ballot: Ballot,
         accepted: Option<(Ballot, Outcome)>,
@@ -167,10 +167,10 @@ impl<P> Engine<P> {
         }
         let Some(outcome) = proposer.choose_outcome(&header, lost) else { return };
         proposer.proposal = Some(outcome);
-        proposer.responders = ServerSet::EMPTY;
+        proposer.responders = ShardSet::EMPTY;
         let message = EngineMessage::Accept { id, ballot, outcome };
         effects.send_engine_message(
-            header.get_queried_servers() & reachable,
+            header.get_queried_shards() & reachable,
             message,
             SendPolicy::Immediate,
         );
@@ -178,7 +178,7 @@ impl<P> Engine<P> {
 
     pub(crate) fn handle_accepted(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         id: TransactionId,
         ballot: Ballot,
         effects: &mut impl Effects,
@@ -210,8 +210,8 @@ impl<P> Engine<P> {
         let Some((header, _)) = self.get_or_create_recovery(id) else { return };
         self.learn_outcome(id, outcome, effects);
         // A coordinator has just done so.
-        if id.coordinator != self.server {
-            let peers = (header.participants & self.reachable) - self.server.into();
+        if id.coordinator != self.shard {
+            let peers = (header.participants & self.reachable) - self.shard.into();
             effects.send_engine_message(
                 peers,
                 EngineMessage::Outcome { id, outcome },
@@ -222,7 +222,7 @@ impl<P> Engine<P> {
 
     pub(crate) fn handle_rejection(
         &mut self,
-        sender: ServerId,
+        sender: ShardId,
         id: TransactionId,
         promised: Ballot,
     ) {
@@ -240,14 +240,14 @@ impl<P> Engine<P> {
         }
     }
 
-    /// Gives another server's higher `ballot` time to finish. The delay must be able to exceed the
+    /// Gives another shard's higher `ballot` time to finish. The delay must be able to exceed the
     /// duration of a ballot on slow disks, or two proposers would preempt each other forever.
     pub(crate) fn defer_to_proposer(&mut self, id: TransactionId, ballot: Ballot) {
-        let is_own_ballot = ballot.server == self.server;
+        let is_own_ballot = ballot.shard == self.shard;
         let Some((_, recovery)) = self.get_or_create_recovery(id) else { return };
         recovery.highest_round = recovery.highest_round.max(ballot.round);
         recovery.proposer.take_if(|proposer| proposer.ballot < ballot);
-        // The others defer to this server if it has, or had before a restart, the highest ballot.
+        // The others defer to this shard if it has, or had before a restart, the highest ballot.
         if is_own_ballot || recovery.proposer.is_some() {
             return;
         }
@@ -268,7 +268,7 @@ mod tests {
     use super::*;
     use crate::{EngineRecord, EngineSettings};
 
-    const ID: TransactionId = TransactionId { coordinator: ServerId(0), sequence: 1 };
+    const ID: TransactionId = TransactionId { coordinator: ShardId(0), sequence: 1 };
 
     /// The ballot of the last query that was sent.
     struct LastQuery(Ballot);
@@ -276,15 +276,15 @@ mod tests {
     impl Effects for LastQuery {
         fn append_engine_record(&mut self, _: EngineRecord) {}
 
-        fn send_engine_message(&mut self, _: ServerSet, message: EngineMessage, _: SendPolicy) {
+        fn send_engine_message(&mut self, _: ShardSet, message: EngineMessage, _: SendPolicy) {
             if let EngineMessage::Query { ballot, .. } = message {
                 self.0 = ballot;
             }
         }
     }
 
-    fn create_ballot(round: u64, server: u8, incarnation: u64) -> Ballot {
-        Ballot { round, server: ServerId(server), incarnation }
+    fn create_ballot(round: u64, shard: u8, incarnation: u64) -> Ballot {
+        Ballot { round, shard: ShardId(shard), incarnation }
     }
 
     fn find_query_at(engine: &mut Engine<()>, seconds: u64) -> Ballot {
@@ -294,15 +294,15 @@ mod tests {
         query.0
     }
 
-    /// Returns server 2 at 60 s, in round 21 after a long duel. Its own query is yet to reach it.
+    /// Returns shard 2 at 60 s, in round 21 after a long duel. Its own query is yet to reach it.
     fn start_late_ballot() -> Engine<()> {
-        let mut engine = Engine::new(ServerId(2), EngineSettings::default());
+        let mut engine = Engine::new(ShardId(2), EngineSettings::default());
         engine.start_incarnation(5);
-        let header = Header { id: ID, participants: ServerSet::from_count(3), witness: None };
+        let header = Header { id: ID, participants: ShardSet::from_count(3), witness: None };
         engine.restore_prepared(header, ());
         for round in 1..=20 {
             let effects = &mut LastQuery(Ballot::default());
-            engine.handle_query(ServerId(1), ID, create_ballot(round, 1, 1), false, effects);
+            engine.handle_query(ShardId(1), ID, create_ballot(round, 1, 1), false, effects);
         }
         assert_eq!(find_query_at(&mut engine, 60), create_ballot(21, 2, 5));
         engine
@@ -314,14 +314,9 @@ mod tests {
     impl Effects for Queries {
         fn append_engine_record(&mut self, _: EngineRecord) {}
 
-        fn send_engine_message(
-            &mut self,
-            servers: ServerSet,
-            message: EngineMessage,
-            _: SendPolicy,
-        ) {
+        fn send_engine_message(&mut self, shards: ShardSet, message: EngineMessage, _: SendPolicy) {
             if let EngineMessage::Query { id, .. } = message {
-                self.0.extend(servers.iter().map(|_| id.sequence));
+                self.0.extend(shards.iter().map(|_| id.sequence));
             }
         }
     }
@@ -330,8 +325,8 @@ mod tests {
     #[test]
     fn backlog_is_recovered_at_a_bounded_rate_and_in_turn() {
         let settings = EngineSettings { recovery_message_count: 30, ..EngineSettings::default() };
-        let mut engine = Engine::new(ServerId(2), settings);
-        engine.reachable = ServerSet::from_count(3);
+        let mut engine = Engine::new(ShardId(2), settings);
+        engine.reachable = ShardSet::from_count(3);
         for sequence in 0..100 {
             let id = TransactionId { sequence, ..ID };
             engine
@@ -341,8 +336,8 @@ mod tests {
         for tick_count in 1..=10 {
             engine.set_time(MonotonicTime::default() + Duration::from_secs(10 * tick_count));
             engine.handle_tick(&mut queries);
-            engine.handle_peer_down(ServerId(1), &mut queries);
-            engine.handle_peer_up(ServerId(1), &mut queries);
+            engine.handle_peer_down(ShardId(1), &mut queries);
+            engine.handle_peer_up(ShardId(1), &mut queries);
             assert_eq!(queries.0.len() as u64, 30 * tick_count);
         }
         queries.0.dedup();
@@ -351,17 +346,17 @@ mod tests {
 
     #[test]
     fn rejection_frees_the_window_slot_of_a_coordinator_that_has_promised() {
-        let mut engine = Engine::new(ServerId(0), EngineSettings::default());
-        let header = Header { id: ID, participants: ServerSet::from_count(3), witness: None };
+        let mut engine = Engine::new(ShardId(0), EngineSettings::default());
+        let header = Header { id: ID, participants: ShardSet::from_count(3), witness: None };
         engine.restore_prepared(header, ());
         let (ballot, effects) = (create_ballot(1, 1, 1), &mut LastQuery(Ballot::default()));
-        engine.handle_rejection(ServerId(1), ID, ballot);
+        engine.handle_rejection(ShardId(1), ID, ballot);
         assert_eq!(engine.get_window_usage()[1..3], [1, 1]);
 
-        engine.handle_query(ServerId(1), ID, ballot, false, effects);
-        engine.handle_rejection(ServerId(1), ID, ballot);
+        engine.handle_query(ShardId(1), ID, ballot, false, effects);
+        engine.handle_rejection(ShardId(1), ID, ballot);
         assert_eq!(engine.get_window_usage()[1..3], [0, 1]);
-        engine.handle_vote(ServerId(2), ID.sequence, effects);
+        engine.handle_vote(ShardId(2), ID.sequence, effects);
         assert!(engine.pop_decision().is_none());
     }
 
@@ -369,14 +364,14 @@ mod tests {
     fn proposer_does_not_defer_to_a_lower_ballot() {
         let mut engine = start_late_ballot();
         let effects = &mut LastQuery(Ballot::default());
-        engine.handle_query(ServerId(1), ID, create_ballot(21, 1, 1), false, effects);
+        engine.handle_query(ShardId(1), ID, create_ballot(21, 1, 1), false, effects);
         assert_eq!(find_query_at(&mut engine, 62), create_ballot(21, 2, 5));
     }
 
     #[test]
     fn proposer_does_not_defer_to_its_earlier_incarnation() {
         let mut engine = start_late_ballot();
-        engine.handle_rejection(ServerId(1), ID, create_ballot(22, 2, 4));
+        engine.handle_rejection(ShardId(1), ID, create_ballot(22, 2, 4));
         assert_eq!(find_query_at(&mut engine, 62), create_ballot(23, 2, 5));
     }
 }

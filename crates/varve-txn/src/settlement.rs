@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{MonotonicTime, ServerId, ServerSet};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{MonotonicTime, ShardId, ShardSet};
 
 use crate::coverage::record_mark;
 use crate::engine::Phase;
@@ -52,9 +52,9 @@ pub(crate) struct SettlementPublisher {
     /// The next sequence number at recent ticks. It tells which transactions are overdue.
     history: VecDeque<(MonotonicTime, u64)>,
     overdue_end: u64,
-    /// By server index.
+    /// By shard index.
     peers: Vec<PeerSettlement>,
-    /// The earliest time of this server's next `SettlementRequest`.
+    /// The earliest time of this shard's next `SettlementRequest`.
     next_request_time: MonotonicTime,
 }
 
@@ -72,7 +72,7 @@ impl Default for SettlementPublisher {
             range: None,
             history: VecDeque::new(),
             overdue_end: 0,
-            peers: vec![PeerSettlement::default(); MAX_SERVER_COUNT],
+            peers: vec![PeerSettlement::default(); MAX_SHARD_COUNT],
             next_request_time: MonotonicTime::default(),
         }
     }
@@ -80,7 +80,7 @@ impl Default for SettlementPublisher {
 
 impl SettlementPublisher {
     #[inline]
-    pub(crate) fn mark_participants(&mut self, peers: ServerSet, sequence: u64) {
+    pub(crate) fn mark_participants(&mut self, peers: ShardSet, sequence: u64) {
         for peer in peers.iter() {
             let end = &mut self.peers[peer.to_index()].participation_end;
             *end = sequence.saturating_add(1).max(*end);
@@ -111,7 +111,7 @@ impl<P> Engine<P> {
             announcer.overdue_end = sequence;
         }
         let Some((lowest, highest)) = announcer.range else { return };
-        let table = &self.tables[self.server.to_index()];
+        let table = &self.tables[self.shard.to_index()];
         let start = lowest.min(table.watermark.end);
         let unsettled = table.transactions.iter().map(|(&sequence, _)| sequence);
         let recent_start = announcer.overdue_end.max(table.watermark.end);
@@ -128,33 +128,33 @@ impl<P> Engine<P> {
             record_mark("watermark_with_exceptions");
         }
         let announcement = SettledRange { start, end, exceptions };
-        self.log_record(EngineRecord::Settled { coordinator: self.server, announcement }, effects);
+        self.log_record(EngineRecord::Settled { coordinator: self.shard, announcement }, effects);
         for peer in &mut self.announcer.peers {
             peer.unsent_start = Some(peer.unsent_start.unwrap_or(start).min(start));
         }
-        for peer in (self.reachable - self.server.into()).iter() {
+        for peer in (self.reachable - self.shard.into()).iter() {
             if self.announcer.peers[peer.to_index()].participation_end > start {
                 self.send_unsent_range(peer, effects);
             }
         }
     }
 
-    pub(crate) fn send_unsent_range(&mut self, peer: ServerId, effects: &mut impl Effects) {
+    pub(crate) fn send_unsent_range(&mut self, peer: ShardId, effects: &mut impl Effects) {
         let Some(start) = self.announcer.peers[peer.to_index()].unsent_start.take() else { return };
-        let watermark = &self.tables[self.server.to_index()].watermark;
+        let watermark = &self.tables[self.shard.to_index()].watermark;
         let exceptions = watermark.exceptions.range(start..).copied().collect();
         let message =
             EngineMessage::Settled(SettledRange { start, end: watermark.end, exceptions });
         effects.send_engine_message(peer.into(), message, SendPolicy::AfterLazySync);
     }
 
-    /// Asks the coordinators of the transactions for which this server has only Paxos state.
+    /// Asks the coordinators of the transactions for which this shard has only Paxos state.
     pub(crate) fn request_settlements(&mut self, effects: &mut impl Effects) {
         if self.now < self.announcer.next_request_time {
             return;
         }
         self.announcer.next_request_time = self.now + self.settings.decision_timeout / 2;
-        let has_paxos_state = |coordinator: &ServerId| {
+        let has_paxos_state = |coordinator: &ShardId| {
             let mut transactions = self.tables[coordinator.to_index()].transactions.iter();
             transactions.any(|(_, transaction)| matches!(transaction.phase, Phase::Unprepared))
         };
@@ -167,9 +167,8 @@ impl<P> Engine<P> {
     }
 
     /// Sends everything announced so far, for peers that may have missed a part.
-    pub(crate) fn send_watermark(&self, peers: ServerSet, effects: &mut impl Effects) {
-        if let Some(announcement) = self.tables[self.server.to_index()].watermark.to_announcement()
-        {
+    pub(crate) fn send_watermark(&self, peers: ShardSet, effects: &mut impl Effects) {
+        if let Some(announcement) = self.tables[self.shard.to_index()].watermark.to_announcement() {
             effects.send_engine_message(
                 peers,
                 EngineMessage::Settled(announcement),
@@ -180,18 +179,18 @@ impl<P> Engine<P> {
 
     pub(crate) fn handle_announcement(
         &mut self,
-        coordinator: ServerId,
+        coordinator: ShardId,
         announcement: SettledRange,
         effects: &mut impl Effects,
     ) {
-        // After a gap, the whole watermark follows: its sender has seen this server come up.
+        // After a gap, the whole watermark follows: its sender has seen this shard come up.
         let is_contiguous = announcement.start <= self.tables[coordinator.to_index()].watermark.end;
         if is_contiguous && announcement.start < announcement.end {
             self.log_record(EngineRecord::Settled { coordinator, announcement }, effects);
         }
     }
 
-    pub(crate) fn forget_settled(&mut self, coordinator: ServerId, announcement: &SettledRange) {
+    pub(crate) fn forget_settled(&mut self, coordinator: ShardId, announcement: &SettledRange) {
         let table = &mut self.tables[coordinator.to_index()];
         table.watermark.merge(announcement);
         let settled = table.transactions.iter().filter(|&(&sequence, transaction)| {
@@ -222,40 +221,35 @@ mod tests {
     }
 
     /// Each `Settled` message with its recipients.
-    struct Announcements(Vec<(ServerSet, SettledRange)>);
+    struct Announcements(Vec<(ShardSet, SettledRange)>);
 
     impl Effects for Announcements {
         fn append_engine_record(&mut self, _: EngineRecord) {}
 
-        fn send_engine_message(
-            &mut self,
-            servers: ServerSet,
-            message: EngineMessage,
-            _: SendPolicy,
-        ) {
+        fn send_engine_message(&mut self, shards: ShardSet, message: EngineMessage, _: SendPolicy) {
             if let EngineMessage::Settled(range) = message {
-                self.0.push((servers, range));
+                self.0.push((shards, range));
             }
         }
     }
 
     #[test]
     fn only_participants_and_requesters_are_told_and_without_a_gap() {
-        let mut engine = Engine::new(ServerId(0), Default::default());
-        engine.reachable = ServerSet::from_count(5);
+        let mut engine = Engine::new(ShardId(0), Default::default());
+        engine.reachable = ShardSet::from_count(5);
         let mut sent = Announcements(Vec::new());
-        for peer in [1, 2, 1].map(ServerId) {
-            let header = engine.create_header([ServerId(0), peer].into_iter().collect()).unwrap();
+        for peer in [1, 2, 1].map(ShardId) {
+            let header = engine.create_header([ShardId(0), peer].into_iter().collect()).unwrap();
             engine.add_prepared(header, (), &mut sent);
             engine.handle_vote(peer, header.id.sequence, &mut sent);
             engine.handle_confirmation(peer, header.id.sequence);
             engine.announce_settled(&mut sent);
         }
         for _ in 0..2 {
-            engine.handle_message(ServerId(3), EngineMessage::SettlementRequest, &mut sent);
+            engine.handle_message(ShardId(3), EngineMessage::SettlementRequest, &mut sent);
         }
         let expected = [(1, 0, 2), (2, 0, 3), (1, 2, 4), (3, 0, 4)].map(|(peer, start, end)| {
-            (ServerId(peer).into(), SettledRange { start, end, exceptions: Vec::new() })
+            (ShardId(peer).into(), SettledRange { start, end, exceptions: Vec::new() })
         });
         assert_eq!(sent.0, expected);
     }

@@ -1,25 +1,25 @@
 //! Which shards fail together.
 
-use varve_proto::{HostId, ServerId, ServerSet};
+use varve_proto::{MetadataServerId, ShardId, ShardSet};
 
-/// For each shard, the shards that the same host leads. By default each has its own host. It
+/// For each shard, the shards that the same server leads. By default each has its own server. It
 /// affects availability only, so it may be out of date.
 #[derive(Debug, Clone, Default)]
-pub struct Topology(Vec<ServerSet>);
+pub struct Topology(Vec<ShardSet>);
 
 impl Topology {
-    /// `leaders` holds the leading host of each shard, by shard index.
-    pub fn from_leaders(leaders: &[HostId]) -> Self {
-        let shards = ServerSet::from_count(leaders.len());
-        let collect_shards = |host: &HostId| {
-            shards.iter().filter(|shard| leaders[shard.to_index()] == *host).collect()
+    /// `leaders` holds the leading server of each shard, by shard index.
+    pub fn from_leaders(leaders: &[MetadataServerId]) -> Self {
+        let shards = ShardSet::from_count(leaders.len());
+        let collect_shards = |server: &MetadataServerId| {
+            shards.iter().filter(|shard| leaders[shard.to_index()] == *server).collect()
         };
         Self(leaders.iter().map(collect_shards).collect())
     }
 
-    /// Returns `shard` and the other shards of its host.
+    /// Returns `shard` and the other shards of its server.
     #[inline]
-    pub fn get_colocated(&self, shard: ServerId) -> ServerSet {
+    pub fn get_colocated(&self, shard: ShardId) -> ShardSet {
         self.0.get(shard.to_index()).copied().unwrap_or(shard.into())
     }
 }

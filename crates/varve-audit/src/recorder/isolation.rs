@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::fs;
 use std::path::Path;
 
-use varve_client::proto::{DirectoryHandle, LayoutRequest, ServerId, ServerSet};
+use varve_client::proto::{DirectoryHandle, LayoutRequest, ShardId, ShardSet};
 use varve_client::{Client, Error};
 
 use super::endpoint::Endpoint;
@@ -16,7 +16,7 @@ use crate::record::{History, INITIAL_MODE as MODE, IsolatedCall};
 const DISTURBER_COUNT: usize = 4;
 
 struct Directories {
-    healthy_servers: ServerSet,
+    healthy_servers: ShardSet,
     /// Striped over all servers.
     shared_path: String,
     shared: DirectoryHandle,
@@ -31,7 +31,7 @@ struct Job<'a> {
 }
 
 pub(super) fn prepare_workload<'a>(recorder: &'a Recorder) -> anyhow::Result<Workload<'a>> {
-    let healthy_servers = recorder.options.healthy_servers.iter().map(|it| ServerId(*it)).collect();
+    let healthy_servers = recorder.options.healthy_servers.iter().map(|it| ShardId(*it)).collect();
     let (shared_path, shared) = recorder.make_directory("shared")?;
     let healthy_path = format!("{}-healthy", recorder.base_name);
     let layout = LayoutRequest::Servers(healthy_servers);
@@ -84,7 +84,7 @@ impl Job<'_> {
         let Directories { healthy_servers, shared, shared_path, .. } = self.directories;
         loop {
             let name = self.recorder.allocate_id();
-            if healthy_servers.contains(shared.get_entry_server(&create_name(name))) {
+            if healthy_servers.contains(shared.get_entry_shard(&create_name(name))) {
                 return format!("{shared_path}/{name}");
             }
         }

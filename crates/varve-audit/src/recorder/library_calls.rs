@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use varve_client::proto::{
     AttributeChanges, Attributes, Change, ChangeOutput, DirectoryHandle, FileHandle, LayoutRequest,
-    Name, NewFile, Node, ServerId,
+    Name, NewFile, Node, ShardId,
 };
 use varve_client::{Changed, Client, Error};
 
@@ -31,7 +31,7 @@ pub(super) fn create_name(name: impl ToString) -> Name {
 }
 
 fn select_layout(server_count: usize) -> LayoutRequest {
-    let select_server = |_| ServerId(fastrand::u8(..server_count as u8));
+    let select_server = |_| ShardId(fastrand::u8(..server_count as u8));
     let servers = LayoutRequest::Servers((0..fastrand::u8(1..=3)).map(select_server).collect());
     *select_item(&[LayoutRequest::StripeCount(1), LayoutRequest::StripeCount(-1), servers])
 }
@@ -135,7 +135,7 @@ impl HandleTable {
     }
 
     pub(super) async fn perform_call(&self, client: &Client, call: Call) -> Reply {
-        match self.create_change(call, client.get_server_count()) {
+        match self.create_change(call, client.get_shard_count()) {
             Some(change) => self.convert_change_result(client.change(change).await),
             None => self.perform_read(client, call).await.unwrap_or_else(convert_error),
         }

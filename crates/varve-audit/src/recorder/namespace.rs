@@ -191,7 +191,7 @@ impl<'a> Round<'a> {
     }
 
     fn prepare_request(&self, client: &Client, call: Call) -> Option<Request> {
-        let change = self.handles.create_change(call, client.get_server_count())?;
+        let change = self.handles.create_change(call, client.get_shard_count())?;
         self.recorder.runtime.block_on(client.prepare_request(change)).ok()
     }
 

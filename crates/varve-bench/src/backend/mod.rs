@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use varve_client::{Client, ClientOptions, Connector, MountConnector};
 use varve_net::ClusterConfig;
-use varve_proto::{Errno, ServerId, ServerSet};
+use varve_proto::{Errno, ShardId, ShardSet};
 
 use self::mount::Mount;
 use crate::arguments::parse_seconds;
@@ -92,14 +92,14 @@ impl Target {
         }
     }
 
-    pub(crate) fn select_servers(&self, indexes: &[u8]) -> anyhow::Result<ServerSet> {
+    pub(crate) fn select_servers(&self, indexes: &[u8]) -> anyhow::Result<ShardSet> {
         let server_count = self.get_server_count();
         let select_server = |&index| {
             ensure!(
                 usize::from(index) < server_count,
                 "there is no metadata server {index}: the cluster has {server_count}, counted from 0"
             );
-            Ok(ServerId(index))
+            Ok(ShardId(index))
         };
         indexes.iter().map(select_server).collect()
     }

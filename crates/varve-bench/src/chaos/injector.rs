@@ -8,7 +8,7 @@ use fastrand::Rng;
 use serde::Serialize;
 use varve_cluster::Signal;
 use varve_net::{Faults, LinkDelay};
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::testbed::Testbed;
 
@@ -59,7 +59,7 @@ pub(super) struct FaultInjector<'a> {
     testbed: &'a Testbed,
     random: Rng,
     /// The server whose disk was replaced, until the cluster has repaired that.
-    unrepaired_server: Option<ServerId>,
+    unrepaired_server: Option<MetadataServerId>,
     pub(super) fault_counts: BTreeMap<FaultKind, u64>,
     /// Transactions without an outcome in the logs of restarted servers.
     pub(super) in_doubt_count: u64,
@@ -91,7 +91,7 @@ impl<'a> FaultInjector<'a> {
             self.testbed.kill_servers(all_servers)?;
             return self.restart_servers(all_servers);
         }
-        let mut servers: Vec<ServerId> = all_servers.iter().collect();
+        let mut servers: Vec<MetadataServerId> = all_servers.iter().collect();
         // Each restart would begin its repair again.
         servers.retain(|server| self.unrepaired_server != Some(*server));
         self.random.shuffle(&mut servers);
@@ -137,7 +137,7 @@ impl<'a> FaultInjector<'a> {
         self.heal_fault(server, kind)
     }
 
-    fn replace_disk(&mut self, server: ServerId, kind: FaultKind) -> anyhow::Result<()> {
+    fn replace_disk(&mut self, server: MetadataServerId, kind: FaultKind) -> anyhow::Result<()> {
         self.testbed.kill_servers(server.into())?;
         self.unrepaired_server = Some(server);
         let cluster = &self.testbed.cluster;
@@ -154,7 +154,7 @@ impl<'a> FaultInjector<'a> {
         cluster.restore_disk(server)
     }
 
-    fn inject_fault(&mut self, server: ServerId, kind: FaultKind) -> anyhow::Result<()> {
+    fn inject_fault(&mut self, server: MetadataServerId, kind: FaultKind) -> anyhow::Result<()> {
         let all_peers = self.testbed.get_servers() - server.into();
         let has_all_peers = self.random.bool();
         let peers = all_peers.iter().filter(|_| has_all_peers || self.random.bool()).collect();
@@ -186,7 +186,7 @@ impl<'a> FaultInjector<'a> {
         self.testbed.set_faults(server, faults)
     }
 
-    fn heal_fault(&mut self, server: ServerId, kind: FaultKind) -> anyhow::Result<()> {
+    fn heal_fault(&mut self, server: MetadataServerId, kind: FaultKind) -> anyhow::Result<()> {
         match kind {
             FaultKind::Kill | FaultKind::KillAll => self.restart_servers(server.into()),
             FaultKind::KillDuringRecovery => {
@@ -205,7 +205,7 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    fn restart_servers(&mut self, servers: ServerSet) -> anyhow::Result<()> {
+    fn restart_servers(&mut self, servers: MetadataServerSet) -> anyhow::Result<()> {
         self.testbed.start_servers(servers)?;
         self.in_doubt_count +=
             self.testbed.sum_statuses(servers, |status| status.counters.in_doubt_at_start_count)?;

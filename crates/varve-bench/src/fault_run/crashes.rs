@@ -1,7 +1,7 @@
 //! Many crashes, each of which catches transactions that only some participants have applied.
 
 use fastrand::Rng;
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::figures::Figure;
 use super::log_audit::LogAudit;
@@ -29,7 +29,7 @@ fn crash_servers(
     workload: WorkloadName,
 ) -> anyhow::Result<Findings> {
     let testbed = experiment.testbed;
-    let mut load = experiment.start_load(workload, ServerSet::EMPTY, DEFAULT_COUNTS)?;
+    let mut load = experiment.start_load(workload, MetadataServerSet::EMPTY, DEFAULT_COUNTS)?;
     load.0.set_expected_duration(1.2 * crash_count as f64);
     let mut random = Rng::with_seed(experiment.seed);
     let (mut killed_count, mut in_doubt_counts) = (0, Vec::new());
@@ -57,13 +57,13 @@ fn crash_servers(
 }
 
 /// Each server is a coordinator and a participant at once, so any killed server is both.
-fn choose_servers_to_kill(servers: ServerSet, random: &mut Rng) -> ServerSet {
+fn choose_servers_to_kill(servers: MetadataServerSet, random: &mut Rng) -> MetadataServerSet {
     let server_count = match random.u8(..20) {
         0 => servers.len(),
         1..=6 => random.usize(2..=4),
         _ => 1,
     };
-    let mut servers: Vec<ServerId> = servers.iter().collect();
+    let mut servers: Vec<MetadataServerId> = servers.iter().collect();
     random.shuffle(&mut servers);
     servers.into_iter().take(server_count).collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use varve_client::{Client, ClientOptions};
-use varve_proto::{DirectoryHandle, Name, NewFile, ServerSet};
+use varve_proto::{DirectoryHandle, MetadataServerSet, Name, NewFile};
 
 use super::figures::{Figure, summarize_isolation};
 use super::{DEFAULT_COUNTS, Experiment, Findings, ScenarioLoad, WorkloadName};
@@ -38,7 +38,9 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
     let healthy_servers = testbed.get_servers() - dead_servers;
     let mut load = experiment.start_load(WorkloadName::Climate, dead_servers, DEFAULT_COUNTS)?;
     let mut directories = resolve_project_directories(testbed)?;
-    directories.retain(|directory| healthy_servers.contains_all(directory.servers));
+    directories.retain(|directory| {
+        healthy_servers.contains_all(directory.shards.to_unreplicated_servers())
+    });
 
     let start = load.get_time();
     let end = start + experiment.args.duration.as_secs_f64().max(2.0 * UNBLOCKING_SECONDS);
@@ -89,7 +91,7 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
 /// Observes at least `UNBLOCKING_SECONDS`.
 fn measure_resolution_time(
     testbed: &Testbed,
-    servers: ServerSet,
+    servers: MetadataServerSet,
     load: &mut ScenarioLoad,
     start: f64,
 ) -> anyhow::Result<f64> {
@@ -142,7 +144,7 @@ async fn probe_directory(
     client.unlink_at(directory, name.clone()).await.map(drop)
 }
 
-fn measure_resources(testbed: &Testbed, servers: ServerSet) -> anyhow::Result<ResourceUse> {
+fn measure_resources(testbed: &Testbed, servers: MetadataServerSet) -> anyhow::Result<ResourceUse> {
     let (mut memory_bytes, mut log_bytes) = (0, 0);
     for server in servers.iter() {
         let pid = testbed.cluster.get_pid(server).context("a healthy server has exited")?;

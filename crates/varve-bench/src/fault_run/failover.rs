@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use varve_cluster::Signal;
 use varve_net::{Faults, LinkDelay};
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::figures::Figure;
 use super::restart::{find_recovery, get_rate};
@@ -38,7 +38,7 @@ pub(super) fn run_failover(
     fault: FailoverFault,
 ) -> anyhow::Result<Findings> {
     let mut load =
-        experiment.start_load(WorkloadName::Climate, ServerSet::EMPTY, DEFAULT_COUNTS)?;
+        experiment.start_load(WorkloadName::Climate, MetadataServerSet::EMPTY, DEFAULT_COUNTS)?;
     let start = load.get_time();
     inject_fault(experiment, fault)?;
     load.wait_for(experiment.args.duration.as_secs_f64())?;
@@ -87,7 +87,7 @@ fn inject_fault(experiment: &Experiment, fault: FailoverFault) -> anyhow::Result
     match fault {
         FailoverFault::Kill => testbed.kill_servers(server.into()),
         FailoverFault::KillTwo => {
-            let next_server = ServerId(((server.to_index() + 1) % all_servers.len()) as u8);
+            let next_server = MetadataServerId(((server.to_index() + 1) % all_servers.len()) as u8);
             testbed.kill_servers([server, next_server].into_iter().collect())
         }
         FailoverFault::Pause => testbed.cluster.signal_server(server, Signal::STOP),

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use varve_core::LogRecord;
 use varve_host::LogEntry;
 use varve_log::{DirectoryStorage, LogReader};
-use varve_proto::{LogPosition, ServerId, ServerSet, TransactionId};
+use varve_proto::{LogPosition, ShardId, ShardSet, TransactionId};
 use varve_txn::{EngineRecord, Outcome};
 
 use super::figures::Figure;
@@ -22,7 +22,7 @@ const READ_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Clone, Copy)]
 enum Event {
-    Prepared(TransactionId, ServerSet),
+    Prepared(TransactionId, ShardSet),
     Decided(TransactionId, Outcome),
     Restarted,
 }
@@ -30,10 +30,10 @@ enum Event {
 /// Which logs hold what about one transaction.
 #[derive(Debug, Default)]
 struct Evidence {
-    participants: ServerSet,
-    prepared: ServerSet,
-    committed: ServerSet,
-    aborted: ServerSet,
+    participants: ShardSet,
+    prepared: ShardSet,
+    committed: ShardSet,
+    aborted: ShardSet,
     /// A server restarted between its record and its outcome.
     was_in_doubt: bool,
 }
@@ -53,7 +53,7 @@ pub(super) struct LogAudit {
 }
 
 struct LogFollower {
-    server: ServerId,
+    server: ShardId,
     storage: DirectoryStorage,
     position: Option<LogPosition>,
     /// The server recycled records before they were read.
@@ -99,7 +99,7 @@ impl LogFollower {
 }
 
 impl OutcomeTable {
-    fn apply_event(&mut self, server: ServerId, event: Event) {
+    fn apply_event(&mut self, server: ShardId, event: Event) {
         match event {
             Event::Prepared(id, participants) => {
                 let evidence = self.transactions.entry(id).or_default();
@@ -143,7 +143,7 @@ impl OutcomeTable {
 }
 
 impl Evidence {
-    fn get_undecided_servers(&self) -> ServerSet {
+    fn get_undecided_servers(&self) -> ShardSet {
         self.prepared - self.committed - self.aborted
     }
 
@@ -164,7 +164,12 @@ impl LogAudit {
         testbed.wait_until_settled()?;
         let create_follower = |server| {
             let storage = DirectoryStorage::new(testbed.get_log_directory(server));
-            let mut follower = LogFollower { server, storage, position: None, has_gap: false };
+            let mut follower = LogFollower {
+                server: server.to_unreplicated_shard(),
+                storage,
+                position: None,
+                has_gap: false,
+            };
             follower.read_events().map(|_| follower)
         };
         let readers =
@@ -199,7 +204,7 @@ impl LogAudit {
                 .iter_mut()
                 .map(|reader| scope.spawn(|| reader.read_events()))
                 .collect();
-            for (server, thread) in (0..).map(ServerId).zip(threads) {
+            for (server, thread) in (0..).map(ShardId).zip(threads) {
                 let events = thread.join().expect("reading a log does not panic");
                 for event in
                     events.with_context(|| format!("the log of metadata server {server}"))?
@@ -242,8 +247,8 @@ mod tests {
 
     #[test]
     fn only_a_unanimous_outcome_passes() {
-        let id = TransactionId { coordinator: ServerId(0), sequence: 1 };
-        let prepare = Event::Prepared(id, ServerSet::from_count(2));
+        let id = TransactionId { coordinator: ShardId(0), sequence: 1 };
+        let prepare = Event::Prepared(id, ShardSet::from_count(2));
         let [commit, abort] = [Outcome::Commit, Outcome::Abort].map(|it| Event::Decided(id, it));
         for (logs, is_valid, in_doubt_count) in [
             ([&[prepare, commit][..], &[prepare, Event::Restarted, commit]], true, 1),
@@ -254,7 +259,7 @@ mod tests {
             ([&[prepare, abort], &[prepare]], false, 0),
         ] {
             let mut table = OutcomeTable::default();
-            for (server, events) in (0..).map(ServerId).zip(logs) {
+            for (server, events) in (0..).map(ShardId).zip(logs) {
                 events.iter().for_each(|event| table.apply_event(server, *event));
             }
             assert_eq!(table.check_outcomes(true).is_ok(), is_valid, "{logs:?}");

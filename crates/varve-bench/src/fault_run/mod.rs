@@ -12,7 +12,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use self::figures::{FaultReport, Figure};
 use crate::arguments::{create_count_parser, parse_duration, parse_rate};
@@ -115,7 +115,7 @@ enum WorkloadName {
 struct Experiment<'a> {
     args: &'a FaultRunArgs,
     testbed: &'a Testbed,
-    server: ServerId,
+    server: MetadataServerId,
     seed: u64,
 }
 
@@ -130,7 +130,7 @@ pub fn run_fault_scenario(args: FaultRunArgs) -> anyhow::Result<()> {
         Testbed::start_cluster(&args.testbed, args.metadata_servers.into(), replica_count)?;
     let seed = args.seed.unwrap_or_else(generate_seed);
     let experiment =
-        Experiment { args: &args, testbed: &testbed, server: ServerId(args.server), seed };
+        Experiment { args: &args, testbed: &testbed, server: MetadataServerId(args.server), seed };
     let result = experiment.run_scenario();
     let (measurements, figures) = testbed.finish_run(result)?;
     print_report(&FaultReport::new(seed, figures, &measurements), args.json)
@@ -147,7 +147,7 @@ impl Experiment<'_> {
             Scenario::Restart { in_doubt, dead_server } => {
                 ensure!(dead_server != Some(self.args.server), "--dead-server equals --server");
                 let dead_servers = self.create_target().select_servers(dead_server.as_slice())?;
-                restart::run_restart(self, in_doubt, dead_servers)
+                restart::run_restart(self, in_doubt, dead_servers.to_unreplicated_servers())
             }
             Scenario::DeadServer => dead_server::run_dead_server(self),
             Scenario::Failover { fault } => failover::run_failover(self, fault),
@@ -169,7 +169,7 @@ impl Experiment<'_> {
     fn start_load(
         &self,
         workload: WorkloadName,
-        faulty_servers: ServerSet,
+        faulty_servers: MetadataServerSet,
         default_counts: (usize, usize),
     ) -> anyhow::Result<ScenarioLoad> {
         let FaultRunArgs { processes, clients, threads, rate, duration, .. } = *self.args;
@@ -178,8 +178,13 @@ impl Experiment<'_> {
         let name = if is_climate { "climate" } else { "striped-mkdir" };
         let plan = LoadPlan::create_open_ended(name, self.create_target(), counts, rate);
         let thread_count = choose_thread_count(threads, plan.client_count);
-        let plan =
-            LoadPlan { warm_up: WARM_UP, faulty_servers, seed: self.seed, thread_count, ..plan };
+        let plan = LoadPlan {
+            warm_up: WARM_UP,
+            faulty_servers: faulty_servers.to_unreplicated_shards(),
+            seed: self.seed,
+            thread_count,
+            ..plan
+        };
         let mut run = if is_climate {
             LoadRun::start_run(plan, Climate::new(1.0, 0.0, Vec::new()))?
         } else {

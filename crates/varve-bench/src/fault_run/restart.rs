@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use varve_net::Faults;
-use varve_proto::ServerSet;
+use varve_proto::MetadataServerSet;
 
 use super::figures::Figure;
 use super::{BASELINE_SECONDS, Experiment, Findings, ScenarioLoad, WorkloadName};
@@ -23,7 +23,7 @@ const RATE_WINDOW_SECONDS: f64 = 0.5;
 pub(super) fn run_restart(
     experiment: &Experiment,
     in_doubt_count: u64,
-    dead_servers: ServerSet,
+    dead_servers: MetadataServerSet,
 ) -> anyhow::Result<Findings> {
     let Experiment { testbed, server, .. } = *experiment;
     let mut load = experiment.start_load(WorkloadName::Climate, dead_servers, DEFAULT_COUNTS)?;

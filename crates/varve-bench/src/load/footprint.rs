@@ -1,9 +1,9 @@
-//! Predicts which servers an operation needs, so that a fault run can tell the operations that
-//! must wait for a faulty server from those that must not.
+//! Predicts which shards an operation needs, so that a fault run can tell the operations that
+//! must wait for a faulty shard from those that must not.
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use varve_proto::{DirectoryHandle, InodeId, Name, Node, ServerSet};
+use varve_proto::{DirectoryHandle, InodeId, Name, Node, ShardSet};
 
 use crate::operation::{Operation, Reply, Request};
 
@@ -21,24 +21,24 @@ pub(super) struct EntryTable {
 
 #[derive(Default)]
 struct Resolution {
-    /// The servers of the entries on the path.
-    servers: ServerSet,
+    /// The shards of the entries on the path.
+    shards: ShardSet,
     /// Of the last component, if its parent exists.
     key: Option<EntryKey>,
     node: Option<Node>,
 }
 
 impl Resolution {
-    /// Adds the servers that hold the inode: a file's home, or each stripe of a directory.
-    fn get_all_servers(&self) -> ServerSet {
+    /// Adds the shards that hold the inode: a file's home, or each stripe of a directory.
+    fn get_all_shards(&self) -> ShardSet {
         match self.node {
-            Some(Node::Directory(directory)) => self.servers | directory.servers,
-            _ => self.get_entry_and_home_servers(),
+            Some(Node::Directory(directory)) => self.shards | directory.shards,
+            _ => self.get_entry_and_home_shards(),
         }
     }
 
-    fn get_entry_and_home_servers(&self) -> ServerSet {
-        self.servers | self.node.map(|node| node.get_home_servers()).unwrap_or_default()
+    fn get_entry_and_home_shards(&self) -> ShardSet {
+        self.shards | self.node.map(|node| node.get_home_shards()).unwrap_or_default()
     }
 }
 
@@ -49,25 +49,25 @@ impl Default for EntryTable {
 }
 
 impl EntryTable {
-    /// Returns the servers of the lookups and participants of `request`, without those that the
+    /// Returns the shards of the lookups and participants of `request`, without those that the
     /// file system selects for a new directory.
-    pub(super) fn predict_servers(&self, request: Request<'_>) -> ServerSet {
+    pub(super) fn predict_shards(&self, request: Request<'_>) -> ShardSet {
         match request.map_paths(|path| self.resolve_path(path)) {
             Operation::Mkdir(path, _) | Operation::Create(path) | Operation::Symlink(_, path) => {
-                path.servers
+                path.shards
             }
-            Operation::Link(source, target) => source.get_all_servers() | target.servers,
+            Operation::Link(source, target) => source.get_all_shards() | target.shards,
             Operation::Rename(source, target) if matches!(source.node, Some(Node::File(_))) => {
-                source.servers | target.get_all_servers()
+                source.shards | target.get_all_shards()
             }
             Operation::Rename(source, target) => {
-                source.get_entry_and_home_servers() | target.get_all_servers()
+                source.get_entry_and_home_shards() | target.get_all_shards()
             }
             Operation::Unlink(path)
             | Operation::Rmdir(path)
             | Operation::Chmod(path, _)
             | Operation::Stat(path)
-            | Operation::Readdir(path) => path.get_all_servers(),
+            | Operation::Readdir(path) => path.get_all_shards(),
         }
     }
 
@@ -101,16 +101,16 @@ impl EntryTable {
     }
 
     fn resolve_path(&self, path: &[u8]) -> Resolution {
-        // Either replica of the root answers, so the root depends on no particular server.
+        // Either replica of the root answers, so the root depends on no particular shard.
         let root = DirectoryHandle::create_root(0);
         let mut resolution = Resolution { node: Some(Node::Directory(root)), ..Default::default() };
         for name in path.split(|&byte| byte == b'/').filter_map(|bytes| Name::new(bytes).ok()) {
             let Some(Node::Directory(parent)) = resolution.node else {
-                return Resolution { servers: resolution.servers, key: None, node: None };
+                return Resolution { shards: resolution.shards, key: None, node: None };
             };
             let key = (parent.inode, name.get_hash());
             resolution = Resolution {
-                servers: resolution.servers | parent.get_entry_servers(&name),
+                shards: resolution.shards | parent.get_entry_shards(&name),
                 key: Some(key),
                 node: self.get_shard(key).read().get(&key).copied(),
             };
@@ -121,13 +121,13 @@ impl EntryTable {
 
 #[cfg(test)]
 mod tests {
-    use varve_proto::{FileHandle, FileKind, ServerId};
+    use varve_proto::{FileHandle, FileKind, ShardId};
 
     use super::*;
     use crate::operation::Layout;
 
-    fn create_servers(indexes: &[u8]) -> ServerSet {
-        indexes.iter().copied().map(ServerId).collect()
+    fn create_shards(indexes: &[u8]) -> ShardSet {
+        indexes.iter().copied().map(ShardId).collect()
     }
 
     #[test]
@@ -136,17 +136,17 @@ mod tests {
         let apply_request = |request, node| {
             table.apply_reply(request, &Reply { node, ..Reply::default() });
         };
-        for (path, server) in [(b"/a", 3), (b"/b", 5)] {
-            let (inode, servers) = (InodeId(1024 + u64::from(server)), create_servers(&[server]));
-            let node = Node::Directory(DirectoryHandle { inode, servers, initial_rank: 0 });
+        for (path, shard) in [(b"/a", 3), (b"/b", 5)] {
+            let (inode, shards) = (InodeId(1024 + u64::from(shard)), create_shards(&[shard]));
+            let node = Node::Directory(DirectoryHandle { inode, shards, initial_rank: 0 });
             apply_request(Operation::Mkdir(&path[..], Layout::SINGLE), Some(node));
         }
         let file = FileHandle { inode: InodeId(2048 + 3), kind: FileKind::Regular };
         apply_request(Operation::Create(b"/a/file"), Some(Node::File(file)));
-        assert_eq!(table.predict_servers(Operation::Stat(b"/b/file")), create_servers(&[5]));
+        assert_eq!(table.predict_shards(Operation::Stat(b"/b/file")), create_shards(&[5]));
         apply_request(Operation::Rename(b"/a/file", b"/b/file"), None);
-        assert_eq!(table.predict_servers(Operation::Stat(b"/b/file")), create_servers(&[3, 5]));
+        assert_eq!(table.predict_shards(Operation::Stat(b"/b/file")), create_shards(&[3, 5]));
         apply_request(Operation::Unlink(b"/b/file"), None);
-        assert_eq!(table.predict_servers(Operation::Stat(b"/b/file")), create_servers(&[5]));
+        assert_eq!(table.predict_shards(Operation::Stat(b"/b/file")), create_shards(&[5]));
     }
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::ensure;
 use parking_lot::Mutex;
 use tokio::sync::Barrier;
-use varve_proto::ServerSet;
+use varve_proto::ShardSet;
 
 use self::footprint::EntryTable;
 pub(crate) use self::process::{PlanError, Process};
@@ -59,7 +59,7 @@ pub(crate) struct LoadPlan {
     /// Whether `rate` counts cross-server operations only.
     pub(crate) is_rate_cross_server: bool,
     /// Non-empty in a fault run.
-    pub(crate) faulty_servers: ServerSet,
+    pub(crate) faulty_servers: ShardSet,
     /// Determines the choices of the processes.
     pub(crate) seed: u64,
     /// Determines names. It is new in every run.
@@ -86,7 +86,7 @@ impl LoadPlan {
             start_time: None,
             rate: Some(rate),
             is_rate_cross_server: target.get_server_count() > 1,
-            faulty_servers: ServerSet::EMPTY,
+            faulty_servers: ShardSet::EMPTY,
             seed: generate_seed(),
             run_key: generate_random_key(),
             target,

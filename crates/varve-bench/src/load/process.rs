@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use fastrand::Rng;
 use tokio::task::spawn_local;
-use varve_proto::{Errno, Node, ServerSet};
+use varve_proto::{Errno, Node, ShardSet};
 
 use super::footprint::EntryTable;
 use super::worker::Worker;
@@ -267,8 +267,8 @@ impl Process {
     ) -> Result<Reply, PlanError> {
         let Executor { worker, backend } = &self.executor;
         let faulty_servers = self.get_plan().faulty_servers;
-        let avoids_faulty_servers = |servers: ServerSet| (servers & faulty_servers).is_empty();
-        let is_isolated = avoids_faulty_servers(entries.predict_servers(request));
+        let avoids_faulty_servers = |servers: ShardSet| (servers & faulty_servers).is_empty();
+        let is_isolated = avoids_faulty_servers(entries.predict_shards(request));
         worker.update_offered(timing.1, |offered| offered.count += 1);
         if is_isolated {
             // A mkdir waits even if the file system selects a faulty server. Starting another job
@@ -277,7 +277,7 @@ impl Process {
             let result = backend.execute_request(request).await;
             let answer = result.map_err(|error| self.fail_run(error))?;
             let reply = self.executor.check_answer(request, expected, answer)?;
-            let is_isolated = !matches!(reply.node, Some(Node::Directory(new)) if !avoids_faulty_servers(new.servers));
+            let is_isolated = !matches!(reply.node, Some(Node::Directory(new)) if !avoids_faulty_servers(new.shards));
             if is_isolated {
                 worker.update_offered(timing.1, |offered| offered.isolated_count += 1);
             } else {

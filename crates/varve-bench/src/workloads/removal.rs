@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use varve_proto::ServerId;
+use varve_proto::ShardId;
 
 use super::{get_shared_key, make_run_directory, verify_entry_count};
 use crate::load::{LoadPlan, PlanError, Process, Workload};
@@ -45,10 +45,9 @@ impl Removal {
             let server_count = process.get_plan().target.get_server_count().max(1);
             let target_index = shared_key as usize % server_count;
             let offset = 1 + process.index % (server_count - 1).max(1);
-            source_layout =
-                Layout::Server(ServerId(((target_index + offset) % server_count) as u8));
+            source_layout = Layout::Server(ShardId(((target_index + offset) % server_count) as u8));
             if process.index == 0 {
-                let layout = Layout::Server(ServerId(target_index as u8));
+                let layout = Layout::Server(ShardId(target_index as u8));
                 process.make_shared_directory(&target, layout, 1).await?;
             }
             process.synchronize_processes().await;

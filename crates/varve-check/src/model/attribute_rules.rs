@@ -19,7 +19,7 @@ impl Model {
     ) -> Result<Vec<Update>, ErrnoSet> {
         let mut errnos = ErrnoSet::default();
         if let Some(count) = changes.default_stripe_count {
-            let is_valid = count == -1 || (1..=self.server_count as i16).contains(&count);
+            let is_valid = count == -1 || (1..=self.shard_count as i16).contains(&count);
             errnos.insert_if(!is_valid, Errno::EINVAL);
             errnos.insert_if(!node.is_directory(), Errno::ENOTDIR);
         }

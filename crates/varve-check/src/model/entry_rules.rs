@@ -3,7 +3,7 @@
 use varve_proto::limits::MAX_PATH_BYTES;
 use varve_proto::{
     Credentials, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, LayoutRequest, Name,
-    NewFile, Permissions, ServerSet,
+    NewFile, Permissions, ShardSet,
 };
 
 use super::state::{Contents, Inode, READ, SEARCH, WRITE, is_member_or_root};
@@ -158,16 +158,15 @@ impl Model {
         let layout = match (layout, parent_contents) {
             (LayoutRequest::Default, Some(Contents::Directory { default_stripe_count, .. })) => {
                 // Unlike an explicit count, a default is limited to the cluster's size.
-                LayoutRequest::StripeCount((*default_stripe_count).min(self.server_count as i16))
+                LayoutRequest::StripeCount((*default_stripe_count).min(self.shard_count as i16))
             }
             _ => layout,
         };
         let is_layout_valid = match layout {
             LayoutRequest::Default | LayoutRequest::StripeCount(-1) => true,
-            LayoutRequest::StripeCount(count) => count > 0 && count as usize <= self.server_count,
-            LayoutRequest::Servers(servers) => {
-                !servers.is_empty()
-                    && ServerSet::from_count(self.server_count).contains_all(servers)
+            LayoutRequest::StripeCount(count) => count > 0 && count as usize <= self.shard_count,
+            LayoutRequest::Servers(shards) => {
+                !shards.is_empty() && ShardSet::from_count(self.shard_count).contains_all(shards)
             }
         };
         let mut errnos = ErrnoSet::default();

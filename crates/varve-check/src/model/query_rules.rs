@@ -45,8 +45,8 @@ impl Model {
         name: &Name,
         node: &Node,
     ) -> Judgement<'static> {
-        if !node.is_directory() && node.get_inode().get_home() == parent.get_entry_server(name) {
-            return Err(Box::new(|| "a link or an errno for a file on its entry's server".into()));
+        if !node.is_directory() && node.get_inode().get_home() == parent.get_entry_shard(name) {
+            return Err(Box::new(|| "a link or an errno for a file on its entry's shard".into()));
         }
         let mut updates = Vec::new();
         match self.look_up_child(caller, parent, name) {

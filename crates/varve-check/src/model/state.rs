@@ -32,7 +32,7 @@ pub(crate) struct Inode {
     pub(super) node: Option<Node>,
     pub(super) contents: Contents,
     pub(super) permissions: Permissions,
-    /// `None` if the server chose the time.
+    /// `None` if the shard chose the time.
     pub(super) access_time: Option<Timestamp>,
     pub(super) modify_time: Option<Timestamp>,
     pub(super) xattrs: Arc<BTreeMap<Vec<u8>, Vec<u8>>>,
@@ -97,7 +97,7 @@ impl Update {
 /// A namespace.
 #[derive(Debug, Clone)]
 pub struct Model {
-    pub(super) server_count: usize,
+    pub(super) shard_count: usize,
     inodes: FxHashMap<InodeId, Box<Inode>>,
     entries: FxHashMap<InodeId, BTreeMap<Name, InodeId>>,
     /// Keeps the numbers of removed inodes too, so that their reuse is a mismatch.
@@ -110,7 +110,7 @@ impl Model {
     pub fn new(initial_state: &InitialState) -> Self {
         let contents = Contents::Directory {
             parent: InodeId::ROOT,
-            layout: LayoutRequest::Servers(initial_state.root.servers),
+            layout: LayoutRequest::Servers(initial_state.root.shards),
             default_stripe_count: -1,
         };
         let root = Inode {
@@ -118,7 +118,7 @@ impl Model {
             ..Inode::new(contents, initial_state.root_permissions)
         };
         let mut model = Self {
-            server_count: initial_state.server_count,
+            shard_count: initial_state.shard_count,
             inodes: FxHashMap::default(),
             entries: FxHashMap::default(),
             keys: FxHashMap::default(),
@@ -204,10 +204,10 @@ impl Model {
         let has_requested_type = match (&inode.contents, node) {
             (Contents::File { file, .. }, Node::File(handle)) => file.get_kind() == handle.kind,
             (Contents::Directory { layout, .. }, Node::Directory(handle)) => {
-                let stripe_count = handle.servers.len();
-                handle.servers.contains(handle.inode.get_home())
+                let stripe_count = handle.shards.len();
+                handle.shards.contains(handle.inode.get_home())
                     && match *layout {
-                        LayoutRequest::Servers(servers) => handle.servers == servers,
+                        LayoutRequest::Servers(shards) => handle.shards == shards,
                         LayoutRequest::StripeCount(count @ 1..) => stripe_count == count as usize,
                         _ => stripe_count <= MAX_AUTOMATIC_STRIPE_COUNT,
                     }

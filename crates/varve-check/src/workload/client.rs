@@ -11,7 +11,7 @@ use crate::model::InitialState;
 pub async fn read_initial_state(client: &Client) -> Result<InitialState, Error> {
     let root = client.get_root();
     let root_permissions = client.get_permissions_of(Node::Directory(root)).await?;
-    Ok(InitialState { root, root_permissions, server_count: client.get_server_count() })
+    Ok(InitialState { root, root_permissions, shard_count: client.get_shard_count() })
 }
 
 fn convert_result(result: Result<Changed, Error>) -> Outcome {

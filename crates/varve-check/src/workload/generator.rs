@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use varve_proto::{
     AttributeChanges, Change, ChangeOutput, Credentials, DirectoryHandle, Errno, FileHandle,
-    FileKind, InodeId, LayoutRequest, Name, NewFile, Node, Query, QueryOutput, ServerId, ServerSet,
+    FileKind, InodeId, LayoutRequest, Name, NewFile, Node, Query, QueryOutput, ShardId, ShardSet,
     TimeChange, Timestamp, XattrChange,
 };
 
@@ -61,7 +61,7 @@ type Location = (DirectoryHandle, Name);
 pub struct Generator {
     random: Rng,
     options: GeneratorOptions,
-    server_count: usize,
+    shard_count: usize,
     base: DirectoryHandle,
     large_directory: Option<DirectoryHandle>,
     entries: BTreeMap<Location, Node>,
@@ -75,7 +75,7 @@ impl Generator {
     pub fn new(
         seed: u64,
         options: GeneratorOptions,
-        server_count: usize,
+        shard_count: usize,
         base: DirectoryHandle,
         large_directory: Option<DirectoryHandle>,
     ) -> Self {
@@ -87,7 +87,7 @@ impl Generator {
         Self {
             random,
             options,
-            server_count,
+            shard_count,
             base,
             large_directory,
             entries,
@@ -160,16 +160,16 @@ impl Generator {
     }
 
     fn choose_layout(&mut self) -> LayoutRequest {
-        let server_count = self.server_count;
-        let choose_server = |random: &mut Rng| ServerId(random.usize(..server_count) as u8);
+        let shard_count = self.shard_count;
+        let choose_shard = |random: &mut Rng| ShardId(random.usize(..shard_count) as u8);
         match self.random.u32(..6) {
             0 => LayoutRequest::Default,
             1 => LayoutRequest::StripeCount(1),
             2 => LayoutRequest::StripeCount(-1),
-            3 => LayoutRequest::StripeCount(self.random.usize(1..=server_count.min(4)) as i16),
-            4 => LayoutRequest::Servers(choose_server(&mut self.random).into()),
+            3 => LayoutRequest::StripeCount(self.random.usize(1..=shard_count.min(4)) as i16),
+            4 => LayoutRequest::Servers(choose_shard(&mut self.random).into()),
             _ => LayoutRequest::Servers(
-                (0..3).map(|_| choose_server(&mut self.random)).collect::<ServerSet>(),
+                (0..3).map(|_| choose_shard(&mut self.random)).collect::<ShardSet>(),
             ),
         }
     }

@@ -17,7 +17,7 @@ fn get_root() -> DirectoryHandle {
 fn get_directory(number: u64) -> DirectoryHandle {
     DirectoryHandle {
         inode: InodeId(number << 14),
-        servers: ServerSet::from_count(2),
+        shards: ShardSet::from_count(2),
         initial_rank: 0,
     }
 }
@@ -59,7 +59,7 @@ impl Builder {
         Self(History::new(InitialState {
             root: get_root(),
             root_permissions: PERMISSIONS,
-            server_count: 2,
+            shard_count: 2,
         }))
     }
 
@@ -231,7 +231,7 @@ fn full_disk_refusal_has_no_effect() {
 
 #[test]
 fn requested_layout_must_be_honoured() {
-    let layout = LayoutRequest::Servers(ServerId(0).into());
+    let layout = LayoutRequest::Servers(ShardId(0).into());
     let mkdir = Change::Mkdir { parent: get_root(), name: to_name("a"), mode: 0o755, layout };
     Builder::new().add_change((1, 2), mkdir, build_created(1)).assert_violation();
 }

@@ -16,7 +16,7 @@ static HAS_PROTECTED_LINKS: std::sync::LazyLock<bool> = std::sync::LazyLock::new
     !std::fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|value| value == b"0\n")
 });
 
-const SERVER_COUNT: usize = 4;
+const SHARD_COUNT: usize = 4;
 
 struct OpenInode {
     descriptor: OwnedFd,
@@ -92,18 +92,14 @@ impl LinuxDirectory {
         let descriptor = fs::open(directory.path(), OFlags::PATH, Mode::empty()).unwrap();
         let mut linux =
             Self { _directory: directory, inodes: HashMap::new(), numbers: HashMap::new() };
-        linux.add_inode(
-            descriptor,
-            Node::Directory(DirectoryHandle::create_root(SERVER_COUNT)),
-            -1,
-        );
+        linux.add_inode(descriptor, Node::Directory(DirectoryHandle::create_root(SHARD_COUNT)), -1);
         linux
     }
 
     pub(crate) fn get_initial_state(&self) -> InitialState {
-        let root = DirectoryHandle::create_root(SERVER_COUNT);
+        let root = DirectoryHandle::create_root(SHARD_COUNT);
         let root_permissions = self.get_attributes(InodeId::ROOT).unwrap().permissions;
-        InitialState { root, root_permissions, server_count: SERVER_COUNT }
+        InitialState { root, root_permissions, shard_count: SHARD_COUNT }
     }
 
     fn add_inode(&mut self, descriptor: OwnedFd, node: Node, default_stripe_count: i16) {
@@ -165,25 +161,24 @@ impl LinuxDirectory {
 
     /// Gives a handle to the inode that `change` created.
     fn register_creation(&mut self, change: &Change) -> ChangeOutput {
-        let creator =
-            TransactionId { coordinator: ServerId(0), sequence: self.inodes.len() as u64 };
+        let creator = TransactionId { coordinator: ShardId(0), sequence: self.inodes.len() as u64 };
         let (parent, name, node) = match change {
             Change::Create { parent, name, file, .. } => {
-                let inode = InodeId::new(creator, ServerId(0));
+                let inode = InodeId::new(creator, ShardId(0));
                 (parent, name, Node::File(FileHandle { inode, kind: file.get_kind() }))
             }
             Change::Mkdir { parent, name, layout, .. } => {
                 let from_count =
-                    |count: i16| ServerSet::from_count((count as usize).min(SERVER_COUNT));
-                let servers = match *layout {
+                    |count: i16| ShardSet::from_count((count as usize).min(SHARD_COUNT));
+                let shards = match *layout {
                     LayoutRequest::Default => {
                         from_count(self.inodes[&parent.inode].default_stripe_count)
                     }
                     LayoutRequest::StripeCount(count) => from_count(count),
-                    LayoutRequest::Servers(servers) => servers,
+                    LayoutRequest::Servers(shards) => shards,
                 };
-                let inode = InodeId::new(creator, servers.get_first().unwrap());
-                (parent, name, Node::Directory(DirectoryHandle { inode, servers, initial_rank: 0 }))
+                let inode = InodeId::new(creator, shards.get_first().unwrap());
+                (parent, name, Node::Directory(DirectoryHandle { inode, shards, initial_rank: 0 }))
             }
             _ => return ChangeOutput::Done,
         };

@@ -16,7 +16,7 @@ fn compare_sequence(seed: u64, operation_count: usize) -> BTreeSet<Errno> {
     let mut model = Model::new(&initial_state);
     let options = GeneratorOptions { users: list_available_users(), ..GeneratorOptions::default() };
     let mut generator =
-        Generator::new(seed, options, initial_state.server_count, initial_state.root, None);
+        Generator::new(seed, options, initial_state.shard_count, initial_state.root, None);
     let mut errnos = BTreeSet::new();
     for index in 0..operation_count {
         let (caller, call) = generator.generate_call();

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Error, PathChange, Symlinks};
-use varve_proto::limits::{MAX_SERVER_COUNT, MAX_SYMLINK_DEPTH};
+use varve_proto::limits::{MAX_SHARD_COUNT, MAX_SYMLINK_DEPTH};
 use varve_proto::{
     AttributeChanges, Change, Errno, FileKind, LayoutRequest, MODE_SETGID, MODE_SETUID, NewFile,
-    Node, ServerId, ServerSet, TimeChange,
+    Node, ShardId, ShardSet, TimeChange,
 };
 
 use super::change_runner::{ChangeArgs, StepRunner};
@@ -32,7 +32,7 @@ pub(crate) struct MkdirArgs {
     stripe_count: Option<i16>,
     /// Exactly these metadata servers, counted from 0
     #[arg(long, value_name = "I,J,...", value_delimiter = ',', conflicts_with = "stripe_count")]
-    #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SERVER_COUNT as i64))]
+    #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SHARD_COUNT as i64))]
     servers: Vec<u8>,
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<Operand>,
@@ -102,7 +102,7 @@ async fn make_directory(
 
 impl MkdirArgs {
     fn get_layout(&self) -> anyhow::Result<LayoutRequest> {
-        let servers: ServerSet = self.servers.iter().map(|&index| ServerId(index)).collect();
+        let servers: ShardSet = self.servers.iter().map(|&index| ShardId(index)).collect();
         ensure!(servers.len() == self.servers.len(), "--servers names a server twice");
         Ok(match self.stripe_count {
             Some(stripe_count) => LayoutRequest::StripeCount(stripe_count),
@@ -113,7 +113,7 @@ impl MkdirArgs {
 
     /// Servers answer a layout that exceeds the cluster with a bare `EINVAL`.
     fn explain_error(&self, client: &Client, error: anyhow::Error) -> anyhow::Error {
-        let server_count = client.get_server_count();
+        let server_count = client.get_shard_count();
         let has_excess = self.servers.iter().any(|&index| usize::from(index) >= server_count)
             || self.stripe_count.is_some_and(|count| count > server_count as i16);
         if !has_excess {

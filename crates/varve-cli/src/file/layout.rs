@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Symlinks};
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{AttributeChanges, Change, LayoutKind, Node, ServerId};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{AttributeChanges, Change, LayoutKind, Node, ShardId};
 
 use super::change_runner::{ChangeArgs, StepRunner};
 use crate::operand::{Operand, OperandResolver};
@@ -36,15 +36,15 @@ struct Layout<'a> {
     path: &'a Operand,
     /// A file is `single`, on the home of its inode.
     kind: LayoutKind,
-    servers: Vec<ServerId>,
+    servers: Vec<ShardId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     default_stripe_count: Option<i16>,
 }
 
 pub(super) fn parse_stripe_count(text: &str) -> Result<i16, String> {
-    let is_valid = |count: &i16| *count == -1 || (1..=MAX_SERVER_COUNT as i16).contains(count);
+    let is_valid = |count: &i16| *count == -1 || (1..=MAX_SHARD_COUNT as i16).contains(count);
     let count = text.parse().ok().filter(is_valid);
-    count.ok_or_else(|| format!("expected -1, or 1 to {MAX_SERVER_COUNT}"))
+    count.ok_or_else(|| format!("expected -1, or 1 to {MAX_SHARD_COUNT}"))
 }
 
 pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
@@ -52,7 +52,7 @@ pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
         let StepRunner { client, resolver, .. } = *step;
         if let default_stripe_count @ Some(count) = args.set_default_stripe_count {
             let plan = async || {
-                let server_count = client.get_server_count();
+                let server_count = client.get_shard_count();
                 ensure!(
                     count <= server_count as i16,
                     "the cluster has {server_count} metadata servers"
@@ -91,7 +91,7 @@ async fn read_layout<'a>(
         Err(error) if error.is_retryable() => None,
         result => Some(result?.default_stripe_count),
     };
-    let (kind, servers) = (directory.get_layout_kind(), directory.servers.iter().collect());
+    let (kind, servers) = (directory.get_layout_kind(), directory.shards.iter().collect());
     Ok(Layout { path, kind, servers, default_stripe_count })
 }
 

@@ -4,43 +4,43 @@ use indicatif::BinaryBytes;
 use varve_client::{Cause, Error};
 use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::ClusterConfig;
-use varve_proto::{ServerId, ServerStatus};
-use varve_replica::{HostState, ReplicaRole, ReplicationStatus};
+use varve_proto::{ShardId, ShardStatus};
+use varve_replica::{ReplicaRole, ReplicationStatus, ServerState};
 
 use super::{Report, Row};
-use crate::replication::join_hosts;
+use crate::text::join_servers;
 
 /// Returns one row per server, with the sums over the `shard_rows` of the shards that it leads.
 pub(super) fn merge_rows(
     config: &ClusterConfig,
     redundancy: &Redundancy,
-    shard_rows: &[Row<ServerStatus>],
-) -> Vec<Row<ServerStatus>> {
-    let mut rows = Vec::<Row<ServerStatus>>::new();
+    shard_rows: &[Row<ShardStatus>],
+) -> Vec<Row<ShardStatus>> {
+    let mut rows = Vec::<Row<ShardStatus>>::new();
     for ((index, entry), result) in (0..).zip(&config.metadata_servers).zip(&redundancy.statuses) {
         let address = entry.address.clone();
         let mut row =
             Row { index, address, state: "up", conditions: Vec::new(), error: None, status: None };
-        if redundancy.map.hosts.get(usize::from(index)) == Some(&HostState::Removed) {
+        if redundancy.map.servers.get(usize::from(index)) == Some(&ServerState::Removed) {
             row.state = "removed";
         } else if let Err(error) = result {
             let cause = Cause::Unreachable(format!("{}: {error}", entry.address).into());
             row.state = "down";
-            row.error = Some(Error::NotApplied { server: ServerId(index as u8), cause });
+            row.error = Some(Error::NotApplied { shard: ShardId(index as u8), cause });
         }
         rows.push(row);
     }
-    let get_leader = |shard: ServerId| {
+    let get_leader = |shard: ShardId| {
         let entry = redundancy.map.groups.get(shard.to_index());
-        ServerId(entry.map_or(config.get_first_leader(shard), |entry| entry.leader).0)
+        ShardId(entry.map_or(config.get_first_leader(shard), |entry| entry.leader).0)
     };
     for mut status in shard_rows.iter().filter_map(|row| row.status.clone()) {
-        status.server = get_leader(status.server);
+        status.shard = get_leader(status.shard);
         for peers in [&mut status.awaited_peers, &mut status.unreachable_peers] {
-            let leaders: varve_proto::ServerSet = peers.iter().copied().map(get_leader).collect();
+            let leaders: varve_proto::ShardSet = peers.iter().copied().map(get_leader).collect();
             *peers = leaders.iter().collect();
         }
-        match rows.get_mut(status.server.to_index()) {
+        match rows.get_mut(status.shard.to_index()) {
             Some(Row { status: Some(sum), .. }) => sum.add_shard(&status),
             Some(row) => row.status = Some(status),
             None => {}
@@ -51,15 +51,15 @@ pub(super) fn merge_rows(
 
 pub(super) fn find_problems(report: &mut Report, redundancy: &Redundancy) {
     for status in redundancy.statuses.iter().flatten() {
-        let row = &mut report.servers[status.host.to_index()];
+        let row = &mut report.servers[status.server.to_index()];
         for (name, details) in list_conditions(status) {
             if !row.conditions.contains(&name) {
                 row.conditions.push(name);
             }
-            report.problems.push(format!("metadata server {} is {name}: {details}", status.host));
+            report.problems.push(format!("metadata server {} is {name}: {details}", status.server));
         }
         // An administrator's choice, and so not a problem.
-        if redundancy.map.hosts.get(status.host.to_index()) == Some(&HostState::Draining) {
+        if redundancy.map.servers.get(status.server.to_index()) == Some(&ServerState::Draining) {
             row.conditions.push("draining");
         }
     }
@@ -73,7 +73,7 @@ fn list_conditions(status: &ReplicationStatus) -> Vec<(&'static str, String)> {
         conditions.push(("slow", "its shards move away, because its disk is slow or hangs".into()));
     }
     if !status.has_quorum {
-        let voters = join_hosts(&status.map.voters);
+        let voters = join_servers(&status.map.voters);
         let details = format!("it reaches no majority of servers {voters}, which failover needs");
         conditions.push(("cut off", details));
     }
@@ -87,9 +87,9 @@ fn describe_problem(summary: &ShardRedundancy, redundancy: &Redundancy) -> Optio
     let ShardRedundancy { shard, in_sync, catching_up, .. } = summary;
     if summary.leader.is_none() {
         let members = redundancy.map.get_entry(*shard)?.members.iter();
-        let hosts = join_hosts(&members.map(|member| member.host).collect::<Vec<_>>());
+        let servers = join_servers(&members.map(|member| member.server).collect::<Vec<_>>());
         return Some(format!(
-            "shard {shard} has no leader: start servers {hosts}, or see `varve recover`"
+            "shard {shard} has no leader: start servers {servers}, or see `varve recover`"
         ));
     }
     let replica_count = redundancy.map.replica_count;
@@ -98,7 +98,7 @@ fn describe_problem(summary: &ShardRedundancy, redundancy: &Redundancy) -> Optio
     }
     let mut text = format!("shard {shard} has {} of {replica_count} copies", in_sync.len());
     if !catching_up.is_empty() {
-        text += &format!("; servers {} are catching up", join_hosts(catching_up));
+        text += &format!("; servers {} are catching up", join_servers(catching_up));
         if summary.lag_bytes > 0 {
             text += &format!(", with {} of log to go", BinaryBytes(summary.lag_bytes));
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Attributes, Node, ServerId};
+use varve_proto::{Attributes, Node, ShardId};
 
 use super::output::OutputQueue;
 use super::{Entry, Visitor, walk_paths};
@@ -86,11 +86,11 @@ impl Filters {
     fn matches_entry(&self, entry: &Entry<'_>) -> bool {
         let (type_letter, _) = describe_type(entry.node);
         let servers = match entry.node {
-            Node::Directory(directory) => directory.servers,
+            Node::Directory(directory) => directory.shards,
             Node::File(file) => file.inode.get_home().into(),
         };
         (self.types.is_empty() || self.types.iter().any(|text| text.starts_with(type_letter)))
-            && self.server.is_none_or(|server| servers.contains(ServerId(server)))
+            && self.server.is_none_or(|server| servers.contains(ShardId(server)))
             && !(entry.node.is_directory() && self.min_size.or(self.max_size).is_some())
             && self.name.as_ref().is_none_or(|pattern| matches_pattern(pattern, entry.get_name()))
     }

@@ -8,7 +8,7 @@ use varve_client::{Client, Connector};
 use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
 use varve_net::Role;
-use varve_proto::{AttributeChanges, Credentials, Errno, LayoutRequest, ServerId};
+use varve_proto::{AttributeChanges, Credentials, Errno, LayoutRequest, MetadataServerId};
 
 use crate::support::{
     BackgroundCommand, ClimateLoad, PROGRAM, block_on, create_root_command, read_status, run_lines,
@@ -98,9 +98,11 @@ fn a_rolling_restart_under_load_gives_no_client_an_error() {
 #[test]
 fn sigterm_stops_a_loaded_server_with_status_0() {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
-    cluster.stop_server(ServerId(2)).unwrap();
-    let line =
-        format!("mds --server 2 --dir {}", cluster.get_server_directory(ServerId(2)).display());
+    cluster.stop_server(MetadataServerId(2)).unwrap();
+    let line = format!(
+        "mds --server 2 --dir {}",
+        cluster.get_server_directory(MetadataServerId(2)).display()
+    );
     let mut server = BackgroundCommand::spawn_line(&cluster, &line);
     wait_until("the server is up", || read_status(&cluster)["servers"][2]["state"] == "up");
     let mut load = ClimateLoad::start(&cluster);
@@ -108,7 +110,7 @@ fn sigterm_stops_a_loaded_server_with_status_0() {
 
     kill_process(Pid::from_child(server.get_child()), Signal::TERM).unwrap();
     server.wait_for_output().expect_success();
-    cluster.start_server(ServerId(2)).unwrap();
+    cluster.start_server(MetadataServerId(2)).unwrap();
     load.check_report();
 }
 

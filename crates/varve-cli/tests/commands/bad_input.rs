@@ -6,7 +6,7 @@ use std::net::TcpStream;
 
 use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
 use varve_net::{Connection, Hello, Purpose, Role, ServerIdentity, write_bytes};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::support::{PROGRAM, block_on, run_line, run_lines};
 
@@ -30,7 +30,7 @@ fn convert_to_windows(text: &str) -> String {
 #[test]
 fn malformed_frames_are_logged_and_close_only_their_connection() {
     let cluster = start_cluster_with_file();
-    let (server, config) = (ServerId(0), cluster.load_config().unwrap());
+    let (server, config) = (MetadataServerId(0), cluster.load_config().unwrap());
     let (address, pid) = (&config.metadata_servers[0].address, cluster.get_pid(server));
 
     let mut socket = TcpStream::connect(address).unwrap();

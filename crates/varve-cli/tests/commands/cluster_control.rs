@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
 use varve_cluster::{ClusterSpecification, Signal};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::support::PROGRAM;
 
@@ -56,7 +56,7 @@ fn start_creates_the_documented_files_and_starts_only_stopped_servers() {
 
     let first_pids = list_pids(&cluster);
     // No wait for the exit, as in a script.
-    cluster.signal_server(ServerId(1), Signal::KILL).unwrap();
+    cluster.signal_server(MetadataServerId(1), Signal::KILL).unwrap();
     CommandOutput::capture(&mut create_cluster_command(&cluster, "start")).expect_success();
     let second_pids = list_pids(&cluster);
     for (index, (first, second)) in first_pids.iter().zip(&second_pids).enumerate() {
@@ -64,7 +64,7 @@ fn start_creates_the_documented_files_and_starts_only_stopped_servers() {
         assert_eq!(first != second, index == 1, "server {index}");
     }
 
-    cluster.signal_server(ServerId(2), Signal::STOP).unwrap();
+    cluster.signal_server(MetadataServerId(2), Signal::STOP).unwrap();
     run_stop(&cluster).expect_success();
     for pid in second_pids.into_iter().flatten() {
         let command_line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
@@ -109,10 +109,11 @@ fn a_reused_pid_is_neither_signalled_nor_taken_for_a_server() {
     let cluster = TestCluster::start(PROGRAM, 2, 0);
     let mut other_process = Command::new("sleep").arg("600").spawn().unwrap();
     for verb in ["start", "stop"] {
-        cluster.kill_server(ServerId(0)).unwrap();
-        cluster.kill_server(ServerId(1)).unwrap();
-        fs::write(cluster.get_pid_path(ServerId(0)), other_process.id().to_string()).unwrap();
-        fs::write(cluster.get_pid_path(ServerId(1)), "-1").unwrap();
+        cluster.kill_server(MetadataServerId(0)).unwrap();
+        cluster.kill_server(MetadataServerId(1)).unwrap();
+        fs::write(cluster.get_pid_path(MetadataServerId(0)), other_process.id().to_string())
+            .unwrap();
+        fs::write(cluster.get_pid_path(MetadataServerId(1)), "-1").unwrap();
         CommandOutput::capture(&mut create_cluster_command(&cluster, verb)).expect_success();
         assert!(list_pids(&cluster).iter().all(|pid| pid.is_some() == (verb == "start")));
     }
@@ -126,11 +127,11 @@ fn an_emptied_server_is_reported_and_never_reformatted() {
     let cluster = reserve_cluster();
     run_start(&cluster).expect_success();
     run_stop(&cluster).expect_success();
-    let server_directory = cluster.get_server_directory(ServerId(2));
+    let server_directory = cluster.get_server_directory(MetadataServerId(2));
     fs::remove_dir_all(&server_directory).unwrap();
     run_start(&cluster).expect_failure(1, &["metadata server 2", "mds-2", "not formatted"]);
     assert!(!server_directory.exists());
-    assert!(cluster.get_pid(ServerId(0)).is_some());
+    assert!(cluster.get_pid(MetadataServerId(0)).is_some());
 }
 
 #[test]
@@ -141,7 +142,7 @@ fn a_lost_cluster_file_is_reported_and_the_servers_can_still_be_stopped() {
     let backup_path = cluster.get_scratch_path("backup.toml");
     fs::rename(cluster.get_config_path(), &backup_path).unwrap();
     run_stop(&cluster).expect_success();
-    assert_eq!(cluster.get_pid(ServerId(0)), None);
+    assert_eq!(cluster.get_pid(MetadataServerId(0)), None);
     run_start(&cluster).expect_failure(1, &["cluster.toml does not"]);
 
     fs::rename(&backup_path, cluster.get_config_path()).unwrap();
@@ -160,7 +161,7 @@ fn an_interrupted_creation_is_repeated() {
         ..Default::default()
     };
     assert!(cluster.create_files(specification).is_err());
-    fs::create_dir_all(cluster.get_server_directory(ServerId(0)).join("log")).unwrap();
+    fs::create_dir_all(cluster.get_server_directory(MetadataServerId(0)).join("log")).unwrap();
     cluster.program = program;
     run_start(&cluster).expect_success();
     assert_eq!(list_pids(&cluster).len(), 4);
@@ -208,7 +209,7 @@ fn options_that_contradict_the_cluster_are_refused() {
 fn a_second_server_on_one_directory_is_refused() {
     let cluster = TestCluster::start(PROGRAM, 1, 0);
     cluster.run_successfully(["mkdir", "/kept"]);
-    let directory = cluster.get_server_directory(ServerId(0));
+    let directory = cluster.get_server_directory(MetadataServerId(0));
     let directory = directory.to_str().unwrap();
     cluster
         .run_command(["mds", "--server", "0", "--dir", directory])

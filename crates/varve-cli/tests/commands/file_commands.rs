@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use serde_json::json;
 use varve_cluster::Signal;
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::support::{PROGRAM, run_line, run_lines, sort_lines};
 
@@ -191,7 +191,7 @@ fn names_with_separators_stay_on_one_line() {
 fn a_dead_server_gives_status_75_and_is_named() {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
     run_lines(&cluster, &["mkdir --servers 2 /dead", "mkdir --servers 0 /live", "touch /live/f"]);
-    cluster.kill_server(ServerId(2)).unwrap();
+    cluster.kill_server(MetadataServerId(2)).unwrap();
     for line in ["touch /dead/f", "ls /dead", "mv /live/f /dead", "find /", "rm -r /dead"] {
         run_line(&cluster, &format!("--timeout 3 {line}"))
             .expect_failure(75, &["/dead", "metadata server 2"]);
@@ -255,13 +255,13 @@ fn a_request_file_resolves_an_unknown_outcome() {
     let request_path = cluster.get_scratch_path("request");
     let arguments = ["mv", "-T", "/a/f", "/b/f", "--request-file", request_path.to_str().unwrap()];
 
-    cluster.signal_server(ServerId(2), Signal::STOP).unwrap();
+    cluster.signal_server(MetadataServerId(2), Signal::STOP).unwrap();
     let mut command =
         cluster.create_command().args(arguments).stderr(Stdio::null()).spawn().unwrap();
     wait_until("the request is saved", || request_path.metadata().is_ok_and(|file| file.len() > 0));
     command.kill().unwrap();
     command.wait().unwrap();
-    cluster.signal_server(ServerId(2), Signal::CONT).unwrap();
+    cluster.signal_server(MetadataServerId(2), Signal::CONT).unwrap();
 
     cluster.run_successfully(arguments);
     cluster.run_successfully(arguments);

@@ -11,7 +11,7 @@ use varve_net::{
     AdminRequest, ClusterConfig, Connection, Faults, HandshakeError, Role, ServerAddress,
     ServerEntry, generate_credentials,
 };
-use varve_proto::{DISK_VERSION, ServerId, WIRE_VERSION};
+use varve_proto::{DISK_VERSION, MetadataServerId, WIRE_VERSION};
 
 use crate::support::{
     BackgroundCommand, PROGRAM, block_on, create_root_command, run_line, run_lines,
@@ -40,7 +40,8 @@ fn unknown_disk_versions_are_refused_with_nothing_changed() {
     let cluster = TestCluster::start(PROGRAM, 1, 1);
     run_lines(&cluster, &["touch /kept"]);
     cluster.kill_servers(&cluster.list_servers().unwrap()).unwrap();
-    let (metadata_server, data_server) = (ServerId(0).into(), ServerAddress::from_data_index(0));
+    let (metadata_server, data_server) =
+        (MetadataServerId(0).into(), ServerAddress::from_data_index(0));
     for (server, file_name, version_prefix) in [
         (metadata_server, "identity.toml", &b"disk_version = "[..]),
         (metadata_server, "log/header", b"VARVELOG"),
@@ -127,7 +128,7 @@ fn create_image(image_path: &Path) {
     let rename = BackgroundCommand::spawn_line(&cluster, &get_rename_line(&cluster));
     wait_until("both participants have logged the rename", || {
         [1, 2].into_iter().all(|server| {
-            let directory = cluster.get_server_directory(ServerId(server));
+            let directory = cluster.get_server_directory(MetadataServerId(server));
             let dump = cluster.run_successfully(["log", "dump", directory.to_str().unwrap()]);
             dump.lines().any(|line| line.contains("\t1,2\t") && line.contains("\"moved\""))
         })

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 use varve_cluster::testing::{CommandOutput, TestCluster};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::support::{ClimateLoad, PROGRAM, run_line, run_lines, sum_status_field};
 
@@ -39,8 +39,9 @@ fn climate_survives_sigkill_of_one_server_and_of_all() {
 fn dump_logs(cluster: &TestCluster, options: &[&str]) -> Vec<Value> {
     let mut command = cluster.create_command();
     command.args(["log", "dump", "--json"]).args(options);
-    command
-        .args((0..SERVER_COUNT).map(|index| cluster.get_server_directory(ServerId(index as u8))));
+    command.args(
+        (0..SERVER_COUNT).map(|index| cluster.get_server_directory(MetadataServerId(index as u8))),
+    );
     let mut dump = CommandOutput::capture(&mut command).expect_json();
     serde_json::from_value(dump["records"].take()).unwrap()
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use varve_cluster::Signal;
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
 use varve_net::{Faults, ServerAddress};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::support::{
     BackgroundCommand, PROGRAM, read_status, run_line, run_lines, set_faults, start_faulty_cluster,
@@ -47,13 +47,17 @@ fn status_names_what_is_down_paused_slow_full_or_cut_off() {
     wait_for_status_text(&cluster, "metadata server 2 is slow");
     set_faults(&cluster, 2, Faults { free_bytes: Some(1 << 20), ..Faults::default() });
     wait_for_status_text(&cluster, "metadata server 2 is full");
-    set_faults(&cluster, 2, Faults { disconnected_peers: ServerId(0).into(), ..Faults::default() });
+    set_faults(
+        &cluster,
+        2,
+        Faults { disconnected_peers: MetadataServerId(0).into(), ..Faults::default() },
+    );
     wait_for_status_text(&cluster, "metadata server 2 is cut off: it cannot reach servers 0");
     set_faults(&cluster, 2, Faults::default());
     wait_until_healthy(&cluster);
 
-    cluster.signal_server(ServerId(0), Signal::STOP).unwrap();
-    cluster.kill_server(ServerId(1)).unwrap();
+    cluster.signal_server(MetadataServerId(0), Signal::STOP).unwrap();
+    cluster.kill_server(MetadataServerId(1)).unwrap();
     cluster.kill_server(ServerAddress::from_data_index(0)).unwrap();
     wait_for_status_text(&cluster, "metadata server 0 is down: it did not reply in time");
     let output = run_line(&cluster, "status --check");
@@ -77,7 +81,7 @@ fn status_names_the_peers_that_transactions_in_doubt_wait_for() {
     let _rename = BackgroundCommand::spawn_line(&cluster, "mv -T /a/f /b/f");
     let read_server = || read_status(&cluster)["servers"][1].clone();
     wait_until("the rename is prepared", || read_server()["undecided_count"].as_u64() > Some(0));
-    cluster.kill_server(ServerId(0)).unwrap();
+    cluster.kill_server(MetadataServerId(0)).unwrap();
     wait_for_status_text(
         &cluster,
         "metadata server 1 is in doubt: 1 transactions wait for servers 0",
@@ -100,9 +104,9 @@ fn status_watch_follows_a_stop_and_a_start() {
     };
     let is_up = |line: &str| line.starts_with("1 ") && line.contains(" up");
     wait_for_line("server 1 up", is_up);
-    cluster.stop_server(ServerId(1)).unwrap();
+    cluster.stop_server(MetadataServerId(1)).unwrap();
     wait_for_line("server 1 down", |line| line.starts_with("metadata server 1 is down"));
-    cluster.start_server(ServerId(1)).unwrap();
+    cluster.start_server(MetadataServerId(1)).unwrap();
     wait_for_line("server 1 up again", is_up);
 }
 

@@ -6,7 +6,7 @@ use serde_json::Value;
 use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
 use varve_net::{AdminConnection, AdminRequest, Faults, Role};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
 
@@ -57,7 +57,8 @@ pub(crate) fn send_admin_request(cluster: &TestCluster, server: u8, request: Adm
     let config = cluster.load_config().unwrap();
     let credentials = config.load_credentials(Role::Server).unwrap();
     block_on(async {
-        let connection = AdminConnection::connect_server(&config, &credentials, ServerId(server));
+        let connection =
+            AdminConnection::connect_server(&config, &credentials, MetadataServerId(server));
         connection.await.unwrap().send_request(&request).await.unwrap();
     });
 }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_cluster::testing::TestCluster;
 use varve_proto::{
-    AttributeChanges, ContentState, Errno, LockClass, LockMode, LockRequest, Name, Node, Sharing,
-    TimeChange, Timestamp,
+    AttributeChanges, ContentState, DataServerId, Errno, LockClass, LockMode, LockRequest, Name,
+    Node, Sharing, TimeChange, Timestamp,
 };
 
 use crate::support::*;
@@ -183,7 +183,7 @@ async fn reader_at_the_end_of_a_growing_file_sees_each_write_and_no_gap() {
 async fn exclusive_lease_survives_a_restart_of_the_home() {
     let cluster = TestCluster::start(env!("CARGO_BIN_EXE_varve"), 1, 1);
     let [(_, writer), (_, reader)] = open_on_two_clients(&cluster).await;
-    cluster.kill_server(writer.get_handle().inode.get_home()).unwrap();
+    cluster.kill_server(writer.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
     writer.write_at(0, b"before").await.unwrap();
     cluster.start_all().unwrap();
     writer.append(b" after").await.unwrap();
@@ -295,7 +295,7 @@ async fn files_of_a_dead_data_server_fill_only_their_share_of_the_buffers() {
     for path in &paths {
         let client = client.with_timeout(5 * SHORT_TIMEOUT);
         match client.open(path, OpenOptions::WRITE).await.unwrap().write_at(0, &contents).await {
-            Err(Error::DataUnavailable { server: 0, .. }) => break,
+            Err(Error::DataUnavailable { server: DataServerId(0), .. }) => break,
             result => result.unwrap(),
         }
         buffered_count += 1;

@@ -93,7 +93,7 @@ async fn dead_data_server_fails_only_the_calls_that_need_it() {
     cluster.kill_server(killed_server).unwrap();
 
     assert_eq!(file.read_at(5, 10).await.unwrap(), expected[5..15]);
-    let names_killed_server = |error| matches!(error, Error::DataUnavailable { server, .. } if server == killed_server.index);
+    let names_killed_server = |error| matches!(error, Error::DataUnavailable { server, .. } if server.0 == killed_server.index);
     assert!(names_killed_server(failing_file.read_at(MIB as u64, 10).await.unwrap_err()));
     failing_file.write_at(2 * MIB as u64 - 1, b"kept").await.unwrap();
     assert!(failing_file.sync().await.unwrap_err().is_retryable());

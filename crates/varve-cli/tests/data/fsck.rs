@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use varve_client::{Error, OpenOptions};
 use varve_cluster::testing::TestCluster;
-use varve_proto::{InodeId, LayoutRequest};
+use varve_proto::{DataEpoch, InodeId, LayoutRequest};
 
 use crate::support::*;
 
@@ -37,17 +37,19 @@ async fn missing_orphaned_and_outdated_objects_are_reported() {
     }
     client.open("/run/outdated", OpenOptions::WRITE).await.unwrap().truncate(1).await.unwrap();
     let get_data = async |inode| client.get_file_state(inode, 0).await.unwrap().data.unwrap();
-    wait_until("the cut is confirmed", async || get_data(paths[1].0).await.confirmed_epoch == 1)
-        .await;
+    wait_until("the cut is confirmed", async || {
+        get_data(paths[1].0).await.confirmed_epoch == DataEpoch(1)
+    })
+    .await;
     assert_eq!(list_faults(&cluster, &[]), [""; 0]);
 
     fs::remove_file(&paths[0].1).unwrap();
     fs::remove_file(&paths[1].1).unwrap();
     fs::write(&paths[1].1, b"a copy from before the cut").unwrap();
     let orphan = InodeId(1 << 40).to_string();
-    for shard in fs::read_dir(paths[2].1.ancestors().nth(2).unwrap()).unwrap() {
-        // Only the copy in the inode's own shard is an object.
-        fs::write(shard.unwrap().path().join(&orphan), b"orphan").unwrap();
+    for bucket in fs::read_dir(paths[2].1.ancestors().nth(2).unwrap()).unwrap() {
+        // Only the copy in the inode's own bucket is an object.
+        fs::write(bucket.unwrap().path().join(&orphan), b"orphan").unwrap();
     }
     let error = read_file(&client, "/run/missing").await.unwrap_err();
     assert!(error.to_string().contains("object is missing"), "{error}");
@@ -150,8 +152,10 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     file.truncate(1).await.unwrap();
     file.truncate(MIB as u64).await.unwrap();
     let get_data = async || client.get_file_state(file.get_handle().inode, 0).await.unwrap().data;
-    wait_until("the cuts are confirmed", async || get_data().await.unwrap().confirmed_epoch == 2)
-        .await;
+    wait_until("the cuts are confirmed", async || {
+        get_data().await.unwrap().confirmed_epoch == DataEpoch(2)
+    })
+    .await;
 
     restore_data_disk(&cluster);
     // The journal passes the positions of the lost writes again.

@@ -44,7 +44,7 @@ async fn lock_survives_a_server_crash_and_ends_with_its_file() {
     let holder = create_client(&cluster).create_and_open("/file", 0o644).await.unwrap();
     let waiter = create_client(&cluster).open("/file", OpenOptions::READ_WRITE).await.unwrap();
     holder.set_lock(LOCK).await.unwrap();
-    cluster.kill_server(holder.get_handle().inode.get_home()).unwrap();
+    cluster.kill_server(holder.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
     cluster.start_all().unwrap();
 
     assert_eq!(waiter.set_lock(LOCK).await.unwrap_err(), Errno::EAGAIN);
@@ -74,7 +74,7 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
         futures::stream::iter(owners).for_each_concurrent(1024, set_lock).await;
     };
     let read_written_bytes = || -> u64 {
-        let path = format!("/proc/{}/io", cluster.get_pid(home).unwrap());
+        let path = format!("/proc/{}/io", cluster.get_pid(home.to_unreplicated_server()).unwrap());
         let counters = std::fs::read_to_string(path).unwrap();
         counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
     };
@@ -85,7 +85,7 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
     // Without any group commit, each lock takes one 4 KiB log block, which is first zeroed.
     assert!(bytes_per_lock < 10_000);
 
-    cluster.stop_server(home).unwrap();
+    cluster.stop_server(home.to_unreplicated_server()).unwrap();
     cluster.start_all().unwrap();
     set_locks(1..OWNER_COUNT, None).await;
     let writer = create_client(&cluster).open("/file", OpenOptions::WRITE).await.unwrap();
@@ -136,7 +136,7 @@ async fn lock_and_unlock_that_time_out_leave_no_lock() {
     let other_file = create_client(&cluster).open("/file", OpenOptions::READ).await.unwrap();
     let flock = LockRequest { class: LockClass::Flock, ..LOCK };
     file.set_lock(LOCK).await.unwrap();
-    cluster.kill_server(file.get_handle().inode.get_home()).unwrap();
+    cluster.kill_server(file.get_handle().inode.get_home().to_unreplicated_server()).unwrap();
     assert!(timed_file.release_locks(LOCK.class, LOCK.owner).await.unwrap_err().is_retryable());
     assert!(timed_file.set_lock(flock).await.unwrap_err().is_retryable());
     cluster.start_all().unwrap();

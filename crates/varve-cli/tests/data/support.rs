@@ -59,7 +59,14 @@ pub(crate) fn get_data_server(index: u16) -> ServerAddress {
 /// Returns the data servers of `file`, in stripe order.
 pub(crate) async fn get_stripe_servers(client: &Client, file: &File) -> Vec<ServerAddress> {
     let state = client.get_file_state(file.get_handle().inode, 0).await.unwrap();
-    state.data.unwrap().layout.stripes.iter().map(|stripe| get_data_server(stripe.server)).collect()
+    state
+        .data
+        .unwrap()
+        .layout
+        .stripes
+        .iter()
+        .map(|stripe| get_data_server(stripe.server.0))
+        .collect()
 }
 
 /// Returns bytes that depend on `seed`, none of which is zero.

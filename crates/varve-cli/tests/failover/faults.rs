@@ -6,12 +6,12 @@ use std::time::Duration;
 use varve_cluster::testing::TestCluster;
 use varve_cluster::{ClusterSpecification, Redundancy, Signal};
 use varve_net::{AdminRequest, Faults, LinkDelay};
-use varve_proto::{HostId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::support::*;
 
 /// It holds a copy of the root, and coordinates changes of the map.
-const VICTIM: HostId = HostId(0);
+const VICTIM: MetadataServerId = MetadataServerId(0);
 const FILE_COUNT: usize = 10_000;
 
 /// Checks that all jobs continue while `VICTIM` is faulty, and that it rejoins once repaired.
@@ -80,7 +80,7 @@ fn paused_server_fails_no_call() {
 
 #[test]
 fn partitioned_server_fails_no_call() {
-    let delay = LinkDelay { peers: ServerSet::from_count(4), delay: Duration::MAX };
+    let delay = LinkDelay { peers: MetadataServerSet::from_count(4), delay: Duration::MAX };
     check_injected_fault(Faults {
         incoming_delay: delay,
         outgoing_delay: delay,
@@ -120,7 +120,7 @@ fn power_loss_with_an_old_disk_and_a_lost_server_loses_nothing() {
     cluster.start_all().unwrap();
     wait_for_redundancy(&cluster, "the server leads again", Redundancy::is_settled);
     load.wait_for_progress();
-    let [_, lost_host, _] = get_first_targets(&cluster);
+    let [_, lost_server, _] = get_first_targets(&cluster);
     cluster.run_successfully(["touch", "/acknowledged"]);
     let mut servers = cluster.list_servers().unwrap();
     cluster.kill_servers(&servers).unwrap();
@@ -130,7 +130,7 @@ fn power_loss_with_an_old_disk_and_a_lost_server_loses_nothing() {
     for command in ["stat", "touch"] {
         cluster.run_command([command, "--timeout", "2", "/acknowledged"]).expect_failure(75, &[]);
     }
-    servers.retain(|server| *server != lost_host.into());
+    servers.retain(|server| *server != lost_server.into());
     cluster.start_servers(&servers).unwrap();
     cluster.run_successfully(["stat", "/acknowledged"]);
     load.verify_jobs(&cluster);

@@ -3,7 +3,7 @@
 use serde_json::json;
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_cluster::{ClusterSpecification, Redundancy};
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 
 use crate::support::*;
 
@@ -38,7 +38,7 @@ fn status_names_each_shard_that_lacks_a_copy() {
     let cluster = start_cluster(4);
     wait_until_healthy(&cluster);
     assert!(cluster.run_successfully(["status"]).contains("4 of 4 metadata shards have all 3"));
-    cluster.kill_server(HostId(0)).unwrap();
+    cluster.kill_server(MetadataServerId(0)).unwrap();
     wait_for_redundancy(&cluster, "all shards serve", Redundancy::is_serving);
     let status = read_status(&cluster);
     assert_eq!(status["healthy"], false);
@@ -78,12 +78,13 @@ fn added_server_takes_its_share_and_allows_a_removal() {
     cluster.run_command(["drain-server", "9"]).expect_failure(1, &["no metadata server 9"]);
     run_cluster_command(&cluster, "grow --metadata-servers 5").expect_success();
     wait_for_redundancy(&cluster, "the added server holds three copies", |redundancy| {
-        redundancy.map.groups.iter().filter(|entry| entry.has_member(HostId(4))).count() == 3
+        redundancy.map.groups.iter().filter(|entry| entry.has_member(MetadataServerId(4))).count()
+            == 3
     });
 
     cluster.run_successfully(["remove-server", "0"]);
-    cluster.kill_server(HostId(0)).unwrap();
-    std::fs::remove_dir_all(cluster.get_server_directory(HostId(0))).unwrap();
+    cluster.kill_server(MetadataServerId(0)).unwrap();
+    std::fs::remove_dir_all(cluster.get_server_directory(MetadataServerId(0))).unwrap();
     wait_until_healthy(&cluster);
     assert_eq!(read_status(&cluster)["servers"][0]["state"], "removed");
     cluster.run_command(["set-replicas", "1"]).expect_failure(1, &["needs 5 active"]);
@@ -98,7 +99,7 @@ fn replica_count_of_a_running_cluster_changes() {
     cluster.run_successfully(["set-replicas", "3"]);
     assert_eq!(cluster.load_config().unwrap().replica_count, 3);
     // The clients have read the cluster file before the change.
-    cluster.erase_disk(HostId(1)).unwrap();
+    cluster.erase_disk(MetadataServerId(1)).unwrap();
     load.wait_for_progress();
     cluster.start_all().unwrap();
 

@@ -14,7 +14,7 @@ use varve_client::{Client, Error};
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_cluster::{ClusterSpecification, Redundancy};
 use varve_net::{AdminConnection, AdminRequest, Faults, Role};
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
 const PROCESS_COUNT: usize = 4;
@@ -35,17 +35,21 @@ pub(crate) fn start_specified_cluster(specification: ClusterSpecification) -> Te
     cluster
 }
 
-pub(crate) fn send_admin_request(cluster: &TestCluster, host: HostId, request: AdminRequest) {
+pub(crate) fn send_admin_request(
+    cluster: &TestCluster,
+    server: MetadataServerId,
+    request: AdminRequest,
+) {
     let config = cluster.load_config().unwrap();
     let credentials = config.load_credentials(Role::Server).unwrap();
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-        let connection = AdminConnection::connect_server(&config, &credentials, host);
+        let connection = AdminConnection::connect_server(&config, &credentials, server);
         connection.await.unwrap().send_request(&request).await.unwrap();
     });
 }
 
-pub(crate) fn set_faults(cluster: &TestCluster, host: HostId, faults: Faults) {
-    send_admin_request(cluster, host, AdminRequest::SetFaults(faults));
+pub(crate) fn set_faults(cluster: &TestCluster, server: MetadataServerId, faults: Faults) {
+    send_admin_request(cluster, server, AdminRequest::SetFaults(faults));
 }
 
 pub(crate) fn read_status(cluster: &TestCluster) -> Value {
@@ -69,7 +73,7 @@ pub(crate) fn wait_for_redundancy(
 }
 
 /// Returns the servers that should hold shard 0, the preferred leader first.
-pub(crate) fn get_first_targets(cluster: &TestCluster) -> [HostId; 3] {
+pub(crate) fn get_first_targets(cluster: &TestCluster) -> [MetadataServerId; 3] {
     fetch_redundancy(cluster).map.groups[0].targets.clone().try_into().unwrap()
 }
 

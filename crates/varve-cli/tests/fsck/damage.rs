@@ -235,7 +235,7 @@ async fn entries_that_no_lookup_finds() {
             unreachable!()
         };
         stores.set_entry(
-            (all.get_entry_server(&name).to_index() + 1) % 3,
+            (all.get_entry_shard(&name).to_index() + 1) % 3,
             "/all",
             "x",
             Some("/top"),

@@ -35,13 +35,14 @@ pub(crate) async fn send_admin_request(
 ) -> AdminResponse {
     let config = cluster.load_config().unwrap();
     let credentials = config.load_credentials(Role::Server).unwrap();
-    let connection = AdminConnection::connect_server(&config, &credentials, ServerId(index)).await;
+    let connection =
+        AdminConnection::connect_server(&config, &credentials, MetadataServerId(index)).await;
     connection.unwrap().send_request(&request).await.unwrap()
 }
 
 /// Keeps outcomes in flight for longer, so that more snapshots catch one.
 pub(crate) async fn delay_peer_input(cluster: &TestCluster, index: u8) {
-    let peers = ServerSet::from_count(cluster.list_servers().unwrap().len());
+    let peers = MetadataServerSet::from_count(cluster.list_servers().unwrap().len());
     let incoming_delay = LinkDelay { peers, delay: Duration::from_millis(10) };
     send_admin_request(
         cluster,
@@ -57,7 +58,7 @@ pub(crate) fn create_client(cluster: &TestCluster) -> Client {
 }
 
 pub(crate) fn select_servers(indexes: &[u8]) -> LayoutRequest {
-    LayoutRequest::Servers(indexes.iter().copied().map(ServerId).collect())
+    LayoutRequest::Servers(indexes.iter().copied().map(ShardId).collect())
 }
 
 /// Returns the report, after checking that the exit status agrees with it.
@@ -152,8 +153,10 @@ impl Fixture {
     pub(crate) fn change_stores(&self, change: impl FnOnce(&Stores<'_>)) {
         self.cluster.stop_all().unwrap();
         let open_store = |index| {
-            DB::open_default(self.cluster.get_server_directory(ServerId(index)).join("store"))
-                .unwrap()
+            DB::open_default(
+                self.cluster.get_server_directory(MetadataServerId(index)).join("store"),
+            )
+            .unwrap()
         };
         let stores = Stores { fixture: self, databases: (0..3).map(open_store).collect() };
         change(&stores);
@@ -171,7 +174,7 @@ impl Stores<'_> {
     pub(crate) fn list_keys(&self, server: usize) -> Vec<StoreKey> {
         let pairs = self.databases[server].iterator(IteratorMode::Start);
         let keys = pairs.map(|pair| StoreKey::decode(&pair.unwrap().0).unwrap());
-        keys.filter(|key| *key != StoreKey::ServerState).collect()
+        keys.filter(|key| *key != StoreKey::ShardState).collect()
     }
 
     pub(crate) fn delete_key(&self, server: usize, key: &StoreKey) {

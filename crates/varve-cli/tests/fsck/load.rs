@@ -9,7 +9,7 @@ use varve_check::linearizability::{CheckOptions, check_history};
 use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
 use varve_client::Client;
 use varve_cluster::testing::{TestCluster, wait_until};
-use varve_proto::{Name, ServerId};
+use varve_proto::{MetadataServerId, Name};
 
 use crate::fixture::*;
 
@@ -88,6 +88,6 @@ async fn damage_is_found_and_repaired_under_load() {
 #[test]
 fn unreachable_server_is_a_retryable_failure() {
     let cluster = start_cluster(3);
-    cluster.kill_server(ServerId(2)).unwrap();
+    cluster.kill_server(MetadataServerId(2)).unwrap();
     cluster.run_command(["fsck"]).expect_failure(75, &["metadata server 2 is unreachable"]);
 }

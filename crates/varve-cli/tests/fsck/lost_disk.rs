@@ -13,14 +13,14 @@ use crate::load::Load;
 
 /// Kills the server, and returns where its directory was moved to.
 fn remove_disk(cluster: &TestCluster, index: u8) -> PathBuf {
-    cluster.kill_server(ServerId(index)).unwrap();
+    cluster.kill_server(MetadataServerId(index)).unwrap();
     let old_directory = cluster.get_scratch_path(format!("old-{index}"));
-    std::fs::rename(cluster.get_server_directory(ServerId(index)), &old_directory).unwrap();
+    std::fs::rename(cluster.get_server_directory(MetadataServerId(index)), &old_directory).unwrap();
     old_directory
 }
 
 fn run_replace_disk(cluster: &TestCluster, index: u8, options: &[&str]) -> CommandOutput {
-    let directory = cluster.get_server_directory(ServerId(index));
+    let directory = cluster.get_server_directory(MetadataServerId(index));
     let arguments =
         ["replace-disk", "--server", &index.to_string(), "--dir", directory.to_str().unwrap()];
     cluster.run_command(arguments.iter().chain(options))
@@ -33,7 +33,7 @@ fn replace_disk(cluster: &TestCluster, index: u8, options: &[&str]) {
         assert!(output.exit_code == Some(0) || output.stderr.contains("is running"), "{output:#?}");
         output.exit_code == Some(0)
     });
-    cluster.start_server(ServerId(index)).unwrap();
+    cluster.start_server(MetadataServerId(index)).unwrap();
 }
 
 #[tokio::test]
@@ -52,11 +52,11 @@ async fn repair_keeps_what_survived_and_lists_what_was_lost() {
         let new_tree = read_tree(&create_client(&cluster)).await;
         for (path, node) in &tree {
             let servers = match node {
-                Node::Directory(directory) => directory.servers,
+                Node::Directory(directory) => directory.shards,
                 Node::File(file) => file.inode.get_home().into(),
             };
             let is_present = new_tree.values().any(|other| other == node);
-            assert_eq!(is_present, servers != ServerId(index).into(), "server {index}: {path}");
+            assert_eq!(is_present, servers != ShardId(index).into(), "server {index}: {path}");
         }
         let expected_names = match index {
             0 => vec!["/one/a/b".into(), "/top".into()],
@@ -104,16 +104,18 @@ async fn old_disk_is_refused_after_the_replacement() {
     let old_directory = remove_disk(&cluster, 2);
     replace_disk(&cluster, 2, &[]);
     cluster.stop_all().unwrap();
-    let directory = cluster.get_server_directory(ServerId(2));
+    let directory = cluster.get_server_directory(MetadataServerId(2));
     std::fs::remove_dir_all(&directory).unwrap();
     std::fs::rename(old_directory, directory).unwrap();
     for index in 0..2 {
-        cluster.start_server(ServerId(index)).unwrap();
+        cluster.start_server(MetadataServerId(index)).unwrap();
     }
     // On a slow machine, the server may serve for a moment before it hears from a peer.
-    _ = cluster.start_server(ServerId(2));
+    _ = cluster.start_server(MetadataServerId(2));
     wait_until("the old disk is refused", || {
-        std::fs::read_to_string(cluster.get_log_path(ServerId(2))).unwrap().contains("an old copy")
+        std::fs::read_to_string(cluster.get_log_path(MetadataServerId(2)))
+            .unwrap()
+            .contains("an old copy")
     });
 }
 
@@ -132,9 +134,9 @@ async fn mistaken_replacement_changes_nothing() {
     };
     replace_server("2").expect_failure(1, &["metadata server 2 is running"]);
     replace_server("9").expect_failure(1, &["lists metadata servers 0 to 2"]);
-    cluster.kill_server(ServerId(2)).unwrap();
+    cluster.kill_server(MetadataServerId(2)).unwrap();
     run_replace_disk(&cluster, 2, &[]).expect_failure(1, &["is not empty"]);
-    cluster.kill_server(ServerId(1)).unwrap();
+    cluster.kill_server(MetadataServerId(1)).unwrap();
     replace_server("2").expect_failure(75, &["metadata server 1 is unreachable"]);
     cluster.start_all().unwrap();
     assert_eq!(read_tree(&create_client(&cluster)).await, tree);
@@ -169,7 +171,7 @@ async fn acknowledged_transaction_of_a_lost_coordinator_is_committed() {
         let response = send_admin_request(&cluster, 1, AdminRequest::GetStatus).await;
         let AdminResponse::Status { status, .. } = response else { panic!("{response:?}") };
         assert_eq!(status.undecided_count, 1);
-        if status.unreachable_peers == [ServerId(0)] {
+        if status.unreachable_peers == [ShardId(0)] {
             break;
         }
     }
@@ -218,7 +220,7 @@ async fn replaced_root_server_finds_every_root_entry_before_the_repair() {
         replace_disk(&cluster, index, &[]);
         assert_eq!(list_faults(&run_fsck(&cluster, &[])), [""; 0]);
 
-        cluster.kill_server(ServerId(1 - index)).unwrap();
+        cluster.kill_server(MetadataServerId(1 - index)).unwrap();
         let client = create_client(&cluster);
         let found = futures::future::try_join_all(paths.iter().map(|path| client.stat(path)));
         let nodes = found.await.unwrap().into_iter().map(|attributes| attributes.node);

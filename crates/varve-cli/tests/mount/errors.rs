@@ -81,7 +81,7 @@ fn failed_lookup_during_an_outage_keeps_the_working_directory() {
     mounts.cluster.run_successfully(["mkdir", "--servers", "2", "/faulty/run"]);
     let path = mounts.first.join("faulty/run");
     let directory = File::open(&path).unwrap();
-    mounts.cluster.kill_server(varve_proto::ServerId(3)).unwrap();
+    mounts.cluster.kill_server(varve_proto::MetadataServerId(3)).unwrap();
     varve_cluster::testing::wait_until("the lease has run out", || fs::metadata(&path).is_err());
     rustix::fs::mkdirat(&directory, "output", rustix::fs::Mode::RWXU).unwrap();
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(&directory);

@@ -8,11 +8,11 @@ use std::process::{Child, Command, Stdio};
 use varve_cluster::Signal;
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, wait_until};
 use varve_net::ServerAddress;
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::fixture::{DATA_SERVER_COUNT, MountedCluster, generate_bytes, get_errno, list_names};
 
-const FAULTY_SERVER: ServerId = ServerId(3);
+const FAULTY_SERVER: MetadataServerId = MetadataServerId(3);
 
 /// Makes `faulty` on the server that fails, and `source` and `target` on two others.
 fn create_directories(mounts: &MountedCluster) {
@@ -153,7 +153,7 @@ fn a_dead_data_server_gives_an_error_and_never_zeros() {
 fn an_open_file_is_written_across_restarts_of_every_server() {
     let Some(mounts) = MountedCluster::start() else { return };
     let other_path = mounts.second.join("file");
-    let metadata_servers = (0..4).map(|index| ServerId(index).into());
+    let metadata_servers = (0..4).map(|index| MetadataServerId(index).into());
     let data_servers = (0..DATA_SERVER_COUNT as u16).map(ServerAddress::from_data_index);
     let servers: Vec<ServerAddress> = metadata_servers.chain(data_servers).collect();
     let expected_bytes = generate_bytes(5, servers.len() * 3_000_001);

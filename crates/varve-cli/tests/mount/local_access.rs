@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use varve_client::{Client, Error, OpenOptions, PathChange, Request};
-use varve_proto::{Credentials, Errno, LayoutRequest, Name, Node, ServerId};
+use varve_proto::{Credentials, Errno, LayoutRequest, MetadataServerId, Name, Node, ShardId};
 
 use crate::fixture::{MountedCluster, generate_bytes, get_errno, list_names};
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
@@ -118,7 +118,7 @@ fn calls_that_wait_for_a_dead_server_block_no_others() {
     mounts.cluster.run_successfully(["mkdir", "--servers", "2", "/healthy"]);
     run_with_client(&mounts.first, async |client| {
         client.stat("/dead").await.unwrap();
-        mounts.cluster.kill_server(ServerId(3)).unwrap();
+        mounts.cluster.kill_server(MetadataServerId(3)).unwrap();
         let create_files = |directory: &'static str| {
             join_all(
                 (0..CALL_COUNT).map(|index| client.create(format!("/{directory}/{index}"), 0o644)),
@@ -133,7 +133,7 @@ fn calls_that_wait_for_a_dead_server_block_no_others() {
         assert_eq!(entries.unwrap().len(), CALL_COUNT);
         let error =
             client.with_timeout(Duration::from_millis(300)).stat("/dead/0").await.unwrap_err();
-        assert!(matches!(error, Error::NotApplied { server: ServerId(3), .. }), "{error}");
+        assert!(matches!(error, Error::NotApplied { shard: ShardId(3), .. }), "{error}");
     });
 }
 

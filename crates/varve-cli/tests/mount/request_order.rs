@@ -9,7 +9,7 @@ use varve_cluster::testing::TestCluster;
 use varve_fuse::{
     CallClassifier, Caller, DentryKey, INodeNo, KernelCall, Namespace, PermissionMode,
 };
-use varve_proto::{Credentials, Errno, LayoutRequest, Name, ServerId, ServerSet};
+use varve_proto::{Credentials, Errno, LayoutRequest, Name, ShardId, ShardSet};
 
 const CALLER: Caller = Caller { uid: 0, gid: 0, thread_id: u32::MAX };
 
@@ -128,13 +128,13 @@ async fn link_that_is_removed_after_its_lookup_can_be_read() {
 #[tokio::test]
 async fn only_a_recognized_permission_check_does_without_a_dead_stripe() {
     let harness = Harness::start(PermissionMode::KernelAndServers);
-    let layout = LayoutRequest::Servers(ServerSet::from_iter([ServerId(1), ServerId(2)]));
+    let layout = LayoutRequest::Servers(ShardSet::from_iter([ShardId(1), ShardId(2)]));
     let directory = harness.other_client.mkdir("/striped", 0o750, layout).await.unwrap().handle;
     let number = harness.look_up_name("striped").await.unwrap();
     harness.other_client.chmod("/striped", 0o710).await.unwrap();
     harness.other_client.stat("/striped").await.unwrap();
-    let server = directory.servers.iter().find(|&server| server != directory.inode.get_home());
-    harness.cluster.kill_server(server.unwrap()).unwrap();
+    let server = directory.shards.iter().find(|&server| server != directory.inode.get_home());
+    harness.cluster.kill_server(server.unwrap().to_unreplicated_server()).unwrap();
     assert_eq!(harness.get_attributes(number, KernelCall::PermissionCheck).await.unwrap().0, 0o710);
     let stat = harness.get_attributes(number, KernelCall::Unknown);
     tokio::time::timeout(Duration::from_millis(500), stat).await.unwrap_err();

@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use libc::{AT_FDCWD, EACCES, O_DIRECTORY, O_PATH, c_long};
 use varve_cluster::Signal;
 use varve_cluster::testing::{report_skip, require_root};
-use varve_proto::ServerId;
+use varve_proto::MetadataServerId;
 
 use crate::fixture::MountedCluster;
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
@@ -231,7 +231,7 @@ fn calls_of_a_user_need_no_home_server_of_a_path_component() {
         mounts.cluster.run_successfully(["mkdir", "--servers", "1", &format!("/{name}")]);
     }
     mounts.run_script(r#"cd "$SECOND"; chmod 777 healthy; chmod 700 healthy/faulty"#);
-    mounts.cluster.signal_server(ServerId(3), Signal::KILL).unwrap();
+    mounts.cluster.signal_server(MetadataServerId(3), Signal::KILL).unwrap();
     // The second mount finds the names on the healthy stripe, so the first has cached none.
     let name = names.iter().find(|name| mounts.second.join(name).exists()).unwrap();
     run_as_user(|| {

@@ -13,9 +13,9 @@ use indexmap::IndexMap;
 use indexmap::map::Entry;
 use rustc_hash::FxBuildHasher;
 use varve_proto::{
-    Attachment, Change, DirectoryEntry, DirectoryHandle, Grant, GrantId, InodeId, LeaseKey,
-    LeaseRequest, LeaseScope, LeaseUpdate, ListingId, MonotonicTime, Name, Node, Query, Revocation,
-    ServerId, ServerSet,
+    Attachment, Change, DirectoryEntry, DirectoryHandle, Grant, GrantId, InodeId, LeaseGeneration,
+    LeaseKey, LeaseRequest, LeaseScope, LeaseUpdate, ListingId, MonotonicTime, Name, Node, Query,
+    Revocation, ShardId, ShardSet,
 };
 
 pub(crate) use self::policy::GrantOrigin;
@@ -37,7 +37,7 @@ struct Lease {
     /// The shard's number for the grant.
     sequence: u64,
     /// See [`InodeLease::generation`].
-    generation: u64,
+    generation: LeaseGeneration,
     origin: GrantOrigin,
     /// A request has released the grant. `value` is kept only as the base of that request's grant.
     is_suspended: bool,
@@ -48,14 +48,14 @@ struct Lease {
 
 pub(crate) struct Cache {
     /// The hasher has no random state, so eviction is deterministic.
-    leases: IndexMap<(ServerId, LeaseKey), Lease, FxBuildHasher>,
+    leases: IndexMap<(ShardId, LeaseKey), Lease, FxBuildHasher>,
     /// Indexed by shard. `leases` has keys only of the shards that are `Some`.
     shards: Vec<Option<Box<ShardLease>>>,
     policy: RequestPolicy,
     capacity: usize,
     total_weight: usize,
     clock_hand: usize,
-    last_generation: u64,
+    last_generation: LeaseGeneration,
     listener: Option<EntryRevocationListener>,
 }
 
@@ -86,7 +86,7 @@ impl Cache {
             capacity,
             total_weight: 0,
             clock_hand: 0,
-            last_generation: 0,
+            last_generation: LeaseGeneration(0),
             listener: None,
         }
     }
@@ -105,7 +105,7 @@ impl Cache {
         self.capacity > 0
     }
 
-    pub(crate) fn attach_shard(&mut self, shard: ServerId, attachment: Attachment) {
+    pub(crate) fn attach_shard(&mut self, shard: ShardId, attachment: Attachment) {
         self.detach_shard(shard);
         if self.is_enabled() {
             self.shards.resize_with(self.shards.len().max(shard.to_index() + 1), || None);
@@ -114,7 +114,7 @@ impl Cache {
     }
 
     /// Drops the leases of a connection that has ended, because it may have lost revocations.
-    pub(crate) fn detach_shard(&mut self, shard: ServerId) {
+    pub(crate) fn detach_shard(&mut self, shard: ShardId) {
         if self.shards.get_mut(shard.to_index()).and_then(Option::take).is_some() {
             self.leases.retain(|&(granting_shard, _), _| granting_shard != shard);
             self.total_weight = self.leases.values().map(|lease| lease.value.get_weight()).sum();
@@ -122,7 +122,7 @@ impl Cache {
     }
 
     #[inline]
-    fn find_shard(&mut self, shard: ServerId) -> Option<&mut ShardLease> {
+    fn find_shard(&mut self, shard: ShardId) -> Option<&mut ShardLease> {
         self.shards.get_mut(shard.to_index())?.as_deref_mut()
     }
 
@@ -153,13 +153,13 @@ impl Cache {
     #[inline]
     fn insert_grant(
         &mut self,
-        shard: ServerId,
+        shard: ShardId,
         sequence: u64,
         grant: Grant,
         origin: GrantOrigin,
         is_in_order: bool,
     ) {
-        self.last_generation += 1;
+        self.last_generation = self.last_generation.get_next();
         let is_for_path_walks = grant.is_for_path_walks();
         let lease = match self.leases.entry((shard, grant.get_key())) {
             Entry::Occupied(entry) if entry.get().sequence >= sequence => return,
@@ -193,7 +193,7 @@ impl Cache {
 
     /// Adds a page of `listing` to the lease of its stripe, if that has the same version.
     pub(crate) fn add_page(&mut self, listing: &ListingId, page: &[DirectoryEntry]) {
-        let key = (listing.server, LeaseKey::Stripe(listing.directory.inode));
+        let key = (listing.shard, LeaseKey::Stripe(listing.directory.inode));
         if let Some(Lease { value: Value::Stripe(stripe), .. }) = self.leases.get_mut(&key)
             && stripe.header.version == listing.version
             && stripe.header.attributes.size <= (self.capacity / STRIPE_CAPACITY_DIVISOR) as u64
@@ -205,9 +205,9 @@ impl Cache {
         }
     }
 
-    pub(crate) fn apply_revocation(&mut self, shard: ServerId, revocation: &Revocation) {
+    pub(crate) fn apply_revocation(&mut self, shard: ShardId, revocation: &Revocation) {
         match self.find_shard(shard) {
-            Some(lease) if lease.attachment.epoch == revocation.epoch => {
+            Some(lease) if lease.attachment.incarnation == revocation.incarnation => {
                 lease.last_revocation = revocation.sequence;
             }
             _ => return,
@@ -228,7 +228,7 @@ impl Cache {
     }
 
     /// Ends the grants of `key` up to `last_sequence`, also those in flight.
-    fn end_grants(&mut self, shard: ServerId, key: LeaseKey, last_sequence: u64) -> Option<Lease> {
+    fn end_grants(&mut self, shard: ShardId, key: LeaseKey, last_sequence: u64) -> Option<Lease> {
         self.find_shard(shard)?.void_grants(key, last_sequence);
         match self.leases.entry((shard, key)) {
             Entry::Occupied(entry) if entry.get().sequence <= last_sequence => {
@@ -252,7 +252,12 @@ impl Cache {
             let sequence = lease.sequence;
             self.end_grants(shard, key, sequence);
             let lease = self.find_shard(shard).expect("the shard of a lease is attached");
-            lease.queue_release(GrantId { shard, epoch: lease.attachment.epoch, sequence, key });
+            lease.queue_release(GrantId {
+                shard,
+                incarnation: lease.attachment.incarnation,
+                sequence,
+                key,
+            });
         }
     }
 
@@ -260,7 +265,7 @@ impl Cache {
     #[inline]
     pub(crate) fn create_query_request(
         &mut self,
-        shard: ServerId,
+        shard: ShardId,
         query: &Query,
         now: MonotonicTime,
     ) -> Option<LeaseRequest> {
@@ -291,7 +296,7 @@ impl Cache {
     #[inline]
     pub(crate) fn create_change_request(
         &mut self,
-        shard: ServerId,
+        shard: ShardId,
         change: &Change,
         own_grants: &[GrantId],
     ) -> Option<LeaseRequest> {
@@ -306,7 +311,7 @@ impl Cache {
     }
 
     #[inline]
-    fn take_releases(&mut self, shard: ServerId) -> Vec<GrantId> {
+    fn take_releases(&mut self, shard: ShardId) -> Vec<GrantId> {
         self.find_shard(shard).map(ShardLease::take_releases).unwrap_or_default()
     }
 
@@ -314,7 +319,7 @@ impl Cache {
     /// expectation costs only time, because shards revoke what a request does not release.
     pub(crate) fn suspend_affected_leases(&mut self, change: &Change, grants: &mut Vec<GrantId>) {
         for (parent, name) in list_written_entries(change) {
-            let shards = parent.get_entry_servers(name);
+            let shards = parent.get_entry_shards(name);
             self.suspend_key(shards, LeaseKey::from_entry(parent.inode, name), grants);
             self.suspend_key(shards, LeaseKey::Stripe(parent.inode), grants);
         }
@@ -334,11 +339,11 @@ impl Cache {
         };
         match changed_node {
             Some(Node::Directory(directory)) => {
-                self.suspend_key(directory.servers, LeaseKey::Inode(directory.inode), grants);
-                self.suspend_key(directory.servers, LeaseKey::Stripe(directory.inode), grants);
+                self.suspend_key(directory.shards, LeaseKey::Inode(directory.inode), grants);
+                self.suspend_key(directory.shards, LeaseKey::Stripe(directory.inode), grants);
             }
             Some(file) => {
-                self.suspend_key(file.get_home_servers(), LeaseKey::Inode(file.get_inode()), grants)
+                self.suspend_key(file.get_home_shards(), LeaseKey::Inode(file.get_inode()), grants)
             }
             None => {}
         }
@@ -349,7 +354,7 @@ impl Cache {
     pub(crate) fn remove_suspended_leases(&mut self, grants: &[GrantId]) {
         for grant in grants {
             let shard = self.find_shard(grant.shard);
-            if shard.is_some_and(|shard| shard.attachment.epoch == grant.epoch) {
+            if shard.is_some_and(|shard| shard.attachment.incarnation == grant.incarnation) {
                 self.end_grants(grant.shard, grant.key, grant.sequence);
             }
         }
@@ -358,7 +363,7 @@ impl Cache {
     /// Returns what `name` named when it was last granted.
     fn guess_node(&self, parent: &DirectoryHandle, name: &Name) -> Option<Node> {
         let keys = [LeaseKey::from_entry(parent.inode, name), LeaseKey::Stripe(parent.inode)];
-        parent.get_entry_servers(name).iter().find_map(|shard| {
+        parent.get_entry_shards(name).iter().find_map(|shard| {
             keys.iter().find_map(|&key| match &self.leases.get(&(shard, key))?.value {
                 Value::Entry { node, .. } => *node,
                 Value::Stripe(stripe) => stripe.entries.get(name).copied(),
@@ -368,13 +373,13 @@ impl Cache {
     }
 
     #[inline]
-    fn suspend_key(&mut self, shards: ServerSet, key: LeaseKey, grants: &mut Vec<GrantId>) {
+    fn suspend_key(&mut self, shards: ShardSet, key: LeaseKey, grants: &mut Vec<GrantId>) {
         for shard in shards.iter() {
             let Some(lease) = self.leases.get_mut(&(shard, key)) else { continue };
             lease.is_suspended = true;
             let sequence = lease.sequence;
             let lease = self.find_shard(shard).expect("the shard of a lease is attached");
-            let grant = GrantId { shard, epoch: lease.attachment.epoch, sequence, key };
+            let grant = GrantId { shard, incarnation: lease.attachment.incarnation, sequence, key };
             if !grants.contains(&grant) {
                 grants.push(grant);
             }

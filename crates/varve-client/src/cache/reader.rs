@@ -5,8 +5,9 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, Attributes, Credentials, DirectoryEntry, DirectoryHandle, Errno,
-    FileKind, InodeId, LeaseKey, LeasedFile, Listing, MonotonicTime, Name, Node, Permissions,
-    Query, QueryOutput, ServerId, ServerSet, StripeHeader, Xattrs, hash_name, merge_stripes,
+    FileKind, InodeId, LeaseGeneration, LeaseKey, LeasedFile, Listing, MonotonicTime, Name, Node,
+    Permissions, Query, QueryOutput, ShardId, ShardSet, StripeHeader, Xattrs, hash_name,
+    merge_stripes,
 };
 
 use super::value::{CachedStripe, Value};
@@ -21,7 +22,7 @@ const RENEWAL_MARGIN: Duration = Duration::from_millis(60);
 pub struct InodeLease {
     pub attributes: Attributes,
     /// If two leases of one client have the same value, the inode has not changed between them.
-    pub generation: u64,
+    pub generation: LeaseGeneration,
 }
 
 /// Why the cache has no output for a query.
@@ -41,9 +42,9 @@ pub(crate) struct CacheReader<'a> {
     cache: &'a mut Cache,
     now: MonotonicTime,
     /// Shards whose timer should be renewed by a request of its own.
-    pub(crate) renewal_shards: ServerSet,
+    pub(crate) renewal_shards: ShardSet,
     /// Shards with a lease that was needed, but whose timer has run out.
-    lapsed_shards: ServerSet,
+    lapsed_shards: ShardSet,
     /// Of the last lease that was used and that path walks do not need.
     origin: Option<GrantOrigin>,
     pub(crate) hit_count: u64,
@@ -55,8 +56,8 @@ impl<'a> CacheReader<'a> {
         Self {
             cache,
             now,
-            renewal_shards: ServerSet::EMPTY,
-            lapsed_shards: ServerSet::EMPTY,
+            renewal_shards: ShardSet::EMPTY,
+            lapsed_shards: ShardSet::EMPTY,
             origin: None,
             hit_count: 0,
         }
@@ -68,7 +69,7 @@ impl<'a> CacheReader<'a> {
     }
 
     #[inline]
-    fn find_value(&mut self, shard: ServerId, key: LeaseKey) -> Option<&Value> {
+    fn find_value(&mut self, shard: ShardId, key: LeaseKey) -> Option<&Value> {
         let lease = self.cache.leases.get_mut(&(shard, key)).filter(|lease| !lease.is_suspended)?;
         let expiry = self.cache.shards[shard.to_index()].as_ref()?.expiry;
         if self.now >= expiry {
@@ -86,7 +87,7 @@ impl<'a> CacheReader<'a> {
         Some(&lease.value)
     }
 
-    fn find_stripe(&mut self, shard: ServerId, directory: InodeId) -> Option<&CachedStripe> {
+    fn find_stripe(&mut self, shard: ShardId, directory: InodeId) -> Option<&CachedStripe> {
         match self.find_value(shard, LeaseKey::Stripe(directory))? {
             Value::Stripe(stripe) => Some(stripe),
             _ => None,
@@ -100,7 +101,7 @@ impl<'a> CacheReader<'a> {
         }
     }
 
-    /// A handle of the wrong kind is a miss, which the server answers with `ESTALE`.
+    /// A handle of the wrong kind is a miss, which the shard answers with `ESTALE`.
     fn find_file_of(&mut self, node: Node) -> Option<&LeasedFile> {
         self.find_file(node.get_inode()).filter(|file| file.attributes.node == node)
     }
@@ -120,7 +121,7 @@ impl<'a> CacheReader<'a> {
     ) -> Option<(Option<Node>, Permissions)> {
         let directory = parent.inode;
         let name_hash = hash_name(name);
-        parent.get_hash_servers(name_hash).iter().find_map(|shard| {
+        parent.get_hash_shards(name_hash).iter().find_map(|shard| {
             if let Some(Value::Entry { name: leased_name, node }) =
                 self.find_value(shard, LeaseKey::Entry { directory, name_hash })
                 && leased_name.as_bytes() == name
@@ -137,7 +138,7 @@ impl<'a> CacheReader<'a> {
     #[inline]
     fn find_directory_permissions(
         &mut self,
-        shard: ServerId,
+        shard: ShardId,
         directory: InodeId,
     ) -> Option<Permissions> {
         match self.find_value(shard, LeaseKey::Inode(directory)) {
@@ -150,7 +151,7 @@ impl<'a> CacheReader<'a> {
         let Node::Directory(directory) = node else {
             return Some(self.find_file_of(node)?.attributes.permissions);
         };
-        let mut shards = directory.servers.iter();
+        let mut shards = directory.shards.iter();
         shards.find_map(|shard| self.find_directory_permissions(shard, directory.inode))
     }
 
@@ -160,7 +161,7 @@ impl<'a> CacheReader<'a> {
         directory: &DirectoryHandle,
         mut visit: impl FnMut(&CachedStripe) -> Option<()>,
     ) -> Option<Attributes> {
-        let mut shards = directory.servers;
+        let mut shards = directory.shards;
         if directory.inode == InodeId::ROOT {
             let mut replicas = shards.iter();
             shards =
@@ -210,7 +211,7 @@ impl<'a> CacheReader<'a> {
             };
             return Some((xattrs, file.attributes.permissions));
         }
-        node.get_home_servers().iter().find_map(|shard| {
+        node.get_home_shards().iter().find_map(|shard| {
             match self.find_value(shard, LeaseKey::Inode(node.get_inode()))? {
                 Value::Directory { permissions, xattrs } => Some((xattrs.clone()?, *permissions)),
                 _ => None,
@@ -231,7 +232,7 @@ impl<'a> CacheReader<'a> {
         Ok((node.ok_or(Errno::ENOENT)?, permissions))
     }
 
-    /// Returns what a server would answer, or `None` if the leases do not determine it.
+    /// Returns what a shard would answer, or `None` if the leases do not determine it.
     #[inline]
     pub(crate) fn answer_query(
         &mut self,
@@ -243,7 +244,7 @@ impl<'a> CacheReader<'a> {
             Err(ReadError::Errno(errno)) => Err(errno),
             Err(ReadError::Miss) => {
                 // The reply to `query` renews the timer of the shard that answers it.
-                let other_shards = self.lapsed_shards - query.get_servers();
+                let other_shards = self.lapsed_shards - query.get_shards();
                 self.renewal_shards = self.renewal_shards | other_shards;
                 return None;
             }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataServerStatus, Errno, MonotonicTime, WriteId,
-    compute_payload_checksum,
+    DataError, DataOutput, DataRequest, DataServerId, DataServerStatus, Errno, MonotonicTime,
+    WriteId, compute_payload_checksum,
 };
 
 use super::{DataConnectionId, DataEngine};
@@ -31,7 +31,7 @@ impl RequestFailure {
 }
 
 /// Returns the caller's error for an `error` that a retry cannot cure.
-pub(crate) fn convert_data_error(server: u16, error: DataError) -> Error {
+pub(crate) fn convert_data_error(server: DataServerId, error: DataError) -> Error {
     match error {
         DataError::NoSpace => Errno::ENOSPC.into(),
         error => Error::Rejected(format!("data server {server}: {error}").into()),
@@ -82,7 +82,7 @@ impl DataConnection<'_> {
 /// A write that its server applies at most once. Dropping it lets the server forget the ID.
 pub(crate) struct PendingWrite<'a> {
     engine: &'a DataEngine,
-    server: u16,
+    server: DataServerId,
     pub(crate) id: WriteId,
 }
 
@@ -93,7 +93,7 @@ impl Drop for PendingWrite<'_> {
 }
 
 impl DataEngine {
-    pub(crate) fn start_write(&self, server: u16) -> PendingWrite<'_> {
+    pub(crate) fn start_write(&self, server: DataServerId) -> PendingWrite<'_> {
         let id = self.update_link(server, |link| WriteId {
             sequence: link.register_write(),
             oldest_pending: *link.pending_writes.first().expect("a write was registered"),
@@ -102,12 +102,12 @@ impl DataEngine {
     }
 
     /// Returns the status in the latest heartbeat of `server`, or why it is not connected.
-    pub(crate) fn get_status(&self, server: u16) -> Result<DataServerStatus, Error> {
+    pub(crate) fn get_status(&self, server: DataServerId) -> Result<DataServerStatus, Error> {
         self.update_link(server, |link| link.get_status())
     }
 
     /// Waits until the first attempt to connect to `server` has ended or has lasted for `timeout`.
-    pub(crate) async fn wait_for_first_attempt(&self, server: u16, timeout: Duration) {
+    pub(crate) async fn wait_for_first_attempt(&self, server: DataServerId, timeout: Duration) {
         let attempt = self.update_link(server, |link| {
             let is_first = link.is_first_attempt();
             is_first
@@ -118,7 +118,7 @@ impl DataEngine {
         }
     }
 
-    pub(crate) fn find_connection(&self, server: u16) -> Option<DataConnection<'_>> {
+    pub(crate) fn find_connection(&self, server: DataServerId) -> Option<DataConnection<'_>> {
         self.update_link(server, |link| {
             let min_uptime = link.get_min_uptime(self.get_time());
             link.get_status().ok().map(|_| DataConnection { engine: self, id: link.id, min_uptime })
@@ -132,12 +132,15 @@ impl DataEngine {
     }
 
     /// Returns when the calls fail that need `server`, which is not connected.
-    pub(crate) fn get_failure_time(&self, server: u16) -> MonotonicTime {
+    pub(crate) fn get_failure_time(&self, server: DataServerId) -> MonotonicTime {
         self.add_unreachable_timeout(self.update_link(server, |link| link.disconnect_time))
     }
 
     /// Returns `None` if `server` is misconfigured or has exceeded `unreachable_timeout`.
-    pub(crate) async fn wait_for_connection(&self, server: u16) -> Option<DataConnection<'_>> {
+    pub(crate) async fn wait_for_connection(
+        &self,
+        server: DataServerId,
+    ) -> Option<DataConnection<'_>> {
         loop {
             if let Some(connection) = self.find_connection(server) {
                 return Some(connection);
@@ -161,7 +164,7 @@ impl DataEngine {
     /// connection, until it ends or `deadline` passes.
     pub(crate) async fn run_exchange<'a, T, Exchange>(
         &'a self,
-        server: u16,
+        server: DataServerId,
         deadline: MonotonicTime,
         mut exchange: impl FnMut(DataConnection<'a>) -> Exchange,
     ) -> Result<Result<T, DataError>, Error>
@@ -186,7 +189,7 @@ impl DataEngine {
     /// Sends one request without a payload.
     pub(crate) async fn send_request(
         &self,
-        server: u16,
+        server: DataServerId,
         deadline: MonotonicTime,
         request: &DataRequest,
     ) -> Result<Result<(DataOutput, Bytes), DataError>, Error> {

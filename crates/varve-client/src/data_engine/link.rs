@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::{Notify, oneshot};
 use varve_proto::{
-    ClientId, DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG, MonotonicTime,
+    ClientId, DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, HEARTBEAT_TAG,
+    MonotonicTime,
 };
 
 use super::{DataConnectionId, DataDriver};
@@ -62,7 +63,7 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(server: u16, silence_timeout: Duration) -> Self {
+    pub(super) fn new(server: DataServerId, silence_timeout: Duration) -> Self {
         Self {
             id: DataConnectionId { server, generation: 0 },
             phase: Phase::Idle,

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use varve_proto::{ClientId, DataReply, DataRequest, MonotonicTime, Timestamp};
+use varve_proto::{ClientId, DataReply, DataRequest, DataServerId, MonotonicTime, Timestamp};
 
 pub(crate) use self::exchange::{DataConnection, RequestFailure, convert_data_error};
 use self::link::Link;
@@ -28,7 +28,7 @@ use crate::engine::Disconnection;
 /// One connection to a data server, or attempt at one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct DataConnectionId {
-    pub server: u16,
+    pub server: DataServerId,
     pub generation: u64,
 }
 
@@ -132,12 +132,12 @@ impl DataEngine {
     }
 
     /// Also starts the first connection to `server`.
-    fn update_link<T>(&self, server: u16, update: impl FnOnce(&mut Link) -> T) -> T {
+    fn update_link<T>(&self, server: DataServerId, update: impl FnOnce(&mut Link) -> T) -> T {
         let mut links = self.links.lock();
-        for index in links.len() as u16..=server {
-            links.push(Link::new(index, self.config.options.silence_timeout));
+        for index in links.len() as u16..=server.0 {
+            links.push(Link::new(DataServerId(index), self.config.options.silence_timeout));
         }
-        let link = &mut links[usize::from(server)];
+        let link = &mut links[server.to_index()];
         link.start_if_idle(&*self.driver);
         let result = update(link);
         self.schedule_tick(link.get_next_deadline());

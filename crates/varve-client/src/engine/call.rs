@@ -14,7 +14,7 @@ use slab::Slab;
 use varve_proto::limits::{MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PATH_BYTES, MAX_XATTR_VALUE_BYTES};
 use varve_proto::{
     Change, ChangeReply, Credentials, Errno, GrantId, MonotonicTime, NewFile, Query, QueryOutput,
-    RequestId, ServerId, ServerSet, XattrChange,
+    RequestId, ShardId, ShardSet, XattrChange,
 };
 
 use super::driver::Driver;
@@ -36,11 +36,11 @@ pub(crate) enum CallRequest {
     },
     Query(Query),
     /// `GetStatus` that fails as soon as a connection attempt does.
-    Probe(ServerId),
+    Probe(ShardId),
     /// Reserves an ID for the caller.
-    Prepare(ServerId),
+    Prepare(ShardId),
     Acknowledge {
-        server: ServerId,
+        shard: ShardId,
         id: RequestId,
     },
 }
@@ -66,14 +66,14 @@ pub(super) struct Call {
     pub(super) credentials: Arc<Credentials>,
     pub(super) state: CallState,
     pub(super) deadline: MonotonicTime,
-    /// The servers that can answer.
-    pub(super) servers: ServerSet,
-    pub(super) queued_on: ServerSet,
-    /// The servers whose current connection carries an unanswered transmission.
-    pub(super) sent_on: ServerSet,
+    /// The shards that can answer.
+    pub(super) shards: ShardSet,
+    pub(super) queued_on: ShardSet,
+    /// The shards whose current connection carries an unanswered transmission.
+    pub(super) sent_on: ShardSet,
     /// A lower bound on the send times of the transmissions in `sent_on`.
     pub(super) send_time: MonotonicTime,
-    /// While `sent_on` is not empty: when a responsive server is no longer expected to answer.
+    /// While `sent_on` is not empty: when a responsive shard is no longer expected to answer.
     pub(super) reply_deadline: MonotonicTime,
     /// A connection ended with an unanswered transmission.
     pub(super) has_unacknowledged_send: bool,
@@ -87,20 +87,20 @@ pub(super) struct Call {
 pub(super) struct Refusals {
     pub(super) first_time: MonotonicTime,
     pub(super) count: u32,
-    /// The server that the latest refusal named.
-    pub(super) blocker: ServerId,
+    /// The shard that the latest refusal named.
+    pub(super) blocker: ShardId,
 }
 
 impl CallRequest {
     #[inline]
-    fn get_servers(&self) -> ServerSet {
+    fn get_shards(&self) -> ShardSet {
         match self {
             Self::Change { change, .. } | Self::Submit { change, .. } => {
                 change.get_coordinator().into()
             }
-            Self::Query(query) => query.get_servers(),
-            Self::Probe(server) | Self::Prepare(server) | Self::Acknowledge { server, .. } => {
-                (*server).into()
+            Self::Query(query) => query.get_shards(),
+            Self::Probe(shard) | Self::Prepare(shard) | Self::Acknowledge { shard, .. } => {
+                (*shard).into()
             }
         }
     }
@@ -144,8 +144,8 @@ impl Call {
         deadline: MonotonicTime,
     ) -> Result<Self, Errno> {
         request.check_sizes()?;
-        let servers = request.get_servers();
-        if servers.is_empty() || credentials.groups.len() > MAX_GROUP_COUNT {
+        let shards = request.get_shards();
+        if shards.is_empty() || credentials.groups.len() > MAX_GROUP_COUNT {
             return Err(Errno::EINVAL);
         }
         Ok(Self {
@@ -153,9 +153,9 @@ impl Call {
             credentials: credentials.clone(),
             state: CallState::Waiting(None),
             deadline,
-            servers,
-            queued_on: ServerSet::EMPTY,
-            sent_on: ServerSet::EMPTY,
+            shards,
+            queued_on: ShardSet::EMPTY,
+            sent_on: ShardSet::EMPTY,
             send_time: MonotonicTime::default(),
             reply_deadline: MonotonicTime::NEVER,
             has_unacknowledged_send: false,
@@ -170,18 +170,18 @@ impl Call {
         matches!(self.state, CallState::Waiting(_))
     }
 
-    /// Returns the servers for which a transmission is queued or unanswered.
+    /// Returns the shards for which a transmission is queued or unanswered.
     #[inline]
-    pub(super) fn get_active_servers(&self) -> ServerSet {
+    pub(super) fn get_active_shards(&self) -> ShardSet {
         self.queued_on | self.sent_on
     }
 
     #[inline]
-    pub(super) fn record_send(&mut self, server: ServerId, now: MonotonicTime) {
+    pub(super) fn record_send(&mut self, shard: ShardId, now: MonotonicTime) {
         if self.sent_on.is_empty() {
             self.send_time = now;
         }
-        self.sent_on.insert(server);
+        self.sent_on.insert(shard);
     }
 
     /// Returns when the call is next checked for a timeout.
@@ -239,10 +239,10 @@ impl Calls {
         self.calls.insert(call)
     }
 
-    /// Returns the call `index` if it has an unanswered transmission to `server`.
+    /// Returns the call `index` if it has an unanswered transmission to `shard`.
     #[inline]
-    pub(super) fn find_sent_call(&mut self, index: usize, server: ServerId) -> Option<&mut Call> {
-        self.calls.get_mut(index).filter(|call| call.sent_on.contains(server))
+    pub(super) fn find_sent_call(&mut self, index: usize, shard: ShardId) -> Option<&mut Call> {
+        self.calls.get_mut(index).filter(|call| call.sent_on.contains(shard))
     }
 
     pub(super) fn find_waiting_calls(&self, is_selected: impl Fn(&Call) -> bool) -> Vec<usize> {
@@ -250,12 +250,12 @@ impl Calls {
         calls.map(|(index, _)| index).collect()
     }
 
-    /// Records that `server` will answer none of its transmissions, and returns their calls.
-    pub(super) fn mark_sends_lost(&mut self, server: ServerId) -> Vec<usize> {
+    /// Records that `shard` will answer none of its transmissions, and returns their calls.
+    pub(super) fn mark_sends_lost(&mut self, shard: ShardId) -> Vec<usize> {
         let mut indexes = Vec::new();
-        for (index, call) in self.calls.iter_mut().filter(|(_, call)| call.sent_on.contains(server))
+        for (index, call) in self.calls.iter_mut().filter(|(_, call)| call.sent_on.contains(shard))
         {
-            call.sent_on.remove(server);
+            call.sent_on.remove(shard);
             call.has_unacknowledged_send = true;
             indexes.push(index);
         }
@@ -273,7 +273,7 @@ impl Calls {
     pub(super) fn remove_if_unreferenced(&mut self, index: usize) -> Option<Call> {
         let call = &self[index];
         let is_unreferenced =
-            call.get_active_servers().is_empty() && matches!(call.state, CallState::Detached);
+            call.get_active_shards().is_empty() && matches!(call.state, CallState::Detached);
         is_unreferenced.then(|| self.calls.remove(index))
     }
 

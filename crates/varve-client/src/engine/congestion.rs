@@ -1,5 +1,5 @@
 //! Backoff under congestion. Probes, retries and reconnections grow with latency, so thousands of
-//! clients could keep a saturated network saturated, and the servers' own links unusable.
+//! clients could keep a saturated network saturated, and the shards' own links unusable.
 //! See `journal/scale.md`.
 
 use std::time::Duration;
@@ -18,7 +18,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay is at most this fraction of `unreachable_timeout`, so that a call gets several attempts.
 const DELAYS_PER_TIMEOUT: u32 = 4;
 
-/// One per server, so that a slow server delays no call to another.
+/// One per shard, so that a slow shard delays no call to another.
 #[derive(Default)]
 pub(super) struct Congestion {
     level: u32,
@@ -52,7 +52,7 @@ impl Congestion {
         now: MonotonicTime,
     ) -> Duration {
         match self.get_level(now) {
-            // A pause or a restart of the server gives one slow round trip.
+            // A pause or a restart of the shard gives one slow round trip.
             0 | 1 => Duration::ZERO,
             level => {
                 let timeout = unreachable_timeout.unwrap_or(Duration::MAX);

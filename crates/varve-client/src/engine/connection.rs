@@ -6,7 +6,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use varve_proto::codec::append_encoded;
-use varve_proto::{ClientMessage, MonotonicTime, Query, RequestId, ServerId};
+use varve_proto::{ClientMessage, MonotonicTime, Query, RequestId, ShardId};
 
 use super::CallRequest;
 use super::call::Call;
@@ -17,7 +17,7 @@ use crate::cache::Cache;
 
 pub(super) const PROBE_TAG: u64 = 0;
 pub(super) const SESSION_TAG: u64 = 1;
-/// A probe whose reply shows that the server has handled the closing messages before it.
+/// A probe whose reply shows that the shard has handled the closing messages before it.
 pub(super) const CLOSE_TAG: u64 = 2;
 pub(super) const FIRST_CALL_TAG: u64 = 3;
 
@@ -174,7 +174,7 @@ impl Connection {
         sessions: &mut Sessions,
         frame: &mut FrameContext<'_>,
     ) -> Transmission {
-        let FrameContext { server, now, cache, body_buffer, output } = frame;
+        let FrameContext { shard, now, cache, body_buffer, output } = frame;
         let tag = index as u64 + FIRST_CALL_TAG;
         if let CallRequest::Change { change, id } = &mut call.request {
             *id = id.or_else(|| sessions.allocate_id(*now));
@@ -189,15 +189,15 @@ impl Connection {
                 body_buffer.clear();
                 // The encoding of `ChangeBody`.
                 append_encoded(&(credentials, change), body_buffer);
-                let lease = cache.create_change_request(*server, change, &call.suspended_grants);
+                let lease = cache.create_change_request(*shard, change, &call.suspended_grants);
                 ClientMessage::Change { tag, id: *id, body: body_buffer, lease }
             }
             CallRequest::Query(query) => {
-                let lease = cache.create_query_request(*server, query, *now);
+                let lease = cache.create_query_request(*shard, query, *now);
                 ClientMessage::Query { tag, credentials, query: Cow::Borrowed(query), lease }
             }
-            &CallRequest::Probe(server) => {
-                let query = Cow::Owned(Query::GetStatus { server });
+            &CallRequest::Probe(shard) => {
+                let query = Cow::Owned(Query::GetStatus { shard });
                 ClientMessage::Query { tag, credentials, query, lease: None }
             }
             CallRequest::Prepare(_) => {
@@ -246,7 +246,7 @@ impl Connection {
 
 /// What the calls of one frame share.
 pub(super) struct FrameContext<'a> {
-    pub(super) server: ServerId,
+    pub(super) shard: ShardId,
     pub(super) now: MonotonicTime,
     pub(super) cache: &'a mut Cache,
     pub(super) body_buffer: &'a mut Vec<u8>,

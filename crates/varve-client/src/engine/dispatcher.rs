@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use varve_proto::{
-    ClientId, ClientMessage, DirectoryHandle, MonotonicTime, QueryOutput, ServerId, ServerSet,
+    ClientId, ClientMessage, DirectoryHandle, MonotonicTime, QueryOutput, ShardId, ShardSet,
 };
 
 use super::call::{Call, CallResult, CallState, Calls, Refusals};
@@ -23,12 +23,12 @@ use crate::{Cause, Error};
 
 /// A frame takes no further call once it has this size.
 const FRAME_TARGET_BYTES: usize = 64 << 10;
-/// Time without a reply after which a read that several servers can answer goes to a second one.
-/// It is multiplied by 4 for each further server.
+/// Time without a reply after which a read that several shards can answer goes to a second one.
+/// It is multiplied by 4 for each further shard.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
-/// Above the time for which a healthy server lets a request wait for locks, leases and recovery.
+/// Above the time for which a healthy shard lets a request wait for locks, leases and recovery.
 const MAX_SERVICE_TIME: Duration = Duration::from_secs(5);
-/// Bound on the wait for servers to confirm that the client has closed.
+/// Bound on the wait for shards to confirm that the client has closed.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) struct Dispatcher {
@@ -48,7 +48,7 @@ pub(super) struct Dispatcher {
 impl Dispatcher {
     pub(super) fn new(config: &EngineConfig, root: &DirectoryHandle) -> Self {
         let mut random = fastrand::Rng::with_seed(config.seed);
-        let root_replica = ServerId(random.u8(..root.servers.len().max(1) as u8));
+        let root_replica = ShardId(random.u8(..root.shards.len().max(1) as u8));
         Self {
             calls: Calls::new(),
             links: Links::new(config.options.clone(), root_replica),
@@ -69,7 +69,7 @@ impl Dispatcher {
     }
 
     pub(super) fn get_counters(&self) -> ClientCounters {
-        let attempt_counts = self.links.iter().map(|link| link.get_connection_id().generation);
+        let attempt_counts = self.links.iter().map(|link| link.get_connection_id().generation.0);
         ClientCounters { connect_attempt_count: attempt_counts.sum(), ..self.counters }
     }
 
@@ -90,20 +90,20 @@ impl Dispatcher {
 
     pub(super) fn send_message(
         &mut self,
-        server: ServerId,
+        shard: ShardId,
         message: &ClientMessage<'_>,
         now: MonotonicTime,
     ) {
-        if !self.is_closing() && !ServerSet::from(server).is_empty() {
-            self.links.get_or_create_link(server).send_message(message, now, &mut self.driver);
+        if !self.is_closing() && !ShardSet::from(shard).is_empty() {
+            self.links.get_or_create_link(shard).send_message(message, now, &mut self.driver);
         }
     }
 
     #[inline]
     pub(super) fn start_call(&mut self, call: Call, get_time: impl Fn() -> MonotonicTime) -> usize {
-        let Call { servers, deadline, .. } = call;
+        let Call { shards, deadline, .. } = call;
         let index = self.calls.insert_call(call);
-        if self.is_closing() || self.links.have_all_failed(servers) {
+        if self.is_closing() || self.links.have_all_failed(shards) {
             self.fail_call(index);
         } else {
             self.calls.schedule_scan(deadline, &mut self.driver);
@@ -112,36 +112,36 @@ impl Dispatcher {
         index
     }
 
-    /// Queues the call `index` for one more of the servers that can answer it.
+    /// Queues the call `index` for one more of the shards that can answer it.
     #[inline]
     fn dispatch_call(&mut self, index: usize, get_time: impl Fn() -> MonotonicTime) {
         let call = &mut self.calls[index];
         call.retry_time = MonotonicTime::NEVER;
-        let active_servers = call.get_active_servers();
-        let candidates = call.servers - active_servers;
-        let mut server = candidates.get_first();
+        let active_shards = call.get_active_shards();
+        let candidates = call.shards - active_shards;
+        let mut shard = candidates.get_first();
         if candidates.len() > 1 {
-            server = self.links.choose_server(candidates, &mut self.random);
-            let delay = HEDGE_DELAY * 4u32.pow(active_servers.len().min(3) as u32);
+            shard = self.links.choose_shard(candidates, &mut self.random);
+            let delay = HEDGE_DELAY * 4u32.pow(active_shards.len().min(3) as u32);
             self.calls.set_retry_time(index, get_time() + delay, &mut self.driver);
         }
-        let Some(server) = server else { return };
-        self.calls[index].queued_on.insert(server);
-        let link = self.links.get_or_create_link(server);
+        let Some(shard) = shard else { return };
+        self.calls[index].queued_on.insert(shard);
+        let link = self.links.get_or_create_link(shard);
         link.connection.push_call(index);
         link.request_paced_output(get_time, &mut self.driver);
     }
 
-    /// After a failure, a call that has a choice goes to two servers at once.
+    /// After a failure, a call that has a choice goes to two shards at once.
     fn resend_call(&mut self, index: usize, now: MonotonicTime) {
-        if self.calls[index].get_active_servers().is_empty() {
+        if self.calls[index].get_active_shards().is_empty() {
             self.dispatch_call(index, || now);
         }
         self.dispatch_call(index, || now);
     }
 
     /// Handles a refusal of the waiting call `index` that names `blocker`.
-    pub(super) fn retry_call(&mut self, index: usize, blocker: ServerId, now: MonotonicTime) {
+    pub(super) fn retry_call(&mut self, index: usize, blocker: ShardId, now: MonotonicTime) {
         let Self { calls, links, random, driver, .. } = self;
         match plan_retry(&mut calls[index], blocker, links, random, now, driver) {
             Some(retry_time) => calls.set_retry_time(index, retry_time, driver),
@@ -151,7 +151,7 @@ impl Dispatcher {
 
     /// Brings forward the retries of the calls that `blocker` has blocked.
     #[cold]
-    pub(super) fn shorten_backoffs(&mut self, blocker: ServerId, now: MonotonicTime) {
+    pub(super) fn shorten_backoffs(&mut self, blocker: ShardId, now: MonotonicTime) {
         let Self { calls, links, random, driver, .. } = self;
         for index in calls.find_waiting_calls(|call| {
             call.retry_time != MonotonicTime::NEVER
@@ -172,13 +172,13 @@ impl Dispatcher {
         }
     }
 
-    /// Ends a waiting call that has no final answer, naming the server that blocks it.
+    /// Ends a waiting call that has no final answer, naming the shard that blocks it.
     fn fail_call(&mut self, index: usize) {
         let call = &self.calls[index];
-        let coordinator = call.servers.get_first().expect("the set is not empty");
-        let is_responsive = call.servers.iter().any(|server| !self.links.is_suspect(server));
-        let find_cause = |server| self.links.get_connection_failure(server);
-        let (server, cause) = match call.refusals {
+        let coordinator = call.shards.get_first().expect("the set is not empty");
+        let is_responsive = call.shards.iter().any(|shard| !self.links.is_suspect(shard));
+        let find_cause = |shard| self.links.get_connection_failure(shard);
+        let (shard, cause) = match call.refusals {
             _ if self.is_closing() => (coordinator, Cause::Closed),
             Some(Refusals { blocker, .. }) if is_responsive => {
                 (blocker, find_cause(blocker).unwrap_or(Cause::Unavailable))
@@ -186,9 +186,9 @@ impl Dispatcher {
             _ => (coordinator, find_cause(coordinator).unwrap_or(Cause::Timeout)),
         };
         let error = if call.is_outcome_unknown() {
-            Error::OutcomeUnknown { server, cause }
+            Error::OutcomeUnknown { shard, cause }
         } else {
-            Error::NotApplied { server, cause }
+            Error::NotApplied { shard, cause }
         };
         self.calls.set_result(index, Err(error), &mut self.driver);
     }
@@ -208,20 +208,16 @@ impl Dispatcher {
         }
     }
 
-    /// Releases what a result that nobody receives holds on a server.
+    /// Releases what a result that nobody receives holds on a shard.
     fn discard_result(&mut self, index: usize, result: CallResult, now: MonotonicTime) {
         match (result, &self.calls[index].request) {
             (Ok(CallResponse::Output(QueryOutput::Listing(listing))), _) => {
                 for listing in listing.listings {
-                    self.send_message(
-                        listing.server,
-                        &ClientMessage::CloseListing { listing },
-                        now,
-                    );
+                    self.send_message(listing.shard, &ClientMessage::CloseListing { listing }, now);
                 }
             }
-            (Ok(CallResponse::Prepared(id)), &CallRequest::Prepare(server)) => {
-                self.links.get_or_create_link(server).sessions.release_prepared_id(id);
+            (Ok(CallResponse::Prepared(id)), &CallRequest::Prepare(shard)) => {
+                self.links.get_or_create_link(shard).sessions.release_prepared_id(id);
             }
             _ => {}
         }
@@ -245,16 +241,16 @@ impl Dispatcher {
     ) -> bool {
         let link = self.links.find_open_link(connection);
         let Some(link) = link.filter(|link| link.connection.has_output()) else { return false };
-        let server = connection.server;
+        let shard = connection.shard;
         let now = get_time();
         let start = output.len();
         link.start_frame(output, now);
         while output.len() - start < FRAME_TARGET_BYTES
-            && let Some(index) = self.links.get_or_create_link(server).connection.pop_call()
+            && let Some(index) = self.links.get_or_create_link(shard).connection.pop_call()
         {
-            self.transmit_call(server, index, output, now);
+            self.transmit_call(shard, index, output, now);
         }
-        self.links.get_or_create_link(server).finish_frame(now, &mut self.driver);
+        self.links.get_or_create_link(shard).finish_frame(now, &mut self.driver);
         self.counters.sent_frame_count += u64::from(output.len() > start);
         output.len() > start
     }
@@ -262,26 +258,26 @@ impl Dispatcher {
     #[inline]
     fn transmit_call(
         &mut self,
-        server: ServerId,
+        shard: ShardId,
         index: usize,
         output: &mut Vec<u8>,
         now: MonotonicTime,
     ) {
         let Self { calls, links, cache, body_buffer, driver, .. } = self;
         let call = &mut calls[index];
-        call.queued_on.remove(server);
+        call.queued_on.remove(shard);
         if !call.is_waiting() {
             return self.remove_call_if_unreferenced(index);
         }
-        let link = links.get_or_create_link(server);
-        let mut frame = FrameContext { server, now, cache, body_buffer, output };
+        let link = links.get_or_create_link(shard);
+        let mut frame = FrameContext { shard, now, cache, body_buffer, output };
         match link.connection.encode_call(index, call, &mut link.sessions, &mut frame) {
-            Transmission::AwaitsSession => call.queued_on.insert(server),
+            Transmission::AwaitsSession => call.queued_on.insert(shard),
             Transmission::Prepared(id) => {
                 calls.set_result(index, Ok(CallResponse::Prepared(id)), driver)
             }
             Transmission::Sent => {
-                call.record_send(server, now);
+                call.record_send(shard, now);
                 self.counters.sent_request_count += 1;
                 // A coordinator that cannot decide a transaction answers probes, but not its request.
                 if let Some(timeout) = links.get_options().unreachable_timeout {
@@ -321,37 +317,34 @@ impl Dispatcher {
             // A reset usually means a restart, which the old process's load must not delay.
             link.reset_congestion();
         }
-        self.end_connection(connection.server, cause, now);
+        self.end_connection(connection.shard, cause, now);
     }
 
     /// Ends a connection on the engine's initiative.
-    pub(super) fn abort_connection(&mut self, server: ServerId, reason: &str, now: MonotonicTime) {
-        let connection = self.links.get_or_create_link(server).get_connection_id();
+    pub(super) fn abort_connection(&mut self, shard: ShardId, reason: &str, now: MonotonicTime) {
+        let connection = self.links.get_or_create_link(shard).get_connection_id();
         self.driver.push_event(DriverEvent::Disconnect(connection));
-        self.end_connection(server, Disconnection::Failed(reason.into()), now);
+        self.end_connection(shard, Disconnection::Failed(reason.into()), now);
     }
 
-    fn end_connection(&mut self, server: ServerId, cause: Disconnection, now: MonotonicTime) {
-        self.cache.detach_shard(server);
+    fn end_connection(&mut self, shard: ShardId, cause: Disconnection, now: MonotonicTime) {
+        self.cache.detach_shard(shard);
         let (Disconnection::Failed(reason) | Disconnection::Rejected(reason)) = &cause;
-        let link = self.links.get_or_create_link(server);
+        let link = self.links.get_or_create_link(shard);
         let was_connected = link.get_state() == LinkState::Connected;
         let connection = link.end_connection(reason, &mut self.random, now, &mut self.driver);
         if was_connected {
-            (self.notice_handler)(server, None);
+            (self.notice_handler)(shard, None);
         }
-        let sent_calls = if connection.expects_reply() {
-            self.calls.mark_sends_lost(server)
-        } else {
-            Vec::new()
-        };
+        let sent_calls =
+            if connection.expects_reply() { self.calls.mark_sends_lost(shard) } else { Vec::new() };
         for index in sent_calls.into_iter().chain(connection.into_queued_calls()) {
             let call = &mut self.calls[index];
-            call.queued_on.remove(server);
+            call.queued_on.remove(shard);
             match (&cause, &call.request) {
                 _ if !call.is_waiting() => self.remove_call_if_unreferenced(index),
-                (Disconnection::Rejected(_), _) if !call.get_active_servers().is_empty() => {}
-                (Disconnection::Rejected(_), _) => self.reject_call(index, server, reason),
+                (Disconnection::Rejected(_), _) if !call.get_active_shards().is_empty() => {}
+                (Disconnection::Rejected(_), _) => self.reject_call(index, shard, reason),
                 (_, CallRequest::Probe(_)) if !was_connected => self.fail_call(index),
                 _ => self.resend_call(index, now),
             }
@@ -359,11 +352,11 @@ impl Dispatcher {
         self.stop_if_closed();
     }
 
-    fn reject_call(&mut self, index: usize, server: ServerId, reason: &str) {
+    fn reject_call(&mut self, index: usize, shard: ShardId, reason: &str) {
         if self.calls[index].is_outcome_unknown() {
             return self.fail_call(index);
         }
-        let message = format!("cannot connect to metadata server {server}: {reason}");
+        let message = format!("cannot connect to metadata server {shard}: {reason}");
         self.calls.set_result(index, Err(Error::Rejected(message.into())), &mut self.driver);
     }
 
@@ -372,14 +365,14 @@ impl Dispatcher {
             return;
         }
         if let Some(deadline) = self.close_deadline {
-            for server in self.links.get_servers().iter() {
-                if now >= deadline && self.links.get_or_create_link(server).is_open() {
-                    self.abort_connection(server, "closed", now);
+            for shard in self.links.get_shards().iter() {
+                if now >= deadline && self.links.get_or_create_link(shard).is_open() {
+                    self.abort_connection(shard, "closed", now);
                 }
             }
             return self.driver.finish_tick(deadline);
         }
-        self.links.get_servers().iter().for_each(|server| self.tick_link(server, now));
+        self.links.get_shards().iter().for_each(|shard| self.tick_link(shard, now));
         if self.calls.is_scan_due(now) {
             self.fail_overdue_calls(now);
         }
@@ -390,8 +383,8 @@ impl Dispatcher {
         self.driver.finish_tick(link_deadlines.fold(self.calls.get_next_deadline(), Ord::min));
     }
 
-    fn tick_link(&mut self, server: ServerId, now: MonotonicTime) {
-        let link = self.links.get_or_create_link(server);
+    fn tick_link(&mut self, shard: ShardId, now: MonotonicTime) {
+        let link = self.links.get_or_create_link(shard);
         let had_failed = link.has_failed();
         let is_timed_out = link.handle_tick(now, &mut self.driver);
         if link.has_failed() && !had_failed {
@@ -403,17 +396,16 @@ impl Dispatcher {
         let state = link.get_state();
         let reason = format!("no reply within {:?}", self.links.get_options().silence_timeout);
         if state == (LinkState::Connecting { is_accepted: true }) {
-            self.end_connection(server, Disconnection::Failed(reason.into()), now);
-            self.links.get_or_create_link(server).extend_handshake_deadline(now);
+            self.end_connection(shard, Disconnection::Failed(reason.into()), now);
+            self.links.get_or_create_link(shard).extend_handshake_deadline(now);
         } else {
-            self.abort_connection(server, &reason, now);
+            self.abort_connection(shard, &reason, now);
         }
     }
 
     fn fail_overdue_calls(&mut self, now: MonotonicTime) {
-        let is_final = |call: &Call, links: &Links| {
-            now >= call.deadline || links.have_all_failed(call.servers)
-        };
+        let is_final =
+            |call: &Call, links: &Links| now >= call.deadline || links.have_all_failed(call.shards);
         let is_overdue =
             |call: &Call| is_final(call, &self.links) || now >= call.get_next_deadline();
         for index in self.calls.find_waiting_calls(is_overdue) {
@@ -424,13 +416,13 @@ impl Dispatcher {
         self.calls.finish_scan(now);
     }
 
-    /// Returns whether a server has passed over the call `index` for a probe that was sent after
+    /// Returns whether a shard has passed over the call `index` for a probe that was sent after
     /// its `reply_deadline`. Time alone would not do: this process may have been paused.
     fn confirm_missing_reply(&mut self, index: usize, now: MonotonicTime) -> bool {
         let call = &self.calls[index];
         let mut is_confirmed = false;
-        for server in call.sent_on.iter() {
-            let link = self.links.get_or_create_link(server);
+        for shard in call.sent_on.iter() {
+            let link = self.links.get_or_create_link(shard);
             link.send_probe(now, &mut self.driver);
             is_confirmed |= link.get_answered_probe_time() >= call.reply_deadline;
         }
@@ -448,10 +440,10 @@ impl Dispatcher {
         for index in self.calls.find_waiting_calls(|_| true) {
             self.fail_call(index);
         }
-        for server in self.links.get_servers().iter() {
-            let link = self.links.get_or_create_link(server);
+        for shard in self.links.get_shards().iter() {
+            let link = self.links.get_or_create_link(shard);
             if link.is_open() && !link.start_close(has_leases, &mut self.driver) {
-                self.abort_connection(server, "closed", now);
+                self.abort_connection(shard, "closed", now);
             }
         }
         self.stop_if_closed();

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use varve_proto::{Attachment, ClientId, ClientMessage, MonotonicTime, ServerId};
+use varve_proto::{
+    Attachment, ClientId, ClientMessage, ConnectionGeneration, MonotonicTime, ShardId,
+};
 
 use super::congestion::Congestion;
 use super::connection::Connection;
@@ -16,7 +18,7 @@ use crate::{Cause, ClientOptions};
 
 const RECONNECT_BACKOFF: Backoff =
     Backoff { minimum: Duration::from_millis(5), maximum: Duration::from_millis(200) };
-/// Time without an expected frame after which a server is suspect and gets a probe.
+/// Time without an expected frame after which a shard is suspect and gets a probe.
 const SUSPICION_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -26,7 +28,7 @@ pub(super) enum LinkState {
     Backoff {
         end_time: MonotonicTime,
     },
-    /// With `is_accepted`, the server's machine has accepted the attempt.
+    /// With `is_accepted`, the shard's machine has accepted the attempt.
     Connecting {
         is_accepted: bool,
     },
@@ -36,12 +38,12 @@ pub(super) enum LinkState {
 /// Everything that the client holds for one shard. Nothing here is shared between shards.
 #[derive(Default)]
 pub(super) struct Link {
-    server: ServerId,
+    shard: ShardId,
     options: ClientOptions,
     state: LinkState,
     /// The count of connection attempts.
-    generation: u64,
-    /// The latest that the server has reported, possibly on an earlier connection.
+    generation: ConnectionGeneration,
+    /// The latest that the shard has reported, possibly on an earlier connection.
     attachment: Option<Attachment>,
     pub(super) connection: Connection,
     pub(super) sessions: Sessions,
@@ -50,11 +52,11 @@ pub(super) struct Link {
     unresponsive_since: Option<MonotonicTime>,
     /// A connection failed or a reply is overdue, and no frame has arrived since.
     is_suspect: bool,
-    /// The server has been suspect for `unreachable_timeout`.
+    /// The shard has been suspect for `unreachable_timeout`.
     has_failed: bool,
     /// When the unresponsive connection or attempt is given up.
     disconnect_time: Option<MonotonicTime>,
-    /// Until then the client keeps connecting, because refusals name this server.
+    /// Until then the client keeps connecting, because refusals name this shard.
     watch_end_time: MonotonicTime,
     /// The send time of the latest probe that was answered.
     answered_probe_time: MonotonicTime,
@@ -63,13 +65,13 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(server: ServerId, options: ClientOptions) -> Self {
-        Self { server, options, ..Self::default() }
+    pub(super) fn new(shard: ShardId, options: ClientOptions) -> Self {
+        Self { shard, options, ..Self::default() }
     }
 
     #[inline]
     pub(super) fn get_connection_id(&self) -> ConnectionId {
-        ConnectionId { server: self.server, generation: self.generation }
+        ConnectionId { shard: self.shard, generation: self.generation }
     }
 
     #[inline]
@@ -119,7 +121,7 @@ impl Link {
     }
 
     /// Makes the driver take a frame, after connecting if necessary. `get_time` is lazy because a
-    /// call to a connected server needs no clock reading.
+    /// call to a connected shard needs no clock reading.
     #[inline]
     pub(super) fn request_output(
         &mut self,
@@ -146,15 +148,15 @@ impl Link {
         }
     }
 
-    /// Requests a frame as evidence that the server is alive. The reply also renews the lease timer.
+    /// Requests a frame as evidence that the shard is alive. The reply also renews the lease timer.
     pub(super) fn send_probe(&mut self, now: MonotonicTime, driver: &mut Driver) {
         if self.connection.request_probe() {
             self.request_output(|| now, driver);
         }
     }
 
-    /// Probes the server, and keeps connecting to it until `end_time`.
-    pub(super) fn watch_server(
+    /// Probes the shard, and keeps connecting to it until `end_time`.
+    pub(super) fn watch_shard(
         &mut self,
         end_time: MonotonicTime,
         now: MonotonicTime,
@@ -173,7 +175,7 @@ impl Link {
 
     fn start_connection(&mut self, now: MonotonicTime, driver: &mut Driver) {
         self.state = LinkState::Connecting { is_accepted: false };
-        self.generation += 1;
+        self.generation = self.generation.get_next();
         self.unresponsive_since.get_or_insert(now);
         self.disconnect_time = Some(now + self.options.silence_timeout);
         driver.push_event(DriverEvent::Connect(self.get_connection_id()));
@@ -202,7 +204,7 @@ impl Link {
             previous: self.attachment,
         };
         self.connection.start_output(send_waker, &attach);
-        // A handshake does not show that the server is serving; only a frame does.
+        // A handshake does not show that the shard is serving; only a frame does.
         self.send_probe(now, driver);
     }
 
@@ -312,7 +314,7 @@ impl Link {
         Some(start + SUSPICION_DELAY + self.get_congestion_delay(start))
     }
 
-    /// Returns when calls that depend on this server start to fail at once.
+    /// Returns when calls that depend on this shard start to fail at once.
     #[inline]
     fn get_failure_time(&self) -> Option<MonotonicTime> {
         let timeout = self.options.unreachable_timeout?;
@@ -333,7 +335,7 @@ impl Link {
         self.has_failed |= is_due(self.get_failure_time());
         if is_due(self.get_suspicion_time()) {
             self.is_suspect = true;
-            // If this tick is late, this process was paused, which does not count against the server.
+            // If this tick is late, this process was paused, which does not count against the shard.
             let delay = SUSPICION_DELAY + self.get_congestion_delay(now);
             let start = MonotonicTime(now.0.saturating_sub(delay.as_nanos() as u64));
             self.unresponsive_since = Some(start);
@@ -349,9 +351,9 @@ impl Link {
         }
     }
 
-    /// Connects again if anything depends on the server; otherwise forgets that it failed.
+    /// Connects again if anything depends on the shard; otherwise forgets that it failed.
     fn end_backoff(&mut self, now: MonotonicTime, driver: &mut Driver) {
-        // Calls may fail at once only while the server's state is being observed.
+        // Calls may fail at once only while the shard's state is being observed.
         let is_observed =
             self.options.unreachable_timeout.is_some() && self.unresponsive_since.is_some();
         if self.connection.has_queued_work() || is_observed || now < self.watch_end_time {

@@ -31,9 +31,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
 
 use parking_lot::Mutex;
-use varve_proto::limits::MAX_SERVER_COUNT;
+use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{
-    ClientId, ClientMessage, DirectoryHandle, MonotonicTime, Notice, ServerId, ServerSet,
+    ClientId, ClientMessage, ConnectionGeneration, DirectoryHandle, MonotonicTime, Notice, ShardId,
+    ShardSet,
 };
 
 pub(crate) use self::call::{CallRequest, CallResponse};
@@ -59,8 +60,8 @@ impl<F: Fn() -> MonotonicTime + Send + Sync + 'static> Clock for F {
 pub struct EngineConfig {
     /// Recorded in each [`crate::Request`], so that no other cluster receives it.
     pub cluster_id: u64,
-    pub initial_server_count: usize,
-    pub server_count: usize,
+    pub initial_shard_count: usize,
+    pub shard_count: usize,
     pub root_squash: bool,
     /// The client's ID, which must be unique in the cluster. It also seeds all random choices.
     pub seed: u64,
@@ -68,12 +69,12 @@ pub struct EngineConfig {
 }
 
 impl EngineConfig {
-    /// Returns the configuration for a cluster of `server_count` servers, with default options.
-    pub fn new(server_count: usize, seed: u64) -> Self {
+    /// Returns the configuration for a cluster of `shard_count` shards, with default options.
+    pub fn new(shard_count: usize, seed: u64) -> Self {
         Self {
             cluster_id: 0,
-            initial_server_count: server_count,
-            server_count,
+            initial_shard_count: shard_count,
+            shard_count,
             root_squash: false,
             seed,
             options: ClientOptions::default(),
@@ -88,8 +89,8 @@ impl EngineConfig {
 /// One connection, or attempt at one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId {
-    pub server: ServerId,
-    pub generation: u64,
+    pub shard: ShardId,
+    pub generation: ConnectionGeneration,
 }
 
 /// What the driver has to do.
@@ -108,13 +109,13 @@ pub enum DriverEvent {
 pub enum Disconnection {
     /// The engine connects again, with backoff.
     Failed(Arc<str>),
-    /// The configuration is wrong, so the calls that wait for this server fail.
+    /// The configuration is wrong, so the calls that wait for this shard fail.
     Rejected(Arc<str>),
 }
 
 /// Receives each notice of a shard, and `None` when a connection that may have lost one has ended.
 /// It runs under the engine's mutex, so it must not call the engine or own a handle to the client.
-pub type NoticeHandler = Arc<dyn Fn(ServerId, Option<Notice>) + Send + Sync>;
+pub type NoticeHandler = Arc<dyn Fn(ShardId, Option<Notice>) + Send + Sync>;
 
 /// Counts since the engine was created.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -135,17 +136,17 @@ pub struct Engine {
     config: EngineConfig,
     root: DirectoryHandle,
     clock: Box<dyn Clock>,
-    server_count: AtomicUsize,
+    shard_count: AtomicUsize,
     dispatcher: Mutex<Dispatcher>,
 }
 
 impl Engine {
     pub fn new(config: EngineConfig, clock: impl Clock) -> Arc<Self> {
-        let root = DirectoryHandle::create_root(config.initial_server_count);
+        let root = DirectoryHandle::create_root(config.initial_shard_count);
         Arc::new(Self {
             root,
             clock: Box::new(clock),
-            server_count: config.server_count.into(),
+            shard_count: config.shard_count.into(),
             dispatcher: Mutex::new(Dispatcher::new(&config, &root)),
             config,
         })
@@ -172,7 +173,7 @@ impl Engine {
         self.update_state(|state| state.handle_tick(self.get_time()));
     }
 
-    /// Reports that the server's machine has accepted the connection. The engine then no longer
+    /// Reports that the shard's machine has accepted the connection. The engine then no longer
     /// cancels the attempt, so the driver must end it if that machine fails. This call is optional.
     pub fn handle_accepted(&self, connection: ConnectionId) {
         self.update_state(|state| state.handle_accepted(connection));
@@ -217,26 +218,26 @@ impl Engine {
         self.root
     }
 
-    pub(crate) fn get_server_count(&self) -> usize {
-        self.server_count.load(Ordering::Relaxed)
+    pub(crate) fn get_shard_count(&self) -> usize {
+        self.shard_count.load(Ordering::Relaxed)
     }
 
-    /// Records that the cluster has at least `server_count` metadata servers.
-    pub(crate) fn raise_server_count(&self, server_count: usize) {
-        self.server_count.fetch_max(server_count.min(MAX_SERVER_COUNT), Ordering::Relaxed);
+    /// Records that the cluster has at least `shard_count` metadata servers.
+    pub(crate) fn raise_shard_count(&self, shard_count: usize) {
+        self.shard_count.fetch_max(shard_count.min(MAX_SHARD_COUNT), Ordering::Relaxed);
     }
 
     pub(crate) fn get_counters(&self) -> ClientCounters {
         self.dispatcher.lock().get_counters()
     }
 
-    pub(crate) fn get_unreachable_servers(&self) -> ServerSet {
-        self.dispatcher.lock().links.get_suspect_servers()
+    pub(crate) fn get_unreachable_shards(&self) -> ShardSet {
+        self.dispatcher.lock().links.get_suspect_shards()
     }
 
     /// Sends a message that has no reply. It is lost if the connection fails.
-    pub(crate) fn send_message(&self, server: ServerId, message: &ClientMessage<'_>) {
-        self.update_state(|state| state.send_message(server, message, self.get_time()));
+    pub(crate) fn send_message(&self, shard: ShardId, message: &ClientMessage<'_>) {
+        self.update_state(|state| state.send_message(shard, message, self.get_time()));
     }
 
     /// The clock is read under the mutex, so no reading precedes the leases that it validates.

@@ -1,7 +1,7 @@
 //! Pacing: a frame costs both ends several times more CPU than a request, so busy connections send
 //! fewer and fuller frames. See `journal/client-cost.md`.
 //!
-//! Calls are held until they are a fixed share of the requests that the server has yet to answer.
+//! Calls are held until they are a fixed share of the requests that the shard has yet to answer.
 //! The delay is therefore a fraction of the latency that those requests have anyway, and a
 //! connection with few requests in progress has none.
 
@@ -12,12 +12,12 @@ use varve_proto::MonotonicTime;
 /// A frame is sent once it has one call for this many unanswered requests.
 const UNANSWERED_PER_QUEUED_CALL: usize = 2;
 
-/// Calls may wait this long, or for `LATENCY_FACTOR` times the server's reply latency if that is
-/// longer. A saturated server replies once per iteration, and more frames only slow it further.
+/// Calls may wait this long, or for `LATENCY_FACTOR` times the shard's reply latency if that is
+/// longer. A saturated shard replies once per iteration, and more frames only slow it further.
 const BASE_FRAME_DELAY: Duration = Duration::from_millis(2);
 const LATENCY_FACTOR: u32 = 2;
 
-/// The latency of a server's fastest recent replies. It falls at once and rises by a quarter per
+/// The latency of a shard's fastest recent replies. It falls at once and rises by a quarter per
 /// frame, so that requests which wait for a lock do not delay the others.
 #[derive(Default)]
 pub(super) struct ReplyLatency {
@@ -27,7 +27,7 @@ pub(super) struct ReplyLatency {
 }
 
 impl ReplyLatency {
-    /// Call it only for replies that needed no other server: a slow peer must not delay the calls
+    /// Call it only for replies that needed no other shard: a slow peer must not delay the calls
     /// that avoid it.
     #[inline]
     pub(super) fn record_reply(&mut self, send_time: MonotonicTime) {

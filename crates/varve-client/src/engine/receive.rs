@@ -2,8 +2,8 @@
 
 use varve_proto::codec::{DecodeError, decode_next};
 use varve_proto::{
-    ClientMessage, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal, ServerId,
-    ServerMessage,
+    ClientMessage, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal, ShardId,
+    ShardMessage,
 };
 
 use super::connection::{CLOSE_TAG, FIRST_CALL_TAG, PROBE_TAG, SESSION_TAG};
@@ -13,7 +13,7 @@ use super::{CallRequest, CallResponse, ConnectionId};
 use crate::Error;
 use crate::cache::GrantOrigin;
 
-/// A frame that a correct server does not send.
+/// A frame that a correct shard does not send.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
     #[error(transparent)]
@@ -28,7 +28,7 @@ pub(super) fn handle_frame(
     mut frame: &[u8],
     now: MonotonicTime,
 ) -> Result<(), ProtocolError> {
-    let server = connection.server;
+    let shard = connection.shard;
     dispatcher.counters.received_frame_count += 1;
     while let Some(link) = dispatcher.links.find_open_link(connection)
         && link.get_state() == LinkState::Connected
@@ -37,15 +37,15 @@ pub(super) fn handle_frame(
             let was_suspect = link.is_suspect();
             link.record_received_frame(now, &mut dispatcher.driver);
             if was_suspect {
-                dispatcher.shorten_backoffs(server, now);
+                dispatcher.shorten_backoffs(shard, now);
             }
             break;
         }
         let result = match decode_next(&mut frame) {
-            Ok(message) => Receiver { dispatcher, server, now }.handle_message(message),
+            Ok(message) => Receiver { dispatcher, shard, now }.handle_message(message),
             Err(error) => Err(error.into()),
         };
-        result.inspect_err(|error| dispatcher.abort_connection(server, &error.to_string(), now))?;
+        result.inspect_err(|error| dispatcher.abort_connection(shard, &error.to_string(), now))?;
     }
     Ok(())
 }
@@ -59,32 +59,32 @@ fn is_change(request: &CallRequest) -> bool {
     matches!(request, CallRequest::Change { .. } | CallRequest::Submit { .. })
 }
 
-/// Handles one message from `server`.
+/// Handles one message from `shard`.
 struct Receiver<'a> {
     dispatcher: &'a mut Dispatcher,
-    server: ServerId,
+    shard: ShardId,
     now: MonotonicTime,
 }
 
 impl Receiver<'_> {
     #[inline]
     fn get_link(&mut self) -> &mut Link {
-        self.dispatcher.links.get_or_create_link(self.server)
+        self.dispatcher.links.get_or_create_link(self.shard)
     }
 
     #[inline]
-    fn handle_message(mut self, message: ServerMessage) -> Result<(), ProtocolError> {
-        let Self { server, now, .. } = self;
+    fn handle_message(mut self, message: ShardMessage) -> Result<(), ProtocolError> {
+        let Self { shard, now, .. } = self;
         match message {
-            ServerMessage::Changed { tag, reply } => {
+            ShardMessage::Changed { tag, reply } => {
                 let index = self.accept_reply(tag, is_change)?;
                 if reply.participant_count == 1 {
                     self.record_reply_latency(index);
                 }
                 self.dispatcher.finish_call(index, Ok(CallResponse::Changed(reply)), now);
             }
-            ServerMessage::Answered { tag, result } => self.handle_query_reply(tag, result)?,
-            ServerMessage::Acknowledged { tag } => {
+            ShardMessage::Answered { tag, result } => self.handle_query_reply(tag, result)?,
+            ShardMessage::Acknowledged { tag } => {
                 let index = self.accept_reply(tag, |request| {
                     matches!(request, CallRequest::Acknowledge { .. })
                 })?;
@@ -93,39 +93,39 @@ impl Receiver<'_> {
                 }
                 self.dispatcher.finish_call(index, Ok(CallResponse::Acknowledged), now);
             }
-            ServerMessage::Refused { tag, refusal } => {
+            ShardMessage::Refused { tag, refusal } => {
                 let index = self.accept_reply(tag, |_| true)?;
                 self.handle_refusal(index, refusal);
             }
-            ServerMessage::SessionOpened { tag, session } => {
-                let link = self.dispatcher.links.get_or_create_link(server);
+            ShardMessage::SessionOpened { tag, session } => {
+                let link = self.dispatcher.links.get_or_create_link(shard);
                 if tag != SESSION_TAG || !link.connection.accept_session_reply() {
                     return Err(ProtocolError::UnexpectedReply(tag));
                 }
                 link.sessions.start_session(session, now);
                 link.request_output(|| now, &mut self.dispatcher.driver);
             }
-            ServerMessage::LeaseRenewed { tag: CLOSE_TAG } if self.dispatcher.is_closing() => {
-                self.dispatcher.abort_connection(server, "closed", now);
+            ShardMessage::LeaseRenewed { tag: CLOSE_TAG } if self.dispatcher.is_closing() => {
+                self.dispatcher.abort_connection(shard, "closed", now);
             }
-            ServerMessage::LeaseRenewed { tag } => {
+            ShardMessage::LeaseRenewed { tag } => {
                 if tag != PROBE_TAG || !self.get_link().accept_probe_reply(now) {
                     return Err(ProtocolError::UnexpectedReply(tag));
                 }
             }
-            ServerMessage::Attached(attachment) => {
+            ShardMessage::Attached(attachment) => {
                 self.get_link().set_attachment(attachment);
-                self.dispatcher.cache.attach_shard(server, attachment);
+                self.dispatcher.cache.attach_shard(shard, attachment);
             }
-            ServerMessage::Leased { tag, update } => self.handle_lease_update(tag, update)?,
-            ServerMessage::Notice(notice) => (self.dispatcher.notice_handler)(server, Some(notice)),
-            ServerMessage::Revoke(revocation) => {
+            ShardMessage::Leased { tag, update } => self.handle_lease_update(tag, update)?,
+            ShardMessage::Notice(notice) => (self.dispatcher.notice_handler)(shard, Some(notice)),
+            ShardMessage::Revoke(revocation) => {
                 self.dispatcher.counters.revocation_count += 1;
-                self.dispatcher.cache.apply_revocation(server, &revocation);
+                self.dispatcher.cache.apply_revocation(shard, &revocation);
                 if revocation.needs_confirmation {
                     let message =
                         ClientMessage::ConfirmRevocation { sequence: revocation.sequence };
-                    self.dispatcher.send_message(server, &message, now);
+                    self.dispatcher.send_message(shard, &message, now);
                 }
             }
         }
@@ -140,9 +140,9 @@ impl Receiver<'_> {
         is_expected: impl FnOnce(&CallRequest) -> bool,
     ) -> Result<usize, ProtocolError> {
         let index = get_call_index(tag);
-        let call = self.dispatcher.calls.find_sent_call(index, self.server);
+        let call = self.dispatcher.calls.find_sent_call(index, self.shard);
         let call = call.filter(|call| is_expected(&call.request));
-        call.ok_or(ProtocolError::UnexpectedReply(tag))?.sent_on.remove(self.server);
+        call.ok_or(ProtocolError::UnexpectedReply(tag))?.sent_on.remove(self.shard);
         self.get_link().connection.count_reply();
         Ok(index)
     }
@@ -167,8 +167,8 @@ impl Receiver<'_> {
         }
         let Dispatcher { calls, links, cache, .. } = self.dispatcher;
         let call = &calls[index];
-        if call.servers.len() > 1 && call.is_waiting() {
-            links.set_preferred_server(self.server);
+        if call.shards.len() > 1 && call.is_waiting() {
+            links.set_preferred_shard(self.shard);
         }
         if let Ok(QueryOutput::Page { entries, .. }) = &result
             && let CallRequest::Query(Query::ReadListing { listing, .. }) = &call.request
@@ -192,7 +192,7 @@ impl Receiver<'_> {
             None | Some(CLOSE_TAG) => None,
             Some(PROBE_TAG) => self.get_link().connection.get_probe_time(),
             Some(tag) => {
-                let call = self.dispatcher.calls.find_sent_call(get_call_index(tag), self.server);
+                let call = self.dispatcher.calls.find_sent_call(get_call_index(tag), self.shard);
                 let call = call.ok_or(ProtocolError::UnexpectedReply(tag))?;
                 if is_change(&call.request) {
                     origin = GrantOrigin::Change;
@@ -205,26 +205,26 @@ impl Receiver<'_> {
     }
 
     fn handle_refusal(self, index: usize, refusal: Refusal) {
-        let Self { dispatcher, server, now } = self;
+        let Self { dispatcher, shard, now } = self;
         dispatcher.counters.refusal_count += 1;
         let call = &mut dispatcher.calls[index];
         if refusal == Refusal::Expired
             && let CallRequest::Change { id, .. } = &mut call.request
             && let Some(expired) = id.take()
         {
-            dispatcher.links.get_or_create_link(server).sessions.forget_session(expired.session);
+            dispatcher.links.get_or_create_link(shard).sessions.forget_session(expired.session);
             // Every transmission was refused, so the change was not applied and may take a new ID.
             if !call.has_unacknowledged_send && call.is_waiting() {
-                return dispatcher.retry_call(index, server, now);
+                return dispatcher.retry_call(index, shard, now);
             }
         }
         let error = match refusal {
             _ if !call.is_waiting() => return dispatcher.remove_call_if_unreferenced(index),
-            Refusal::Unavailable { server } => return dispatcher.retry_call(index, server, now),
-            Refusal::Expired => Error::Expired { server },
+            Refusal::Unavailable { shard } => return dispatcher.retry_call(index, shard, now),
+            Refusal::Expired => Error::Expired { shard },
             Refusal::ArgumentMismatch => {
                 let text =
-                    format!("metadata server {server} has this request ID with other arguments");
+                    format!("metadata server {shard} has this request ID with other arguments");
                 Error::Rejected(text.into())
             }
         };

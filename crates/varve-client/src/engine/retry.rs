@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use varve_proto::{MonotonicTime, ServerId, ServerSet};
+use varve_proto::{MonotonicTime, ShardId, ShardSet};
 
 use super::call::{Call, Refusals};
 use super::driver::Driver;
@@ -10,9 +10,9 @@ use super::routing::Links;
 
 const RETRY_BACKOFF: Backoff =
     Backoff { minimum: Duration::from_millis(1), maximum: Duration::from_millis(200) };
-/// Applies while the blocking server is suspect. Its first frame shortens the delay.
+/// Applies while the blocking shard is suspect. Its first frame shortens the delay.
 const BLOCKED_RETRY_BACKOFF: Backoff = Backoff { maximum: Duration::from_secs(1), ..RETRY_BACKOFF };
-/// The refusal count from which the client watches the blocking server itself.
+/// The refusal count from which the client watches the blocking shard itself.
 const PROBE_REFUSAL_COUNT: u32 = 4;
 
 /// The bounds of an exponential backoff.
@@ -40,7 +40,7 @@ impl Backoff {
 /// the call has to fail.
 pub(super) fn plan_retry(
     call: &mut Call,
-    blocker: ServerId,
+    blocker: ShardId,
     links: &mut Links,
     random: &mut fastrand::Rng,
     now: MonotonicTime,
@@ -50,8 +50,8 @@ pub(super) fn plan_retry(
         call.refusals.unwrap_or(Refusals { first_time: now, count: 0, blocker });
     call.refusals = Some(Refusals { first_time, count: count.saturating_add(1), blocker });
     let timeout = links.get_options().unreachable_timeout;
-    // After the first refusal, another of `call.servers` may still answer.
-    let is_final = call.servers.len() == 1 || count > 0;
+    // After the first refusal, another of `call.shards` may still answer.
+    let is_final = call.shards.len() == 1 || count > 0;
     if is_final && links.has_failed(blocker)
         || timeout.is_some_and(|timeout| now >= first_time + timeout)
     {
@@ -59,19 +59,19 @@ pub(super) fn plan_retry(
     }
     if count > 0 {
         // Refusals come at once, so no probe would measure congestion. This adds no frame.
-        for server in call.servers.iter() {
-            links.get_or_create_link(server).connection.request_probe();
+        for shard in call.shards.iter() {
+            links.get_or_create_link(shard).connection.request_probe();
         }
     }
-    if count >= PROBE_REFUSAL_COUNT && !ServerSet::from(blocker).is_empty() {
+    if count >= PROBE_REFUSAL_COUNT && !ShardSet::from(blocker).is_empty() {
         let end_time = now + 2 * BLOCKED_RETRY_BACKOFF.maximum;
-        links.get_or_create_link(blocker).watch_server(end_time, now, driver);
+        links.get_or_create_link(blocker).watch_shard(end_time, now, driver);
     }
     let backoff = if links.is_suspect(blocker) { BLOCKED_RETRY_BACKOFF } else { RETRY_BACKOFF };
     Some(now + backoff.draw_delay(count, find_congestion_delay(call, links, now), random))
 }
 
-/// Returns the new retry time of `call`, whose blocking server has become responsive.
+/// Returns the new retry time of `call`, whose blocking shard has become responsive.
 pub(super) fn shorten_backoff(
     call: &mut Call,
     links: &mut Links,
@@ -86,8 +86,8 @@ pub(super) fn shorten_backoff(
         .min(now + RETRY_BACKOFF.draw_delay(PROBE_REFUSAL_COUNT, congestion_delay, random))
 }
 
-/// The blocker's congestion does not count: a retried mkdir may be placed on other servers.
+/// The blocker's congestion does not count: a retried mkdir may be placed on other shards.
 fn find_congestion_delay(call: &Call, links: &mut Links, now: MonotonicTime) -> Duration {
-    let get_delay = |server| links.get_or_create_link(server).get_congestion_delay(now);
-    call.servers.iter().map(get_delay).min().unwrap_or_default()
+    let get_delay = |shard| links.get_or_create_link(shard).get_congestion_delay(now);
+    call.shards.iter().map(get_delay).min().unwrap_or_default()
 }

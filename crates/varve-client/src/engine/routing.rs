@@ -1,6 +1,6 @@
 //! The links to all shards, and the choice among shards that can each answer a call.
 
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{ShardId, ShardSet};
 
 use super::ConnectionId;
 use super::link::Link;
@@ -10,13 +10,13 @@ pub(super) struct Links {
     /// Indexed by shard. It grows when a handle names a shard that was added later.
     links: Vec<Link>,
     options: ClientOptions,
-    /// The server that last answered a call which had a choice.
-    preferred_server: ServerId,
+    /// The shard that last answered a call which had a choice.
+    preferred_shard: ShardId,
 }
 
 impl Links {
-    pub(super) fn new(options: ClientOptions, preferred_server: ServerId) -> Self {
-        Self { links: Vec::new(), options, preferred_server }
+    pub(super) fn new(options: ClientOptions, preferred_shard: ShardId) -> Self {
+        Self { links: Vec::new(), options, preferred_shard }
     }
 
     #[inline]
@@ -25,8 +25,8 @@ impl Links {
     }
 
     /// Returns the shards that have a link.
-    pub(super) fn get_servers(&self) -> ServerSet {
-        ServerSet::from_count(self.links.len())
+    pub(super) fn get_shards(&self) -> ShardSet {
+        ShardSet::from_count(self.links.len())
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Link> {
@@ -34,58 +34,58 @@ impl Links {
     }
 
     #[inline]
-    pub(super) fn get_or_create_link(&mut self, server: ServerId) -> &mut Link {
-        while self.links.len() <= server.to_index() {
-            self.links.push(Link::new(ServerId(self.links.len() as u8), self.options.clone()));
+    pub(super) fn get_or_create_link(&mut self, shard: ShardId) -> &mut Link {
+        while self.links.len() <= shard.to_index() {
+            self.links.push(Link::new(ShardId(self.links.len() as u8), self.options.clone()));
         }
-        &mut self.links[server.to_index()]
+        &mut self.links[shard.to_index()]
     }
 
     /// Returns `None` for a connection that has ended.
     #[inline]
     pub(super) fn find_open_link(&mut self, connection: ConnectionId) -> Option<&mut Link> {
-        let link = self.links.get_mut(connection.server.to_index());
+        let link = self.links.get_mut(connection.shard.to_index());
         link.filter(|link| link.get_connection_id() == connection && link.is_open())
     }
 
-    pub(super) fn is_suspect(&self, server: ServerId) -> bool {
-        self.links.get(server.to_index()).is_some_and(Link::is_suspect)
+    pub(super) fn is_suspect(&self, shard: ShardId) -> bool {
+        self.links.get(shard.to_index()).is_some_and(Link::is_suspect)
     }
 
-    pub(super) fn get_suspect_servers(&self) -> ServerSet {
-        self.get_servers().iter().filter(|&server| self.is_suspect(server)).collect()
+    pub(super) fn get_suspect_shards(&self) -> ShardSet {
+        self.get_shards().iter().filter(|&shard| self.is_suspect(shard)).collect()
     }
 
-    /// Returns whether `server` has been unreachable for `unreachable_timeout`.
+    /// Returns whether `shard` has been unreachable for `unreachable_timeout`.
     #[inline]
-    pub(super) fn has_failed(&self, server: ServerId) -> bool {
-        self.links.get(server.to_index()).is_some_and(Link::has_failed)
+    pub(super) fn has_failed(&self, shard: ShardId) -> bool {
+        self.links.get(shard.to_index()).is_some_and(Link::has_failed)
     }
 
     #[inline]
-    pub(super) fn have_all_failed(&self, servers: ServerSet) -> bool {
-        servers.iter().all(|server| self.has_failed(server))
+    pub(super) fn have_all_failed(&self, shards: ShardSet) -> bool {
+        shards.iter().all(|shard| self.has_failed(shard))
     }
 
-    pub(super) fn get_connection_failure(&self, server: ServerId) -> Option<Cause> {
-        self.links.get(server.to_index())?.get_connection_failure()
+    pub(super) fn get_connection_failure(&self, shard: ShardId) -> Option<Cause> {
+        self.links.get(shard.to_index())?.get_connection_failure()
     }
 
-    pub(super) fn set_preferred_server(&mut self, server: ServerId) {
-        self.preferred_server = server;
+    pub(super) fn set_preferred_shard(&mut self, shard: ShardId) {
+        self.preferred_shard = shard;
     }
 
     /// Returns one of `candidates`, and a responsive one if there is any.
-    pub(super) fn choose_server(
+    pub(super) fn choose_shard(
         &self,
-        candidates: ServerSet,
+        candidates: ShardSet,
         random: &mut fastrand::Rng,
-    ) -> Option<ServerId> {
-        let responsive = candidates - self.get_suspect_servers();
+    ) -> Option<ShardId> {
+        let responsive = candidates - self.get_suspect_shards();
         if responsive.is_empty() {
             candidates.get_first()
-        } else if responsive.contains(self.preferred_server) {
-            Some(self.preferred_server)
+        } else if responsive.contains(self.preferred_shard) {
+            Some(self.preferred_shard)
         } else {
             responsive.iter().nth(random.usize(..responsive.len()))
         }

@@ -1,4 +1,4 @@
-//! The session and the slots on one server.
+//! The session and the slots on one shard.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use varve_proto::limits::MAX_SLOT_COUNT;
 use varve_proto::{MonotonicTime, RequestId, SessionId};
 
-/// Far below the server's session timeout. After an unnoticed expiry, a prepared request or a
+/// Far below the shard's session timeout. After an unnoticed expiry, a prepared request or a
 /// resent change would get `Expired`, so an idle session is replaced before it is used.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(600);
 
@@ -21,7 +21,7 @@ struct Session {
     use_time: MonotonicTime,
 }
 
-/// Issues request IDs. Calls keep the IDs of a replaced session, which expires on the server.
+/// Issues request IDs. Calls keep the IDs of a replaced session, which expires on the shard.
 #[derive(Default)]
 pub(super) struct Sessions {
     current: Option<Session>,

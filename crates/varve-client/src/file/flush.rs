@@ -74,8 +74,8 @@ impl OpenFile {
         let mut stripes = data.layout.stripes.iter();
         stripes.find_map(|stripe| self.service.engine.get_status(stripe.server).err()).or_else(
             || {
-                let is_unreachable = self.client.get_unreachable_servers().contains(server);
-                is_unreachable.then_some(Error::NotApplied { server, cause: Cause::Timeout })
+                let is_unreachable = self.client.get_unreachable_shards().contains(server);
+                is_unreachable.then_some(Error::NotApplied { shard: server, cause: Cause::Timeout })
             },
         )
     }
@@ -181,8 +181,7 @@ impl OpenFile {
     fn describe_timeout(&self, stall_count: u64) -> Error {
         let state = self.state.lock();
         let stall = state.stalls.check_since(stall_count).err();
-        let timeout =
-            Error::OutcomeUnknown { server: self.inode.get_home(), cause: Cause::Timeout };
+        let timeout = Error::OutcomeUnknown { shard: self.inode.get_home(), cause: Cause::Timeout };
         stall.or_else(|| self.find_unreachable_server(&state.data)).unwrap_or(timeout)
     }
 

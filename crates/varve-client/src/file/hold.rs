@@ -1,12 +1,12 @@
 //! Open leases, which keep an open file's data, locks and exclusive lease while its client is alive.
 //!
-//! A home server reclaims a file no sooner than one term after its last unlink and its last
+//! A home shard reclaims a file no sooner than one term after its last unlink and its last
 //! renewal. So a client that saw a link, or renewed, in a request sent at time `t` may use the
-//! file until `t` plus one term, and an open needs no state on the server.
+//! file until `t` plus one term, and an open needs no state on the shard.
 
 use std::sync::Arc;
 
-use varve_proto::{Errno, InodeId, MAX_RENEWAL_INODE_COUNT, Query, ServerId};
+use varve_proto::{Errno, InodeId, MAX_RENEWAL_INODE_COUNT, Query, ShardId};
 
 use super::open_file::OpenFile;
 use super::state::MappingClaim;
@@ -49,24 +49,22 @@ impl OpenFile {
     async fn send_renewal(
         &self,
         client: &Client,
-        server: ServerId,
+        shard: ShardId,
         inodes: Vec<InodeId>,
     ) -> Result<(), Error> {
-        client
-            .query(Query::RenewOpenLeases { server, holder: self.service.holder, inodes })
-            .await?;
+        client.query(Query::RenewOpenLeases { shard, holder: self.service.holder, inodes }).await?;
         Ok(())
     }
 }
 
-/// Renews the open leases of `files`, whose home is `server`.
-pub(super) async fn renew_open_leases(server: ServerId, files: Vec<Arc<OpenFile>>) {
+/// Renews the open leases of `files`, whose home is `shard`.
+pub(super) async fn renew_open_leases(shard: ShardId, files: Vec<Arc<OpenFile>>) {
     for files in files.chunks(MAX_RENEWAL_INODE_COUNT) {
         let term = files[0].service.hold_term;
         let client = files[0].client.with_timeout(term / 3);
         let send_time = client.get_engine().get_time();
         let inodes = files.iter().map(|file| file.inode).collect();
-        if files[0].send_renewal(&client, server, inodes).await.is_err() {
+        if files[0].send_renewal(&client, shard, inodes).await.is_err() {
             return;
         }
         let reply_time = client.get_engine().get_time();

@@ -1,8 +1,8 @@
 //! Direct access to data servers' objects, for checking and repair.
 
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataState, DataStripe, DiskVersion, InodeId, ObjectRange,
-    ObjectSummary,
+    DataError, DataOutput, DataRequest, DataServerId, DataState, DataStripe, DiskVersion, InodeId,
+    ObjectRange, ObjectSummary,
 };
 
 use super::open_file::locate_object;
@@ -10,14 +10,14 @@ use crate::data_engine::convert_data_error;
 use crate::{Client, Error};
 
 impl Client {
-    /// Returns a data server's disk, and the next objects of one shard, or none at the end.
+    /// Returns a data server's disk, and the next objects of one bucket, or none at the end.
     pub async fn list_objects(
         &self,
-        server: u16,
-        shard: u16,
+        server: DataServerId,
+        bucket_index: u16,
         after: Option<InodeId>,
     ) -> Result<(DataStripe, Vec<ObjectSummary>), Error> {
-        match self.send_object_request(server, DataRequest::List { shard, after }).await? {
+        match self.send_object_request(server, DataRequest::List { bucket_index, after }).await? {
             DataOutput::Objects { disk, objects } => Ok((DataStripe { server, disk }, objects)),
             output => Err(Error::from_unexpected_reply(output)),
         }
@@ -67,7 +67,10 @@ impl Client {
     }
 
     /// Makes a data server check all its checksums. Its status has `is_scrub_requested` meanwhile.
-    pub async fn start_scrub(&self, server: u16) -> Result<varve_proto::DataServerStatus, Error> {
+    pub async fn start_scrub(
+        &self,
+        server: DataServerId,
+    ) -> Result<varve_proto::DataServerStatus, Error> {
         match self.send_object_request(server, DataRequest::StartScrub).await? {
             DataOutput::Status(status) => Ok(status),
             output => Err(Error::from_unexpected_reply(output)),
@@ -76,7 +79,7 @@ impl Client {
 
     async fn send_object_request(
         &self,
-        server: u16,
+        server: DataServerId,
         request: DataRequest,
     ) -> Result<DataOutput, Error> {
         let engine = &self.get_data_service()?.engine;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
-    DataChange, DataLayout, DataServerStatus, DirectoryHandle, Errno, FileHandle, FileKind,
-    FileState, InodeId, MonotonicTime, Name, NewFile, Node, Query, QueryOutput,
+    DataChange, DataLayout, DataServerStatus, DirectoryHandle, Errno, FileGeneration, FileHandle,
+    FileKind, FileState, InodeId, MonotonicTime, Name, NewFile, Node, Query, QueryOutput,
 };
 
 use super::open_file::OpenFile;
@@ -150,7 +150,7 @@ impl Client {
         // Without a usable data server, the layout is left to the first flush.
         let layout: DataLayout = choose_layout(&service.engine).await.unwrap_or_default();
         let send_time = self.get_engine().get_time();
-        let home = parent.get_entry_server(&name);
+        let home = parent.get_entry_shard(&name);
         let _pending = service.pending_creates.start_create(home, service.allocate_sequence());
         let new_file = match options.write {
             true => {
@@ -173,7 +173,7 @@ impl Client {
             let _order = file.shared.lease_order.write().await;
             let mut state = file.shared.state.lock();
             if state.lease.is_none() && state.expiration_count == 0 {
-                state.accept_lease(0);
+                state.accept_lease(FileGeneration(0));
             }
             if options.read && state.mapping == MappingClaim::Absent {
                 state.mapping = MappingClaim::Held;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    ChangeOutput, DataChange, DataError, DataState, Errno, FileIntent, FileState, InodeId,
-    MonotonicTime, ObjectReference, Sharing, Truncation,
+    ChangeOutput, DataChange, DataEpoch, DataError, DataServerId, DataState, Errno, FileIntent,
+    FileState, InodeId, MonotonicTime, ObjectReference, Sharing, Truncation,
 };
 
 use super::lock::LockOwners;
@@ -164,7 +164,7 @@ impl OpenFile {
         match self.change_data(client, change).await {
             Ok(ChangeOutput::Leased { generation: granted_generation }) => {
                 let mut state = self.state.lock();
-                if granted_generation == generation + 1 {
+                if granted_generation == generation.get_next() {
                     state.apply_transition(generation, Sharing::Exclusive(holder));
                 }
                 state.accept_lease(granted_generation);
@@ -232,7 +232,11 @@ impl OpenFile {
     }
 
     /// Refreshes the state after a data server refused `epoch`.
-    pub(super) async fn refresh_epoch(&self, client: &Client, epoch: u64) -> Result<(), Error> {
+    pub(super) async fn refresh_epoch(
+        &self,
+        client: &Client,
+        epoch: DataEpoch,
+    ) -> Result<(), Error> {
         if self.get_data().epoch > epoch || self.refresh_state(client).await?.epoch > epoch {
             return Ok(());
         }
@@ -319,7 +323,7 @@ impl OpenFile {
 }
 
 /// Returns the error for an object whose epoch exceeds that of its inode.
-pub(super) fn create_epoch_error(inode: InodeId, epoch: u64) -> Error {
+pub(super) fn create_epoch_error(inode: InodeId, epoch: DataEpoch) -> Error {
     Error::Rejected(format!("data epoch {epoch} of inode {inode} was refused as old").into())
 }
 
@@ -328,7 +332,7 @@ pub(super) fn locate_object(
     inode: InodeId,
     data: &DataState,
     stripe_index: usize,
-) -> (u16, ObjectReference) {
+) -> (DataServerId, ObjectReference) {
     let stripe = data.layout.stripes[stripe_index];
     let convert_truncation = |truncation: &Truncation| Truncation {
         size: data.layout.get_object_size(stripe_index, truncation.size),

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
 use varve_proto::{
-    DataChange, DataLayout, DataRequest, DataServerStatus, DataState, Errno, MonotonicTime,
+    DataChange, DataLayout, DataRequest, DataServerId, DataServerStatus, DataState, Errno,
+    MonotonicTime,
 };
 
 use crate::data_engine::DataEngine;
@@ -16,13 +17,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Returns the latest status of `server`. Waits only for a first connection attempt.
-async fn get_status(engine: &DataEngine, server: u16) -> Result<DataServerStatus, Error> {
+async fn get_status(engine: &DataEngine, server: DataServerId) -> Result<DataServerStatus, Error> {
     engine.wait_for_first_attempt(server, PROBE_TIMEOUT).await;
     engine.get_status(server)
 }
 
 async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error>> {
-    let servers = 0..engine.get_driver().get_server_count();
+    let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
     join_all(servers.map(|server| get_status(engine, server))).await
 }
 
@@ -40,13 +41,13 @@ pub(super) async fn fetch_statuses(engine: &DataEngine) -> Vec<Result<DataServer
 }
 
 /// Asks the connected servers for their status. Returns one that exceeded `timeout`, if any.
-async fn refresh_statuses(engine: &DataEngine, timeout: Duration) -> Option<u16> {
+async fn refresh_statuses(engine: &DataEngine, timeout: Duration) -> Option<DataServerId> {
     let deadline = engine.get_time() + timeout;
     let refresh_status = |server| async move {
         let reply = engine.find_connection(server)?.send_request(&DataRequest::GetStatus, vec![]);
         engine.run_until(deadline, reply).await.is_none().then_some(server)
     };
-    let servers = 0..engine.get_driver().get_server_count();
+    let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
     join_all(servers.map(refresh_status)).await.into_iter().flatten().next()
 }
 
@@ -70,6 +71,7 @@ pub(super) async fn wait_for_layout(
     loop {
         // Listed first, so that a server that connects during the choice ends the wait.
         let disconnected_servers: Vec<_> = (0..engine.get_driver().get_server_count())
+            .map(DataServerId)
             .filter(|&server| engine.find_connection(server).is_none())
             .collect();
         let error = match choose_layout(engine).await {
@@ -119,7 +121,7 @@ pub(super) async fn plan_segment(
 async fn select_stripes(engine: &DataEngine) -> Result<DataLayout, Error> {
     let mut servers = Vec::new();
     let mut error = Errno::ENOSPC.into();
-    for (server, status) in (0..).zip(get_statuses(engine).await) {
+    for (server, status) in (0..).map(DataServerId).zip(get_statuses(engine).await) {
         match status {
             Ok(status) => servers.push((server, status)),
             Err(cause) => error = cause,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use varve_proto::{DataChange, InodeId, Notice, Query, ServerId, WriteReport};
+use varve_proto::{DataChange, FileGeneration, InodeId, Notice, Query, ShardId, WriteReport};
 
 use super::flush::{RETRY_DELAY, is_transient};
 use super::service::DataService;
@@ -18,13 +18,13 @@ const RECALL_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct PendingCreates {
     /// By home and sequence.
-    creates: Mutex<BTreeSet<(ServerId, u64)>>,
+    creates: Mutex<BTreeSet<(ShardId, u64)>>,
     completions: Notify,
 }
 
 pub(super) struct PendingCreate<'a> {
     table: &'a PendingCreates,
-    key: (ServerId, u64),
+    key: (ShardId, u64),
 }
 
 impl Drop for PendingCreate<'_> {
@@ -35,16 +35,16 @@ impl Drop for PendingCreate<'_> {
 }
 
 impl PendingCreates {
-    pub(super) fn start_create(&self, home: ServerId, sequence: u64) -> PendingCreate<'_> {
+    pub(super) fn start_create(&self, home: ShardId, sequence: u64) -> PendingCreate<'_> {
         self.creates.lock().insert((home, sequence));
         PendingCreate { table: self, key: (home, sequence) }
     }
 
-    fn has_create_before(&self, home: ServerId, sequence: u64) -> bool {
+    fn has_create_before(&self, home: ShardId, sequence: u64) -> bool {
         self.creates.lock().range((home, 0)..(home, sequence)).next().is_some()
     }
 
-    async fn wait_for_creates_before(&self, home: ServerId, sequence: u64) {
+    async fn wait_for_creates_before(&self, home: ShardId, sequence: u64) {
         loop {
             let completion = self.completions.notified();
             if !self.has_create_before(home, sequence) {
@@ -56,25 +56,25 @@ impl PendingCreates {
 }
 
 impl DataService {
-    /// Handles a `notice` from `server`, or with `None` the end of the connection to it.
+    /// Handles a `notice` from `shard`, or with `None` the end of the connection to it.
     pub(super) async fn handle_notice(
         &self,
         client: &Client,
-        server: ServerId,
+        shard: ShardId,
         notice: Option<Notice>,
     ) {
         match notice {
-            None => self.restore_connection(client, server).await,
+            None => self.restore_connection(client, shard).await,
             Some(Notice::RequestReport { inode, tag }) => {
                 let report =
                     self.find_file(inode).and_then(|it| it.state.lock().get_write_report());
-                self.send_report(client, server, tag, report).await;
+                self.send_report(client, shard, tag, report).await;
             }
             Some(Notice::RecallLease { inode, generation, tag }) => {
                 let deadline = self.engine.get_time() + RECALL_TIMEOUT;
                 let release = self.return_lease(client, inode, generation);
                 if self.engine.run_until(deadline, release).await == Some(true) {
-                    self.send_report(client, server, tag, None).await;
+                    self.send_report(client, shard, tag, None).await;
                 }
             }
         }
@@ -84,16 +84,20 @@ impl DataService {
     async fn send_report(
         &self,
         client: &Client,
-        server: ServerId,
+        shard: ShardId,
         tag: u64,
         report: Option<WriteReport>,
     ) {
-        let _ =
-            client.query(Query::ReportWrites { server, holder: self.holder, tag, report }).await;
+        let _ = client.query(Query::ReportWrites { shard, holder: self.holder, tag, report }).await;
     }
 
     /// Returns whether the lease of `generation` has ended.
-    async fn return_lease(&self, client: &Client, inode: InodeId, generation: u64) -> bool {
+    async fn return_lease(
+        &self,
+        client: &Client,
+        inode: InodeId,
+        generation: FileGeneration,
+    ) -> bool {
         let has_lease = |file: &super::OpenFile| {
             file.state.lock().lease.as_ref().is_some_and(|lease| lease.generation == generation)
         };
@@ -114,19 +118,19 @@ impl DataService {
         !client.change_file_data(inode, change).await.is_err_and(|error| error.is_retryable())
     }
 
-    /// Connects to `server` again if this client may hold an exclusive lease there.
-    async fn restore_connection(&self, client: &Client, server: ServerId) {
+    /// Connects to `shard` again if this client may hold an exclusive lease there.
+    async fn restore_connection(&self, client: &Client, shard: ShardId) {
         let may_hold_lease = || {
-            self.pending_creates.has_create_before(server, u64::MAX)
+            self.pending_creates.has_create_before(shard, u64::MAX)
                 || self.list_files().iter().any(|file| {
-                    file.inode.get_home() == server && file.state.lock().writer_count > 0
+                    file.inode.get_home() == shard && file.state.lock().writer_count > 0
                 })
         };
-        if self.reconnections.lock().insert(server, true).is_some() {
+        if self.reconnections.lock().insert(shard, true).is_some() {
             return;
         }
-        while self.take_reconnection_request(server) {
-            let query = Query::RenewOpenLeases { server, holder: self.holder, inodes: Vec::new() };
+        while self.take_reconnection_request(shard) {
+            let query = Query::RenewOpenLeases { shard, holder: self.holder, inodes: Vec::new() };
             while may_hold_lease()
                 && client.query(query.clone()).await.is_err_and(|error| is_transient(&error))
             {
@@ -136,11 +140,11 @@ impl DataService {
     }
 
     /// Returns false, and unregisters the task, if no connection has ended since the last call.
-    fn take_reconnection_request(&self, server: ServerId) -> bool {
+    fn take_reconnection_request(&self, shard: ShardId) -> bool {
         let mut reconnections = self.reconnections.lock();
-        let is_requested = reconnections.insert(server, false) == Some(true);
+        let is_requested = reconnections.insert(shard, false) == Some(true);
         if !is_requested {
-            reconnections.remove(&server);
+            reconnections.remove(&shard);
         }
         is_requested
     }

@@ -10,7 +10,7 @@ use futures::future::{RemoteHandle, join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
-use varve_proto::{ClientId, FileState, InodeId, MonotonicTime, ServerId};
+use varve_proto::{ClientId, FileState, InodeId, MonotonicTime, ShardId};
 
 use super::buffer::BufferUsage;
 use super::hold::renew_open_leases;
@@ -36,7 +36,7 @@ pub(crate) struct DataService {
     pub(super) read_ahead_units: Arc<Semaphore>,
     pub(super) pending_creates: PendingCreates,
     /// The servers that a task reconnects to, and whether it has to start another attempt.
-    pub(super) reconnections: Mutex<BTreeMap<ServerId, bool>>,
+    pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
     last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
     maintenance_start: Once,
@@ -162,7 +162,7 @@ impl DataService {
     }
 
     /// Flushes old writes and evicts idle read-ahead. Returns the files whose renewal is due.
-    fn maintain_files(&self) -> BTreeMap<ServerId, Vec<Arc<OpenFile>>> {
+    fn maintain_files(&self) -> BTreeMap<ShardId, Vec<Arc<OpenFile>>> {
         let mut due_files = BTreeMap::<_, Vec<_>>::new();
         let now = self.engine.get_time();
         for file in self.list_files() {
@@ -185,7 +185,7 @@ impl DataService {
 
 async fn run_maintenance(service: Weak<DataService>, engine: Arc<DataEngine>) {
     // One task per server, so that a dead one delays no other's renewals.
-    let mut renewals = BTreeMap::<ServerId, RemoteHandle<()>>::new();
+    let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
     loop {
         engine.sleep((WRITEBACK_DELAY / 2).min(engine.get_config().hold_term / 10)).await;
         let Some(service) = service.upgrade() else { return };

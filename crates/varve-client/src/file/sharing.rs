@@ -99,12 +99,12 @@ impl Client {
         match self.query_file_use(inode, FileIntent::Stat, self.compute_deadline()).await {
             Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok(()),
             Err(error @ Error::DataUnavailable { .. }) => Err(error),
-            Err(Error::NotApplied { server, cause }) => {
-                Err(Error::OutcomeUnknown { server, cause })
+            Err(Error::NotApplied { shard: server, cause }) => {
+                Err(Error::OutcomeUnknown { shard: server, cause })
             }
             Err(error) => {
                 let cause = Cause::Unreachable(error.to_string().into());
-                Err(Error::OutcomeUnknown { server: inode.get_home(), cause })
+                Err(Error::OutcomeUnknown { shard: inode.get_home(), cause })
             }
         }
     }
@@ -272,7 +272,7 @@ impl Client {
         if self.get_engine().get_time() < deadline {
             return Ok(());
         }
-        Err(Error::NotApplied { server: inode.get_home(), cause: Cause::FileInUse })
+        Err(Error::NotApplied { shard: inode.get_home(), cause: Cause::FileInUse })
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use varve_proto::{
-    ClientId, Credentials, DataState, Errno, FileIntent, FileState, MonotonicTime, Sharing,
-    Timestamp, WriteReport, WriteSummary,
+    ClientId, Credentials, DataEpoch, DataState, Errno, FileGeneration, FileIntent, FileState,
+    MonotonicTime, Sharing, Timestamp, WriteReport, WriteSummary,
 };
 
 use super::buffer::{BufferUsage, WriteBuffer};
@@ -49,7 +49,7 @@ pub(super) enum AccessMode {
 }
 
 pub(super) struct ExclusiveLease {
-    pub(super) generation: u64,
+    pub(super) generation: FileGeneration,
     /// That of the latest write under this lease.
     pub(super) write_time: Option<Timestamp>,
     /// Once this is set, the home may have ended the lease, so no read or write uses it.
@@ -78,7 +78,7 @@ pub(super) enum MappingClaim {
 /// Acknowledged shared writes that the inode lacks.
 #[derive(Debug, Clone, Default)]
 pub(super) struct SharedCommit {
-    pub(super) epoch: u64,
+    pub(super) epoch: DataEpoch,
     pub(super) writes: WriteSummary,
     pub(super) append_sequence: u64,
     /// A write of unknown outcome may still reach a data server.
@@ -247,7 +247,7 @@ impl State {
     }
 
     /// Records the grant of the exclusive lease of `generation`, unless it is known to have ended.
-    pub(super) fn accept_lease(&mut self, generation: u64) {
+    pub(super) fn accept_lease(&mut self, generation: FileGeneration) {
         assert!(self.lease.is_none(), "lease {generation} was acquired over another");
         if self.data.generation <= generation {
             let end = (self.writer_count == 0 || self.is_stale).then_some(LeaseEnd::Release);
@@ -256,7 +256,7 @@ impl State {
     }
 
     /// Repeats a transition that the home has made from `generation`, which saves a query.
-    pub(super) fn apply_transition(&mut self, generation: u64, sharing: Sharing) {
+    pub(super) fn apply_transition(&mut self, generation: FileGeneration, sharing: Sharing) {
         if self.data.generation == generation {
             Arc::make_mut(&mut self.data).set_sharing(sharing);
         }
@@ -357,14 +357,14 @@ impl State {
         }
     }
 
-    pub(super) fn raise_stored_size(&mut self, epoch: u64, size: u64) {
+    pub(super) fn raise_stored_size(&mut self, epoch: DataEpoch, size: u64) {
         if self.data.epoch == epoch {
             self.stored_size = self.stored_size.max(size);
         }
     }
 
     /// Records that the home has committed `writes` in `epoch`.
-    pub(super) fn record_commit(&mut self, epoch: u64, writes: &WriteSummary) {
+    pub(super) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
         self.raise_stored_size(epoch, writes.size);
         if self.data.epoch == epoch {
             Arc::make_mut(&mut self.data).written_stripes.merge_versions(&writes.written_stripes);

@@ -103,8 +103,8 @@ impl OpenFile {
             }
         };
         retry_write().await.map_err(|error| match error {
-            Error::NotApplied { server, cause } if has_sent_data => {
-                Error::OutcomeUnknown { server, cause }
+            Error::NotApplied { shard: server, cause } if has_sent_data => {
+                Error::OutcomeUnknown { shard: server, cause }
             }
             error => error,
         })
@@ -184,7 +184,7 @@ impl OpenFile {
             data = self.gain_write_access(client, deadline).await?.1;
         }
         // The reservation has expired, so the range stays a hole. The file remains usable.
-        Err(Error::OutcomeUnknown { server: self.inode.get_home(), cause: Cause::Timeout })
+        Err(Error::OutcomeUnknown { shard: self.inode.get_home(), cause: Cause::Timeout })
     }
 
     /// Makes `bytes` durable on the data servers. Returns false if `data.epoch` is old.

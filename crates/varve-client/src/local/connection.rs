@@ -145,7 +145,7 @@ impl LocalConnection {
                 "a client of a mount acts only as its process's user and groups".into(),
             ));
         }
-        let server = call.get_server();
+        let server = call.get_shard();
         let mut admission_delay = MIN_ADMISSION_DELAY;
         loop {
             let timeout =
@@ -160,15 +160,15 @@ impl LocalConnection {
             match reply {
                 Ok(Ok(Some(result))) => return result,
                 Ok(Ok(None)) if timeout.is_some_and(|timeout| timeout < admission_delay) => {
-                    return Err(Error::NotApplied { server, cause: Cause::Unavailable });
+                    return Err(Error::NotApplied { shard: server, cause: Cause::Unavailable });
                 }
                 Ok(Ok(None)) => tokio::time::sleep(admission_delay).await,
                 _ => {
                     let cause = Cause::Unreachable("the mount's process did not reply".into());
                     return Err(if call.is_change() {
-                        Error::OutcomeUnknown { server, cause }
+                        Error::OutcomeUnknown { shard: server, cause }
                     } else {
-                        Error::NotApplied { server, cause }
+                        Error::NotApplied { shard: server, cause }
                     });
                 }
             }

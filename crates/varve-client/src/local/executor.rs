@@ -88,8 +88,8 @@ impl<'a> Executor<'a> {
                 }
                 client.change(change).await?.into()
             }
-            LocalCall::Probe(server) | LocalCall::Query(Query::GetStatus { server })
-                if server.to_index() >= client.get_server_count() =>
+            LocalCall::Probe(server) | LocalCall::Query(Query::GetStatus { shard: server })
+                if server.to_index() >= client.get_shard_count() =>
             {
                 return Err(Errno::EINVAL.into());
             }
@@ -105,7 +105,7 @@ impl<'a> Executor<'a> {
                 LocalOutput::Query(output)
             }
             LocalCall::Probe(server) => {
-                LocalOutput::Query(QueryOutput::Status(client.probe_server(server).await?.into()))
+                LocalOutput::Query(QueryOutput::Status(client.probe_shard(server).await?.into()))
             }
             LocalCall::Walk { directory, names } => {
                 LocalOutput::Directories(walk_directories(client, directory, names).await?)

@@ -9,7 +9,7 @@ use varve_net::append_frame_with;
 use varve_proto::codec::append_encoded;
 use varve_proto::{
     Attributes, Change, ChangeOutput, Credentials, DataServerStatus, DirectoryHandle, FileHandle,
-    ListingId, Name, NewFile, Node, Query, QueryOutput, ServerId,
+    ListingId, Name, NewFile, Node, Query, QueryOutput, ShardId,
 };
 
 use crate::{Error, OpenOptions, Request};
@@ -80,7 +80,7 @@ pub(super) struct LocalReply {
 pub(crate) enum LocalCall {
     Change(Change),
     Query(Query),
-    Probe(ServerId),
+    Probe(ShardId),
     /// Looks up successive path components, and stops before the first that is not a directory.
     Walk {
         directory: DirectoryHandle,
@@ -181,17 +181,17 @@ impl LocalCall {
     }
 
     /// Returns the server that the call waits for first.
-    pub(super) fn get_server(&self) -> ServerId {
+    pub(super) fn get_shard(&self) -> ShardId {
         match self {
             Self::Change(change) | Self::Prepare(change) => change.get_coordinator(),
             Self::Submit(request) | Self::Acknowledge(request) => request.change.get_coordinator(),
-            Self::Query(query) => query.get_servers().get_first().unwrap_or_default(),
+            Self::Query(query) => query.get_shards().get_first().unwrap_or_default(),
             Self::Probe(server) => *server,
             Self::Open { file, .. } => file.inode.get_home(),
-            Self::Create { parent, name, .. } => parent.get_entry_server(name),
-            Self::File { .. } | Self::GetDataServerStatuses => ServerId(0),
+            Self::Create { parent, name, .. } => parent.get_entry_shard(name),
+            Self::File { .. } | Self::GetDataServerStatuses => ShardId(0),
             Self::Walk { directory, names } => {
-                names.first().map(|name| directory.get_entry_server(name)).unwrap_or_default()
+                names.first().map(|name| directory.get_entry_shard(name)).unwrap_or_default()
             }
         }
     }
@@ -249,9 +249,7 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
         | Query::ListXattrs { node } => node,
         Query::ReadLink { file } => Node::File(file),
         Query::OpenListing { directory } => Node::Directory(directory),
-        Query::ReadListing { listing, .. }
-            if listing.directory.servers.contains(listing.server) =>
-        {
+        Query::ReadListing { listing, .. } if listing.directory.shards.contains(listing.shard) => {
             Node::Directory(listing.directory)
         }
         Query::GetStatus { .. } => return Some(NodeList::new()),

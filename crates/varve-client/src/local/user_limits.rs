@@ -1,4 +1,4 @@
-//! One user's share of the mount's memory, and of the servers' slots and snapshots.
+//! One user's share of the mount's memory, and of the shards' slots and snapshots.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use varve_proto::limits::MAX_SERVER_COUNT;
-use varve_proto::{Change, Credentials, Query, RequestId, ServerId};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{Change, Credentials, Query, RequestId, ShardId};
 
 use super::message::LocalCall;
 use crate::{Client, ClientOptions, Connector, Error, Request};
@@ -17,7 +17,7 @@ const MAX_FILE_COUNT: usize = 1 << 16;
 /// Bytes of reads and writes in progress. A call counts as at least `MIN_FILE_CALL_BYTES`.
 const MAX_TRANSFER_BYTES: usize = 256 << 20;
 const MIN_FILE_CALL_BYTES: usize = 16 << 10;
-/// Calls in progress per server, so that a dead server blocks no call to another.
+/// Calls in progress per shard, so that a dead shard blocks no call to another.
 const MAX_CALL_COUNT: usize = 1024;
 /// A call whose request or reply can exceed `SMALL_CALL_BYTES` counts as this many.
 const LARGE_CALL_WEIGHT: u32 = 32;
@@ -34,8 +34,8 @@ pub(super) struct UserLimits {
     pub(super) snapshot_permits: Semaphore,
     pub(super) file_permits: Semaphore,
     transfer_permits: Semaphore,
-    /// Indexed by server.
-    call_permits: [Semaphore; MAX_SERVER_COUNT],
+    /// Indexed by shard.
+    call_permits: [Semaphore; MAX_SHARD_COUNT],
     sessions: Mutex<Option<Arc<RequestSessions>>>,
 }
 
@@ -44,7 +44,7 @@ struct RequestSessions {
     client: Client,
     start_time: Instant,
     permits: Arc<Semaphore>,
-    requests: Mutex<FxHashMap<(ServerId, RequestId), OwnedSemaphorePermit>>,
+    requests: Mutex<FxHashMap<(ShardId, RequestId), OwnedSemaphorePermit>>,
 }
 
 impl Default for UserLimits {
@@ -61,7 +61,7 @@ impl Default for UserLimits {
 }
 
 impl UserLimits {
-    /// Returns `None` if the user has too many calls in progress on the server of `call`.
+    /// Returns `None` if the user has too many calls in progress on the shard of `call`.
     pub(super) fn admit_call(
         &self,
         call: &LocalCall,
@@ -80,7 +80,7 @@ impl UserLimits {
         );
         let weight =
             if has_large_reply || request_bytes > SMALL_CALL_BYTES { LARGE_CALL_WEIGHT } else { 1 };
-        self.call_permits.get(call.get_server().to_index())?.try_acquire_many(weight).ok()
+        self.call_permits.get(call.get_shard().to_index())?.try_acquire_many(weight).ok()
     }
 
     pub(super) async fn prepare_request(

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::AbortHandle;
 use varve_net::ServerTable;
-use varve_proto::{HostId, LeaderHint, MonotonicTime, ServerId, ServerSet};
+use varve_proto::{LeaderEpoch, LeaderHint, MetadataServerId, MonotonicTime, ShardId, ShardSet};
 
 use super::socket::{Command, Notification, SocketId, SocketTask};
 use crate::engine::{ConnectionId, Disconnection, Engine};
@@ -87,7 +87,7 @@ enum ChannelState {
 
 struct Channel {
     id: ConnectionId,
-    host: HostId,
+    server: MetadataServerId,
     state: ChannelState,
 }
 
@@ -95,13 +95,13 @@ pub(super) struct Router {
     engine: Arc<Engine>,
     servers: Arc<ServerTable>,
     /// Only hints that a server has given.
-    leaders: BTreeMap<ServerId, LeaderHint>,
-    channels: BTreeMap<ServerId, Channel>,
-    sockets: BTreeMap<HostId, Socket>,
+    leaders: BTreeMap<ShardId, LeaderHint>,
+    channels: BTreeMap<ShardId, Channel>,
+    sockets: BTreeMap<MetadataServerId, Socket>,
     socket_count: u64,
     notification_sender: UnboundedSender<(SocketId, Notification)>,
     notifications: UnboundedReceiver<(SocketId, Notification)>,
-    suspect_shards: ServerSet,
+    suspect_shards: ShardSet,
     /// When a shard last became suspect.
     suspicion_time: MonotonicTime,
     next_query_time: MonotonicTime,
@@ -122,7 +122,7 @@ impl Router {
             socket_count: 0,
             notification_sender,
             notifications,
-            suspect_shards: ServerSet::EMPTY,
+            suspect_shards: ShardSet::EMPTY,
             suspicion_time: MonotonicTime::default(),
             next_query_time: MonotonicTime::NEVER,
             query_budget: QueryBudget::default(),
@@ -133,19 +133,19 @@ impl Router {
         self.servers.get_file_config().replica_count > 1 || !self.leaders.is_empty()
     }
 
-    fn get_leader(&self, shard: ServerId) -> HostId {
+    fn get_leader(&self, shard: ShardId) -> MetadataServerId {
         match self.leaders.get(&shard) {
-            Some(hint) => hint.host,
+            Some(hint) => hint.server,
             None => self.servers.get_file_config().get_first_leader(shard),
         }
     }
 
-    fn get_or_open_socket(&mut self, host: HostId) -> &mut Socket {
-        self.sockets.entry(host).or_insert_with(|| {
+    fn get_or_open_socket(&mut self, server: MetadataServerId) -> &mut Socket {
+        self.sockets.entry(server).or_insert_with(|| {
             self.socket_count += 1;
             let (commands, receiver) = unbounded_channel();
             let task = SocketTask {
-                id: SocketId { host, number: self.socket_count },
+                id: SocketId { server, number: self.socket_count },
                 engine: self.engine.clone(),
                 commands: receiver,
                 notifications: self.notification_sender.clone(),
@@ -161,10 +161,10 @@ impl Router {
     }
 
     pub(super) fn open_channel(&mut self, id: ConnectionId) {
-        self.remove_channel(id.server);
-        let host = self.get_leader(id.server);
-        self.channels.insert(id.server, Channel { id, host, state: ChannelState::Opening });
-        let socket = self.get_or_open_socket(host);
+        self.remove_channel(id.shard);
+        let server = self.get_leader(id.shard);
+        self.channels.insert(id.shard, Channel { id, server, state: ChannelState::Opening });
+        let socket = self.get_or_open_socket(server);
         socket.send_command(Command::Open(id));
         if socket.state == SocketState::Handshaking {
             self.engine.handle_accepted(id);
@@ -172,25 +172,27 @@ impl Router {
     }
 
     /// Closes the channel to `shard`, and its socket unless another channel uses that.
-    pub(super) fn remove_channel(&mut self, shard: ServerId) {
-        let Some(Channel { id, host, .. }) = self.channels.remove(&shard) else { return };
-        if self.list_channels(host).is_empty() {
-            self.sockets.remove(&host);
-        } else if let Some(socket) = self.sockets.get(&host) {
+    pub(super) fn remove_channel(&mut self, shard: ShardId) {
+        let Some(Channel { id, server, .. }) = self.channels.remove(&shard) else { return };
+        if self.list_channels(server).is_empty() {
+            self.sockets.remove(&server);
+        } else if let Some(socket) = self.sockets.get(&server) {
             socket.send_command(Command::Close(id));
         }
     }
 
-    /// Returns the channels that use the socket to `host`.
-    fn list_channels(&self, host: HostId) -> Vec<ConnectionId> {
+    /// Returns the channels that use the socket to `server`.
+    fn list_channels(&self, server: MetadataServerId) -> Vec<ConnectionId> {
         let channels = self.channels.values().filter(|channel| {
-            channel.host == host && !matches!(channel.state, ChannelState::Failed { .. })
+            channel.server == server && !matches!(channel.state, ChannelState::Failed { .. })
         });
         channels.map(|channel| channel.id).collect()
     }
 
-    fn find_channel(&mut self, id: ConnectionId, host: HostId) -> Option<&mut Channel> {
-        self.channels.get_mut(&id.server).filter(|channel| channel.id == id && channel.host == host)
+    fn find_channel(&mut self, id: ConnectionId, server: MetadataServerId) -> Option<&mut Channel> {
+        self.channels
+            .get_mut(&id.shard)
+            .filter(|channel| channel.id == id && channel.server == server)
     }
 
     pub(super) fn poll_notifications(&mut self, context: &mut Context<'_>) {
@@ -200,55 +202,57 @@ impl Router {
     }
 
     fn handle_notification(&mut self, sender: SocketId, notification: Notification) {
-        let host = sender.host;
-        let socket = self.sockets.get_mut(&host).filter(|socket| socket.number == sender.number);
+        let server = sender.server;
+        let socket = self.sockets.get_mut(&server).filter(|socket| socket.number == sender.number);
         let Some(socket) = socket else { return };
         match notification {
             Notification::Accepted => {
                 socket.state = SocketState::Handshaking;
-                self.list_channels(host).into_iter().for_each(|id| self.engine.handle_accepted(id));
+                self.list_channels(server)
+                    .into_iter()
+                    .for_each(|id| self.engine.handle_accepted(id));
             }
             Notification::Established => socket.state = SocketState::Established,
             Notification::Opened(id, send_waker) => {
-                if let Some(channel) = self.find_channel(id, host) {
+                if let Some(channel) = self.find_channel(id, server) {
                     channel.state = ChannelState::Open;
                     self.engine.handle_connected(id, send_waker);
-                    self.sockets[&host].send_command(Command::StartSending(id));
+                    self.sockets[&server].send_command(Command::StartSending(id));
                 }
             }
             Notification::Closed(id, hint) => {
                 if let Some(hint) = hint {
-                    self.record_leader(id.server, hint);
+                    self.record_leader(id.shard, hint);
                 }
-                if self.find_channel(id, host).is_some() {
-                    self.channels.remove(&id.server);
-                    let reason = format!("metadata server {host} does not serve the shard now");
+                if self.find_channel(id, server).is_some() {
+                    self.channels.remove(&id.shard);
+                    let reason = format!("metadata server {server} does not serve the shard now");
                     self.engine.handle_disconnected(id, Disconnection::Failed(reason.into()));
                 }
             }
             Notification::Leaders(hints) => {
                 socket.has_unanswered_query = false;
-                for (shard, hint) in (0..=u8::MAX).map(ServerId).zip(hints) {
+                for (shard, hint) in (0..=u8::MAX).map(ShardId).zip(hints) {
                     self.record_leader(shard, hint);
                 }
                 self.report_failed_attempts(MonotonicTime::NEVER);
             }
-            Notification::Ended(cause) => self.handle_socket_end(host, &cause),
+            Notification::Ended(cause) => self.handle_socket_end(server, &cause),
         }
     }
 
-    fn handle_socket_end(&mut self, host: HostId, cause: &Disconnection) {
-        self.sockets.remove(&host);
+    fn handle_socket_end(&mut self, server: MetadataServerId, cause: &Disconnection) {
+        self.sockets.remove(&server);
         let now = self.engine.get_time();
         let may_redirect = self.is_replicated() && matches!(cause, Disconnection::Failed(_));
-        for id in self.list_channels(host) {
-            match self.find_channel(id, host) {
+        for id in self.list_channels(server) {
+            match self.find_channel(id, server) {
                 Some(Channel { state: state @ ChannelState::Opening, .. }) if may_redirect => {
                     let deadline = now + REDIRECT_TIMEOUT;
                     *state = ChannelState::Failed { cause: cause.clone(), deadline };
                 }
                 _ => {
-                    self.channels.remove(&id.server);
+                    self.channels.remove(&id.shard);
                     self.engine.handle_disconnected(id, cause.clone());
                 }
             }
@@ -256,19 +260,20 @@ impl Router {
     }
 
     /// Adopts `hint` if it is newer, and moves the shard's channel off any other server.
-    fn record_leader(&mut self, shard: ServerId, hint: LeaderHint) {
-        if hint.epoch <= self.leaders.get(&shard).map_or(0, |known| known.epoch) {
+    fn record_leader(&mut self, shard: ShardId, hint: LeaderHint) {
+        if hint.epoch <= self.leaders.get(&shard).map_or(LeaderEpoch(0), |known| known.epoch) {
             return;
         }
         self.leaders.insert(shard, hint);
-        let Some(channel) = self.channels.get(&shard).filter(|channel| channel.host != hint.host)
+        let Some(channel) =
+            self.channels.get(&shard).filter(|channel| channel.server != hint.server)
         else {
             return;
         };
         let id = channel.id;
         if matches!(channel.state, ChannelState::Open) {
             self.remove_channel(shard);
-            let reason = format!("the shard has moved to metadata server {}", hint.host);
+            let reason = format!("the shard has moved to metadata server {}", hint.server);
             self.engine.handle_disconnected(id, Disconnection::Failed(reason.into()));
         } else {
             self.open_channel(id);
@@ -290,7 +295,7 @@ impl Router {
     pub(super) fn handle_tick(&mut self) -> MonotonicTime {
         let now = self.engine.get_time();
         self.report_failed_attempts(now);
-        let mut suspect_shards = self.engine.get_unreachable_servers();
+        let mut suspect_shards = self.engine.get_unreachable_shards();
         for (shard, channel) in &self.channels {
             if matches!(channel.state, ChannelState::Failed { .. }) {
                 suspect_shards.insert(*shard);
@@ -319,20 +324,24 @@ impl Router {
 
     /// Asks a random server, if possible one that is not suspect and needs no handshake.
     fn send_query(&mut self) {
-        let suspect_hosts: Vec<_> =
+        let suspect_servers: Vec<_> =
             self.suspect_shards.iter().map(|shard| self.get_leader(shard)).collect();
-        let host_count = self.servers.get_config().metadata_servers.len();
-        let mut hosts: Vec<_> = (0..=u8::MAX).map(HostId).take(host_count).collect();
-        hosts.retain(|host| !self.sockets.get(host).is_some_and(|it| it.has_unanswered_query));
-        self.random.shuffle(&mut hosts);
+        let server_count = self.servers.get_config().metadata_servers.len();
+        let mut servers: Vec<_> = (0..=u8::MAX).map(MetadataServerId).take(server_count).collect();
+        servers
+            .retain(|server| !self.sockets.get(server).is_some_and(|it| it.has_unanswered_query));
+        self.random.shuffle(&mut servers);
         // A connected server may be cut off together with the leader, so others are asked too.
         let prefers_connected = self.engine.get_time() - self.suspicion_time < REDIRECT_TIMEOUT;
-        let Some(host) = hosts.into_iter().min_by_key(|host| {
-            (suspect_hosts.contains(host), prefers_connected && !self.sockets.contains_key(host))
+        let Some(server) = servers.into_iter().min_by_key(|server| {
+            (
+                suspect_servers.contains(server),
+                prefers_connected && !self.sockets.contains_key(server),
+            )
         }) else {
             return;
         };
-        let socket = self.get_or_open_socket(host);
+        let socket = self.get_or_open_socket(server);
         socket.has_unanswered_query = true;
         socket.send_command(Command::QueryLeaders);
     }

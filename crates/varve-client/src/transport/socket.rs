@@ -16,7 +16,7 @@ use varve_net::{
     Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity, ServerTable, append_frame_with,
 };
 use varve_proto::codec::decode_value;
-use varve_proto::{ChannelHeader, HostId, LeaderHint, SectionKind, ServerId};
+use varve_proto::{ChannelHeader, LeaderHint, MetadataServerId, SectionKind, ShardId};
 
 use crate::engine::{ConnectionId, Disconnection, Engine};
 
@@ -44,7 +44,7 @@ pub(super) enum Notification {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct SocketId {
-    pub(super) host: HostId,
+    pub(super) server: MetadataServerId,
     pub(super) number: u64,
 }
 
@@ -74,7 +74,7 @@ impl SocketTask {
             }
             Err(cause) => cause,
         };
-        tracing::debug!(server = self.id.host.0, ?cause, "metadata connection ended");
+        tracing::debug!(server = self.id.server.0, ?cause, "metadata connection ended");
         self.notify_router(Notification::Ended(cause));
     }
 
@@ -84,12 +84,12 @@ impl SocketTask {
     }
 
     async fn connect_server(&self, servers: &ServerTable) -> Result<Connection, Disconnection> {
-        let address = servers.find_address(self.id.host.into()).await;
+        let address = servers.find_address(self.id.server.into()).await;
         let address = address.map_err(|error| Disconnection::Failed(error.to_string().into()))?;
         let attempt = async {
             let socket = TcpStream::connect(&address).await?;
             self.notify_router(Notification::Accepted);
-            let expected = ServerIdentity::new(servers.get_file_config(), self.id.host);
+            let expected = ServerIdentity::new(servers.get_file_config(), self.id.server);
             let hello = Hello { expected, purpose: Purpose::Client };
             let timeout = self.engine.get_config().options.silence_timeout;
             Connection::start_monitored_connection(
@@ -112,7 +112,7 @@ impl SocketTask {
 }
 
 fn create_header(kind: SectionKind, id: ConnectionId) -> ChannelHeader {
-    ChannelHeader { kind, shard: id.server, channel: id.generation as u32 }
+    ChannelHeader { kind, shard: id.shard, channel: id.generation.0 as u32 }
 }
 
 struct Channel {
@@ -156,7 +156,7 @@ impl Pump<'_> {
     fn handle_command(&mut self, command: Command) {
         let header = match command {
             Command::Open(id) => {
-                self.channels.retain(|open| open.id.server != id.server);
+                self.channels.retain(|open| open.id.shard != id.shard);
                 self.channels.push(Channel { id, is_sending: false });
                 create_header(SectionKind::Open, id)
             }
@@ -169,7 +169,7 @@ impl Pump<'_> {
                 create_header(SectionKind::Close, id)
             }
             Command::QueryLeaders => {
-                ChannelHeader { kind: SectionKind::Leaders, shard: ServerId(0), channel: 0 }
+                ChannelHeader { kind: SectionKind::Leaders, shard: ShardId(0), channel: 0 }
             }
         };
         if header.kind != SectionKind::Close && self.silence_timer.is_none() {

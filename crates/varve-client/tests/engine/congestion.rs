@@ -1,28 +1,29 @@
-//! The backoff of probes and retries while servers answer renewals slowly.
+//! The backoff of probes and retries while shards answer renewals slowly.
 
 use std::time::Duration;
+use varve_proto::{ConnectionGeneration, ShardId};
 
 use varve_client::ClientOptions;
 use varve_client::proto::*;
 
 use crate::harness::*;
 
-/// Lets `server` answer each of its next `count` probes after 300 ms.
-fn answer_probes_slowly(harness: &mut Harness, server: u8, count: usize) {
-    harness.silent.insert(ServerId(server));
+/// Lets `shard` answer each of its next `count` probes after 300 ms.
+fn answer_probes_slowly(harness: &mut Harness, shard: u8, count: usize) {
+    harness.silent.insert(ShardId(shard));
     for _ in 0..count {
         let tag = loop {
             harness.advance_milliseconds(10);
             if let [Received::Other(ClientMessage::RenewLease { tag })] =
-                harness.take_messages(server)[..]
+                harness.take_messages(shard)[..]
             {
                 break tag;
             }
         };
         harness.advance_milliseconds(300);
-        harness.send_reply(server, &ServerMessage::LeaseRenewed { tag });
+        harness.send_reply(shard, &ShardMessage::LeaseRenewed { tag });
     }
-    harness.silent.remove(ServerId(server));
+    harness.silent.remove(ShardId(shard));
 }
 
 fn count_probes_in_two_seconds(harness: &mut Harness) -> u64 {
@@ -44,10 +45,10 @@ fn slow_round_trips_space_probes_until_fast_ones_follow() {
 }
 
 #[test]
-fn congestion_delays_only_retries_to_its_server() {
+fn congestion_delays_only_retries_to_its_shard() {
     let mut harness = Harness::new();
-    let _tasks = [1, 2, 3].map(|server| harness.start_change(create_unlink(server)));
-    let tags = [1, 2, 3].map(|server| harness.expect_change(server).0);
+    let _tasks = [1, 2, 3].map(|shard| harness.start_change(create_unlink(shard)));
+    let tags = [1, 2, 3].map(|shard| harness.expect_change(shard).0);
     answer_probes_slowly(&mut harness, 2, 5);
     harness.send_unavailable(1, tags[0], 2);
     harness.send_unavailable(2, tags[1], 0);
@@ -82,11 +83,11 @@ fn congested_connection_is_replaced_later() {
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
     answer_probes_slowly(&mut harness, 2, 5);
-    harness.silent.insert(ServerId(2));
+    harness.silent.insert(ShardId(2));
     harness.advance_milliseconds(15_000);
-    assert_eq!(harness.connections[&2].0.generation, 1);
+    assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(1));
     harness.advance_milliseconds(3000);
-    assert_eq!(harness.connections[&2].0.generation, 2);
+    assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(2));
 }
 
 #[test]
@@ -97,7 +98,7 @@ fn congestion_does_not_change_the_unreachable_timeout() {
     let mut task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
     answer_probes_slowly(&mut harness, 2, 4);
-    harness.silent.insert(ServerId(2));
+    harness.silent.insert(ShardId(2));
     harness.advance_milliseconds(3950);
     assert!(!task.is_finished());
     harness.advance_milliseconds(100);

@@ -1,4 +1,4 @@
-//! Dead, silent and misbehaving servers.
+//! Dead, silent and misbehaving shards.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use proptest::prelude::*;
 use varve_client::engine::{Disconnection, DriverEvent};
 use varve_client::proto::*;
 use varve_client::{ClientOptions, Error};
+use varve_proto::{ConnectionGeneration, ShardId, ShardSet};
 
 use crate::harness::*;
 
@@ -39,17 +40,17 @@ fn idle_client_has_no_timer_and_does_not_reconnect() {
 }
 
 #[test]
-fn restarted_server_gets_the_call_within_200_milliseconds() {
+fn restarted_shard_gets_the_call_within_200_milliseconds() {
     let mut harness = Harness::new();
-    harness.down.insert(ServerId(2));
+    harness.down.insert(ShardId(2));
     let _task = harness.start_change(create_unlink(2));
     harness.advance_milliseconds(20_000);
-    assert_eq!(harness.client.get_unreachable_servers(), harness.down);
+    assert_eq!(harness.client.get_unreachable_shards(), harness.down);
     assert!(harness.client.get_counters().connect_attempt_count < 210);
-    harness.down = ServerSet::EMPTY;
+    harness.down = ShardSet::EMPTY;
     harness.advance_milliseconds(200);
     harness.expect_change(2);
-    assert_eq!(harness.client.get_unreachable_servers(), ServerSet::EMPTY);
+    assert_eq!(harness.client.get_unreachable_shards(), ShardSet::EMPTY);
 }
 
 #[test]
@@ -58,11 +59,11 @@ fn silent_connection_is_replaced_but_a_slow_call_is_not() {
     let _task = harness.start_change(create_unlink(2));
     let (_, id) = harness.expect_change(2);
     harness.advance_milliseconds(10_000);
-    assert_eq!(harness.connections[&2].0.generation, 1);
+    assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(1));
 
-    harness.silent.insert(ServerId(2));
+    harness.silent.insert(ShardId(2));
     harness.advance_milliseconds(3600);
-    assert_eq!(harness.connections[&2].0.generation, 2);
+    assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(2));
     let is_resent =
         |message: &_| matches!(message, Received::Change { id: resent, .. } if *resent == id);
     assert!(harness.take_messages(2).iter().any(is_resent));
@@ -86,7 +87,7 @@ fn slow_handshake_with_a_live_machine_is_not_repeated() {
 }
 
 #[test]
-fn pause_of_the_client_does_not_count_as_a_server_failure() {
+fn pause_of_the_client_does_not_count_as_a_shard_failure() {
     let mut harness = create_mount_harness();
     let mut task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
@@ -120,7 +121,7 @@ fn root_read_is_hedged_and_then_prefers_the_replica_that_answered() {
 fn root_read_avoids_either_dead_replica_without_delay() {
     for dead in [0, 1] {
         let mut harness = Harness::new();
-        harness.down.insert(ServerId(dead));
+        harness.down.insert(ShardId(dead));
         let task = start_root_read(&harness);
         let (tag, _) = harness.expect_query(1 - dead);
         harness.send_output(1 - dead, tag, QueryOutput::Permissions(PUBLIC));
@@ -129,11 +130,11 @@ fn root_read_avoids_either_dead_replica_without_delay() {
 }
 
 #[test]
-fn calls_fail_at_once_after_the_unreachable_timeout_until_the_server_returns() {
+fn calls_fail_at_once_after_the_unreachable_timeout_until_the_shard_returns() {
     let mut harness = create_mount_harness();
     let mut sent = harness.start_change(create_unlink(2));
     harness.expect_change(2);
-    harness.down.insert(ServerId(2));
+    harness.down.insert(ShardId(2));
     harness.break_connection(2);
     harness.advance_milliseconds(9000);
     let unsent = harness.start_change(create_unlink(2));
@@ -148,23 +149,23 @@ fn calls_fail_at_once_after_the_unreachable_timeout_until_the_server_returns() {
     let blocked = harness.start_change(create_unlink(3));
     let (tag, _) = harness.expect_change(3);
     harness.send_unavailable(3, tag, 2);
-    assert_eq!(blocked.take_output().unwrap_err().get_server(), Some(ServerId(2)));
+    assert_eq!(blocked.take_output().unwrap_err().get_shard(), Some(ShardId(2)));
 
-    harness.down = ServerSet::EMPTY;
+    harness.down = ShardSet::EMPTY;
     harness.advance_milliseconds(200);
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
 }
 
 #[test]
-fn call_that_a_responsive_server_never_answers_fails_after_the_unreachable_timeout() {
+fn call_that_a_responsive_shard_never_answers_fails_after_the_unreachable_timeout() {
     let mut harness = create_mount_harness();
     let mut task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
     harness.advance_milliseconds(14_900);
     assert!(!task.is_finished());
     harness.advance_milliseconds(200);
-    assert!(matches!(task.take_output(), Err(Error::OutcomeUnknown { server: ServerId(2), .. })));
+    assert!(matches!(task.take_output(), Err(Error::OutcomeUnknown { shard: ShardId(2), .. })));
 }
 
 #[test]
@@ -181,7 +182,7 @@ fn pause_of_the_client_is_not_taken_for_a_missing_reply() {
 #[test]
 fn blocked_call_retries_slowly_until_its_blocker_returns() {
     let mut harness = Harness::new();
-    harness.down.insert(ServerId(3));
+    harness.down.insert(ShardId(3));
     let _task = harness.start_change(create_unlink(2));
     let mut refusal_count = 0;
     while refusal_count < 20 {
@@ -194,7 +195,7 @@ fn blocked_call_retries_slowly_until_its_blocker_returns() {
     }
     harness.advance_milliseconds(220);
     assert_eq!(harness.take_messages(2), []);
-    harness.down = ServerSet::EMPTY;
+    harness.down = ShardSet::EMPTY;
     harness.advance_milliseconds(220);
     harness.expect_change(2);
 }
@@ -211,25 +212,25 @@ fn misconfiguration_fails_the_call_at_once_with_the_cause() {
 }
 
 #[test]
-fn statfs_leaves_out_a_dead_server_without_waiting() {
+fn statfs_leaves_out_a_dead_shard_without_waiting() {
     let mut harness = Harness::new();
-    harness.down.insert(ServerId(1));
+    harness.down.insert(ShardId(1));
     let client = harness.client.clone();
-    let statistics = harness.run_with_servers(client.statfs(), |message| {
+    let statistics = harness.run_with_shards(client.statfs(), |message| {
         let Received::Query { tag, .. } = message else { panic!() };
-        let status = Box::new(ServerStatus { file_count: 5, ..ServerStatus::default() });
-        Some(ServerMessage::Answered { tag, result: Ok(QueryOutput::Status(status)) })
+        let status = Box::new(ShardStatus { file_count: 5, ..ShardStatus::default() });
+        Some(ShardMessage::Answered { tag, result: Ok(QueryOutput::Status(status)) })
     });
     let statistics = statistics.unwrap();
-    assert_eq!((statistics.file_count, statistics.unreachable_servers), (15, harness.down));
+    assert_eq!((statistics.file_count, statistics.unreachable_shards), (15, harness.down));
 }
 
 #[test]
-fn close_does_not_wait_long_for_a_silent_server() {
+fn close_does_not_wait_long_for_a_silent_shard() {
     let mut harness = Harness::new();
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
-    harness.silent.insert(ServerId(2));
+    harness.silent.insert(ShardId(2));
     let client = harness.client.clone();
     let close = Task::start_task(client.close());
     harness.advance_milliseconds(500);
@@ -245,7 +246,7 @@ proptest! {
         if harness.engine.handle_frame(harness.connections[&2].0, &frame).is_err() && !task.is_finished() {
             harness.advance_milliseconds(10);
             let (_, resent_id) = harness.expect_change(2);
-            prop_assert_eq!(harness.connections[&2].0.generation, 2);
+            prop_assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(2));
             // The valid prefix of the frame may have reported that the session expired.
             prop_assert!(resent_id == id || harness.session_count == 2);
         }

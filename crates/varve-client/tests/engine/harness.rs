@@ -1,4 +1,4 @@
-//! A driver whose servers answer only what a test tells them to.
+//! A driver whose shards answer only what a test tells them to.
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
@@ -6,27 +6,28 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
+use varve_proto::{ShardId, ShardIncarnation, ShardSet};
 
 use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
 use varve_client::proto::codec::{decode_next, decode_value, encode_value};
 use varve_client::proto::*;
 use varve_client::{Client, ClientOptions};
 
-pub(crate) const SERVER_COUNT: usize = 4;
+pub(crate) const SHARD_COUNT: usize = 4;
 pub(crate) const PUBLIC: Permissions = Permissions { mode: 0o755, uid: 0, gid: 0 };
 
 pub(crate) fn create_name(text: &str) -> Name {
     Name::new(text).unwrap()
 }
 
-pub(crate) fn create_inode(sequence: u64, server: u8) -> InodeId {
-    InodeId::new(TransactionId { coordinator: ServerId(0), sequence }, ServerId(server))
+pub(crate) fn create_inode(sequence: u64, shard: u8) -> InodeId {
+    InodeId::new(TransactionId { coordinator: ShardId(0), sequence }, ShardId(shard))
 }
 
-/// Returns a single directory on `server`.
-pub(crate) fn create_directory(sequence: u64, server: u8) -> DirectoryHandle {
-    let inode = create_inode(sequence, server);
-    DirectoryHandle { inode, servers: ServerId(server).into(), initial_rank: 0 }
+/// Returns a single directory on `shard`.
+pub(crate) fn create_directory(sequence: u64, shard: u8) -> DirectoryHandle {
+    let inode = create_inode(sequence, shard);
+    DirectoryHandle { inode, shards: ShardId(shard).into(), initial_rank: 0 }
 }
 
 pub(crate) fn create_attributes(node: Node) -> Attributes {
@@ -57,9 +58,9 @@ pub(crate) fn create_entry_grants(
     ]
 }
 
-/// Returns a change that `server` coordinates.
-pub(crate) fn create_unlink(server: u8) -> Change {
-    Change::Unlink { parent: create_directory(1, server), name: create_name("file") }
+/// Returns a change that `shard` coordinates.
+pub(crate) fn create_unlink(shard: u8) -> Change {
+    Change::Unlink { parent: create_directory(1, shard), name: create_name("file") }
 }
 
 #[derive(Default)]
@@ -104,7 +105,7 @@ impl<'a, T> Task<'a, T> {
     }
 }
 
-/// A message that a server received.
+/// A message that a shard received.
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) enum Received {
     Change { tag: u64, id: RequestId, body: ChangeBody },
@@ -118,10 +119,10 @@ pub(crate) struct Harness {
     time: Arc<AtomicU64>,
     pub(crate) connections: BTreeMap<u8, (ConnectionId, Arc<WakeFlag>)>,
     inboxes: BTreeMap<u8, Vec<Received>>,
-    /// Servers that refuse connections.
-    pub(crate) down: ServerSet,
-    /// Servers that accept connections but answer nothing, not even renewals.
-    pub(crate) silent: ServerSet,
+    /// Shards that refuse connections.
+    pub(crate) down: ShardSet,
+    /// Shards that accept connections but answer nothing, not even renewals.
+    pub(crate) silent: ShardSet,
     pub(crate) session_count: u64,
     pub(crate) renewal_count: u64,
     pub(crate) lease_request_count: u64,
@@ -135,7 +136,7 @@ impl Harness {
     }
 
     pub(crate) fn with_options(options: ClientOptions) -> Self {
-        Self::with_config(EngineConfig { options, ..EngineConfig::new(SERVER_COUNT, 1) })
+        Self::with_config(EngineConfig { options, ..EngineConfig::new(SHARD_COUNT, 1) })
     }
 
     pub(crate) fn with_config(config: EngineConfig) -> Self {
@@ -148,8 +149,8 @@ impl Harness {
             time,
             connections: BTreeMap::new(),
             inboxes: BTreeMap::new(),
-            down: ServerSet::EMPTY,
-            silent: ServerSet::EMPTY,
+            down: ShardSet::EMPTY,
+            silent: ShardSet::EMPTY,
             session_count: 0,
             renewal_count: 0,
             lease_request_count: 0,
@@ -178,49 +179,48 @@ impl Harness {
             while self.engine.take_frame(connection, &mut frame) {}
             let mut input = &frame[..];
             while !input.is_empty() {
-                self.handle_message(connection.server.0, decode_next(&mut input).unwrap());
+                self.handle_message(connection.shard.0, decode_next(&mut input).unwrap());
             }
         }
     }
 
     pub(crate) fn handle_event(&mut self, event: DriverEvent) {
         match event {
-            DriverEvent::Connect(id) if self.down.contains(id.server) => {
+            DriverEvent::Connect(id) if self.down.contains(id.shard) => {
                 self.engine.handle_disconnected(id, Disconnection::Failed("refused".into()));
             }
             DriverEvent::Connect(id) => {
                 let flag = Arc::new(WakeFlag::default());
                 self.engine.handle_connected(id, flag.clone().into());
-                self.connections.insert(id.server.0, (id, flag));
+                self.connections.insert(id.shard.0, (id, flag));
             }
-            DriverEvent::Disconnect(id) => drop(self.connections.remove(&id.server.0)),
+            DriverEvent::Disconnect(id) => drop(self.connections.remove(&id.shard.0)),
             DriverEvent::Stop => assert!(self.connections.is_empty()),
         }
     }
 
-    fn handle_message(&mut self, server: u8, message: ClientMessage<'_>) {
+    fn handle_message(&mut self, shard: u8, message: ClientMessage<'_>) {
         use ClientMessage::*;
-        let is_answering = !self.silent.contains(ServerId(server));
+        let is_answering = !self.silent.contains(ShardId(shard));
         if let Change { lease: Some(lease), .. } | Query { lease: Some(lease), .. } = &message {
             self.lease_request_count += 1;
             self.released_grants.extend(&lease.released_grants);
         }
         let received = match message {
             Attach { .. } if is_answering => {
-                return self
-                    .send_reply(server, &ServerMessage::Attached(self.get_attachment(server)));
+                return self.send_reply(shard, &ShardMessage::Attached(self.get_attachment(shard)));
             }
             Attach { .. } => return,
             OpenSession { tag } if is_answering => {
                 self.session_count += 1;
                 let session = SessionId(self.session_count);
-                return self.send_reply(server, &ServerMessage::SessionOpened { tag, session });
+                return self.send_reply(shard, &ShardMessage::SessionOpened { tag, session });
             }
             RenewLease { tag } if is_answering => {
                 self.renewal_count += 1;
-                let update = self.create_update(server, Vec::new());
-                self.send_reply(server, &ServerMessage::Leased { tag: Some(tag), update });
-                return self.send_reply(server, &ServerMessage::LeaseRenewed { tag });
+                let update = self.create_update(shard, Vec::new());
+                self.send_reply(shard, &ShardMessage::Leased { tag: Some(tag), update });
+                return self.send_reply(shard, &ShardMessage::LeaseRenewed { tag });
             }
             Change { tag, id, body, .. } => {
                 Received::Change { tag, id, body: decode_value(body).unwrap() }
@@ -228,19 +228,22 @@ impl Harness {
             Query { tag, query, .. } => Received::Query { tag, query: query.into_owned() },
             other => Received::Other(decode_value(encode_value(&other).leak()).unwrap()),
         };
-        self.inboxes.entry(server).or_default().push(received);
+        self.inboxes.entry(shard).or_default().push(received);
     }
 
-    fn get_attachment(&self, server: u8) -> Attachment {
-        Attachment { epoch: 1, connection: self.connections[&server].0.generation }
+    fn get_attachment(&self, shard: u8) -> Attachment {
+        Attachment {
+            incarnation: ShardIncarnation(1),
+            connection: self.connections[&shard].0.generation.0,
+        }
     }
 
     /// Returns `grants` with the next sequence number and a renewal for one term.
-    pub(crate) fn create_update(&mut self, server: u8, grants: Vec<Grant>) -> LeaseUpdate {
+    pub(crate) fn create_update(&mut self, shard: u8, grants: Vec<Grant>) -> LeaseUpdate {
         self.last_lease_sequence += 1;
         LeaseUpdate {
-            shard: ServerId(server),
-            attachment: self.get_attachment(server),
+            shard: ShardId(shard),
+            attachment: self.get_attachment(shard),
             sequence: self.last_lease_sequence,
             last_revocation: 0,
             term_milliseconds: 1000,
@@ -248,46 +251,46 @@ impl Harness {
         }
     }
 
-    pub(crate) fn send_reply(&self, server: u8, message: &ServerMessage) {
-        self.engine.handle_frame(self.connections[&server].0, &encode_value(message)).unwrap();
+    pub(crate) fn send_reply(&self, shard: u8, message: &ShardMessage) {
+        self.engine.handle_frame(self.connections[&shard].0, &encode_value(message)).unwrap();
     }
 
-    pub(crate) fn send_done(&self, server: u8, tag: u64) {
+    pub(crate) fn send_done(&self, shard: u8, tag: u64) {
         let reply = ChangeReply { result: Ok(ChangeOutput::Done), participant_count: 2 };
-        self.send_reply(server, &ServerMessage::Changed { tag, reply });
+        self.send_reply(shard, &ShardMessage::Changed { tag, reply });
     }
 
-    pub(crate) fn send_output(&self, server: u8, tag: u64, output: QueryOutput) {
-        self.send_reply(server, &ServerMessage::Answered { tag, result: Ok(output) });
+    pub(crate) fn send_output(&self, shard: u8, tag: u64, output: QueryOutput) {
+        self.send_reply(shard, &ShardMessage::Answered { tag, result: Ok(output) });
     }
 
-    pub(crate) fn send_unavailable(&self, server: u8, tag: u64, blocker: u8) {
-        let refusal = Refusal::Unavailable { server: ServerId(blocker) };
-        self.send_reply(server, &ServerMessage::Refused { tag, refusal });
+    pub(crate) fn send_unavailable(&self, shard: u8, tag: u64, blocker: u8) {
+        let refusal = Refusal::Unavailable { shard: ShardId(blocker) };
+        self.send_reply(shard, &ShardMessage::Refused { tag, refusal });
     }
 
-    pub(crate) fn break_connection(&mut self, server: u8) {
-        let (connection, _) = self.connections.remove(&server).unwrap();
+    pub(crate) fn break_connection(&mut self, shard: u8) {
+        let (connection, _) = self.connections.remove(&shard).unwrap();
         self.engine.handle_disconnected(connection, Disconnection::Failed("reset".into()));
     }
 
-    /// Returns what `server` has received since the last call.
-    pub(crate) fn take_messages(&mut self, server: u8) -> Vec<Received> {
+    /// Returns what `shard` has received since the last call.
+    pub(crate) fn take_messages(&mut self, shard: u8) -> Vec<Received> {
         self.run_driver();
-        self.inboxes.remove(&server).unwrap_or_default()
+        self.inboxes.remove(&shard).unwrap_or_default()
     }
 
     #[track_caller]
-    pub(crate) fn expect_change(&mut self, server: u8) -> (u64, RequestId) {
-        match &self.take_messages(server)[..] {
+    pub(crate) fn expect_change(&mut self, shard: u8) -> (u64, RequestId) {
+        match &self.take_messages(shard)[..] {
             &[Received::Change { tag, id, .. }] => (tag, id),
             messages => panic!("expected one change, got {messages:?}"),
         }
     }
 
     #[track_caller]
-    pub(crate) fn expect_query(&mut self, server: u8) -> (u64, Query) {
-        match &self.take_messages(server)[..] {
+    pub(crate) fn expect_query(&mut self, shard: u8) -> (u64, Query) {
+        match &self.take_messages(shard)[..] {
             [Received::Query { tag, query }] => (*tag, query.clone()),
             messages => panic!("expected one query, got {messages:?}"),
         }
@@ -310,34 +313,34 @@ impl Harness {
         self.time.store(end.0, Relaxed);
     }
 
-    /// Runs `future` to its end, with `answer` as every server's reply to each query and change.
+    /// Runs `future` to its end, with `answer` as every shard's reply to each query and change.
     /// Entries that name directories are granted.
-    pub(crate) fn run_with_servers<T>(
+    pub(crate) fn run_with_shards<T>(
         &mut self,
         future: impl Future<Output = T> + Send,
-        mut answer: impl FnMut(Received) -> Option<ServerMessage>,
+        mut answer: impl FnMut(Received) -> Option<ShardMessage>,
     ) -> T {
         let mut task = Task::start_task(future);
         while !task.is_finished() {
             self.run_driver();
             let inboxes = std::mem::take(&mut self.inboxes);
             assert!(!inboxes.is_empty() || task.is_finished(), "the call waits for no message");
-            for (server, messages) in inboxes {
+            for (shard, messages) in inboxes {
                 for message in messages {
                     let Some(reply) = answer(message.clone()) else { continue };
                     if let Received::Query { tag, query: Query::Lookup { parent, name, .. } } =
                         message
-                        && let ServerMessage::Answered {
+                        && let ShardMessage::Answered {
                             result: Ok(QueryOutput::Entry { node, .. }),
                             ..
                         } = reply
                         && node.is_directory()
                     {
                         let update = self
-                            .create_update(server, create_entry_grants(parent, name, node, PUBLIC));
-                        self.send_reply(server, &ServerMessage::Leased { tag: Some(tag), update });
+                            .create_update(shard, create_entry_grants(parent, name, node, PUBLIC));
+                        self.send_reply(shard, &ShardMessage::Leased { tag: Some(tag), update });
                     }
-                    self.send_reply(server, &reply);
+                    self.send_reply(shard, &reply);
                 }
             }
         }

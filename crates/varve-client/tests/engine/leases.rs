@@ -8,10 +8,10 @@ use varve_client::{ClientOptions, Error};
 
 use crate::harness::*;
 
-const SERVER: u8 = 2;
+const SHARD: u8 = 2;
 
 fn get_parent() -> DirectoryHandle {
-    create_directory(1, SERVER)
+    create_directory(1, SHARD)
 }
 
 fn start_lookup(harness: &Harness, name: &str) -> Task<'static, Result<Node, Error>> {
@@ -23,18 +23,18 @@ fn start_lookup(harness: &Harness, name: &str) -> Task<'static, Result<Node, Err
 fn create_grant(harness: &mut Harness, name: &str, permissions: Permissions) -> LeaseUpdate {
     let node = Node::Directory(create_directory(2, 3));
     let grants = create_entry_grants(get_parent(), create_name(name), node, permissions);
-    harness.create_update(SERVER, grants)
+    harness.create_update(SHARD, grants)
 }
 
 fn answer_lookup(harness: &Harness, tag: u64, update: LeaseUpdate) {
-    harness.send_reply(SERVER, &ServerMessage::Leased { tag: Some(tag), update });
+    harness.send_reply(SHARD, &ShardMessage::Leased { tag: Some(tag), update });
     let node = Node::Directory(create_directory(2, 3));
-    harness.send_output(SERVER, tag, QueryOutput::Entry { node, lease: None });
+    harness.send_output(SHARD, tag, QueryOutput::Entry { node, lease: None });
 }
 
 fn cache_entry(harness: &mut Harness, name: &str, permissions: Permissions) {
     let task = start_lookup(harness, name);
-    let (tag, _) = harness.expect_query(SERVER);
+    let (tag, _) = harness.expect_query(SHARD);
     let update = create_grant(harness, name, permissions);
     answer_lookup(harness, tag, update);
     task.take_output().unwrap();
@@ -45,23 +45,27 @@ fn is_cached(harness: &Harness, name: &str) -> bool {
 }
 
 fn send_revocation(harness: &mut Harness, key: LeaseKey) {
-    let LeaseUpdate { attachment, sequence, .. } = harness.create_update(SERVER, Vec::new());
-    let revocation =
-        Revocation { epoch: attachment.epoch, sequence, keys: vec![key], needs_confirmation: true };
-    harness.send_reply(SERVER, &ServerMessage::Revoke(revocation));
+    let LeaseUpdate { attachment, sequence, .. } = harness.create_update(SHARD, Vec::new());
+    let revocation = Revocation {
+        incarnation: attachment.incarnation,
+        sequence,
+        keys: vec![key],
+        needs_confirmation: true,
+    };
+    harness.send_reply(SHARD, &ShardMessage::Revoke(revocation));
     let confirmation = ClientMessage::ConfirmRevocation { sequence };
-    assert_eq!(harness.take_messages(SERVER), [Received::Other(confirmation)]);
+    assert_eq!(harness.take_messages(SHARD), [Received::Other(confirmation)]);
 }
 
 fn get_entry_key(name: &str) -> LeaseKey {
     LeaseKey::from_entry(get_parent().inode, &create_name(name))
 }
 
-/// Delivers `update` with the reply to a change that server 1 coordinates.
+/// Delivers `update` with the reply to a change that shard 1 coordinates.
 fn relay_update(harness: &mut Harness, update: LeaseUpdate) {
     let change = harness.start_change(create_unlink(1));
     let (tag, _) = harness.expect_change(1);
-    harness.send_reply(1, &ServerMessage::Leased { tag: Some(tag), update });
+    harness.send_reply(1, &ShardMessage::Leased { tag: Some(tag), update });
     harness.send_done(1, tag);
     change.take_output().unwrap();
 }
@@ -83,7 +87,7 @@ fn lease_counts_from_the_send_time_and_needs_no_tick_to_end() {
     cache_entry(&mut harness, "other", PUBLIC);
     harness.advance_milliseconds(5000);
     let _task = start_lookup(&harness, "a");
-    let (tag, _) = harness.expect_query(SERVER);
+    let (tag, _) = harness.expect_query(SHARD);
     harness.skip_time(Duration::from_millis(999));
     let update = create_grant(&mut harness, "a", PUBLIC);
     answer_lookup(&harness, tag, update);
@@ -120,7 +124,7 @@ fn revocation_voids_only_matching_grants_in_flight() {
     {
         let mut harness = Harness::new();
         let task = start_lookup(&harness, "a");
-        let (tag, _) = harness.expect_query(SERVER);
+        let (tag, _) = harness.expect_query(SHARD);
         let update = create_grant(&mut harness, "a", PUBLIC);
         send_revocation(&mut harness, key);
         answer_lookup(&harness, tag, update);
@@ -137,12 +141,12 @@ fn change_releases_its_grant_which_an_older_one_does_not_revive() {
     cache_entry(&mut harness, "a", PUBLIC);
     let change =
         harness.start_change(Change::Rmdir { parent: get_parent(), name: create_name("a") });
-    let (tag, _) = harness.expect_change(SERVER);
+    let (tag, _) = harness.expect_change(SHARD);
     assert!(!is_cached(&harness, "a"));
     let released = harness.released_grants.iter().map(|grant| (grant.key, grant.sequence));
     assert_eq!(Vec::from_iter(released), [(get_entry_key("a"), older_grant.sequence + 1)]);
 
-    harness.send_done(SERVER, tag);
+    harness.send_done(SHARD, tag);
     change.take_output().unwrap();
     relay_update(&mut harness, older_grant);
     assert!(!is_cached(&harness, "a"));
@@ -153,7 +157,7 @@ fn relayed_renewal_counts_only_after_the_revocations_before_it() {
     let mut harness = Harness::new();
     ["a", "b"].into_iter().for_each(|name| cache_entry(&mut harness, name, PUBLIC));
     harness.advance_milliseconds(5000);
-    let mut renewal = harness.create_update(SERVER, Vec::new());
+    let mut renewal = harness.create_update(SHARD, Vec::new());
     renewal.last_revocation = renewal.sequence + 1;
     relay_update(&mut harness, renewal.clone());
     assert!(!is_cached(&harness, "a"));
@@ -163,18 +167,18 @@ fn relayed_renewal_counts_only_after_the_revocations_before_it() {
 }
 
 #[test]
-fn relayed_grant_of_an_earlier_connection_or_epoch_is_void() {
+fn relayed_grant_of_an_earlier_connection_or_incarnation_is_void() {
     let mut harness = Harness::new();
     cache_entry(&mut harness, "other", PUBLIC);
     let old_connection_grant = create_grant(&mut harness, "a", PUBLIC);
-    harness.break_connection(SERVER);
+    harness.break_connection(SHARD);
     harness.advance_milliseconds(10);
     cache_entry(&mut harness, "other", PUBLIC);
     let grant = create_grant(&mut harness, "a", PUBLIC);
-    let mut old_epoch_grant = grant.clone();
-    old_epoch_grant.attachment.epoch -= 1;
+    let mut old_incarnation_grant = grant.clone();
+    old_incarnation_grant.attachment.incarnation.0 -= 1;
     for (update, expected) in
-        [(old_connection_grant, false), (old_epoch_grant, false), (grant, true)]
+        [(old_connection_grant, false), (old_incarnation_grant, false), (grant, true)]
     {
         relay_update(&mut harness, update);
         assert_eq!(is_cached(&harness, "a"), expected);
@@ -190,19 +194,19 @@ fn stripe_keeps_only_the_entries_of_its_own_version() {
         let attributes = Attributes { size: 1, ..create_attributes(Node::Directory(directory)) };
         let header = StripeHeader { attributes, is_modify_time_explicit: false, version };
         let grant = Grant::Stripe { header, base_version, entries: Vec::new() };
-        let update = harness.create_update(SERVER, vec![grant]);
+        let update = harness.create_update(SHARD, vec![grant]);
         relay_update(harness, update);
         is_cached(harness, "a")
     };
     let read_page = |harness: &mut Harness, version| {
-        let listing = ListingId { directory, server: ServerId(SERVER), version };
+        let listing = ListingId { directory, shard: ShardId(SHARD), version };
         let client = harness.client.clone();
         let query =
             Query::ReadListing { allows_newer: false, listing, cursor: ListingCursor::AtHash(0) };
         let _task = Task::start_task(async move { client.query(query).await });
-        let (tag, _) = harness.expect_query(SERVER);
+        let (tag, _) = harness.expect_query(SHARD);
         harness.send_output(
-            SERVER,
+            SHARD,
             tag,
             QueryOutput::Page { entries: vec![entry.clone()], is_last: true },
         );
@@ -226,7 +230,7 @@ fn stripe_keeps_only_the_entries_of_its_own_version() {
 fn entries_end_with_their_connection() {
     let mut harness = Harness::new();
     cache_entry(&mut harness, "a", PUBLIC);
-    harness.break_connection(SERVER);
+    harness.break_connection(SHARD);
     harness.advance_milliseconds(10);
     cache_entry(&mut harness, "b", PUBLIC);
     assert!(!is_cached(&harness, "a") && is_cached(&harness, "b"));
@@ -265,7 +269,7 @@ fn disabled_cache_requests_no_lease() {
     let mut harness =
         Harness::with_options(ClientOptions { cache_capacity: 0, ..Default::default() });
     let _task = start_lookup(&harness, "a");
-    harness.expect_query(SERVER);
+    harness.expect_query(SHARD);
     assert_eq!(harness.lease_request_count, 0);
 }
 
@@ -276,5 +280,5 @@ fn closed_client_uses_no_entry() {
     let client = harness.client.clone();
     let _close = Task::start_task(client.close());
     assert!(!is_cached(&harness, "a"));
-    assert_eq!(harness.take_messages(SERVER), [Received::Other(ClientMessage::ReleaseLeases)]);
+    assert_eq!(harness.take_messages(SHARD), [Received::Other(ClientMessage::ReleaseLeases)]);
 }

@@ -1,4 +1,4 @@
-//! The engine against scripted servers, on a manual clock.
+//! The engine against scripted shards, on a manual clock.
 
 mod congestion;
 mod failures;

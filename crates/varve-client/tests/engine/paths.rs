@@ -27,7 +27,7 @@ const TREE: &[(&str, &str, &str)] = &[
     ("a/b", "absolute", "/a"),
 ];
 
-/// A read-only namespace that answers for all servers.
+/// A read-only namespace that answers for all shards.
 struct Tree {
     paths: BTreeMap<InodeId, String>,
     entries: BTreeMap<(String, Name), Node>,
@@ -53,7 +53,7 @@ impl Tree {
         tree
     }
 
-    fn answer_message(&self, message: Received) -> Option<ServerMessage> {
+    fn answer_message(&self, message: Received) -> Option<ShardMessage> {
         let Received::Query { tag, query } = message else { panic!("{message:?}") };
         let find_node = |parent: DirectoryHandle, name| {
             self.entries
@@ -75,11 +75,11 @@ impl Tree {
             Query::ReadLink { file } => Ok(QueryOutput::Bytes(self.targets[&file.inode].into())),
             query => panic!("{query:?}"),
         };
-        Some(ServerMessage::Answered { tag, result })
+        Some(ShardMessage::Answered { tag, result })
     }
 
     fn run_call<T>(&self, harness: &mut Harness, call: impl Future<Output = T> + Send) -> T {
-        harness.run_with_servers(call, |message| self.answer_message(message))
+        harness.run_with_shards(call, |message| self.answer_message(message))
     }
 }
 
@@ -193,10 +193,10 @@ fn link_that_is_replaced_during_the_walk_is_read_again() {
     let (mut harness, mut tree) = (Harness::new(), Tree::new());
     let client = harness.client.clone();
     let replacement = tree.entries[&(String::new(), create_name("f"))];
-    let result = harness.run_with_servers(client.stat("/down"), |message| match message {
+    let result = harness.run_with_shards(client.stat("/down"), |message| match message {
         Received::Query { tag, query: Query::ReadLink { .. } } => {
             tree.entries.insert((String::new(), create_name("down")), replacement);
-            Some(ServerMessage::Answered { tag, result: Err(Errno::ENOENT) })
+            Some(ShardMessage::Answered { tag, result: Err(Errno::ENOENT) })
         }
         _ => tree.answer_message(message),
     });

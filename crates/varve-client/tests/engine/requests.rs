@@ -12,7 +12,7 @@ use crate::harness::*;
 
 fn prepare_unlink(harness: &mut Harness) -> Request {
     let client = harness.client.clone();
-    harness.run_with_servers(client.prepare_request(create_unlink(2)), |_| None).unwrap()
+    harness.run_with_shards(client.prepare_request(create_unlink(2)), |_| None).unwrap()
 }
 
 #[test]
@@ -60,17 +60,17 @@ fn retries_keep_the_request_id() {
 #[test]
 fn unsent_change_is_not_applied_and_is_never_sent_later() {
     let mut harness = Harness::new();
-    harness.down.insert(ServerId(2));
+    harness.down.insert(ShardId(2));
     let mut task = harness.start_change(create_unlink(2));
     harness.advance_milliseconds(29_990);
     assert!(!task.is_finished());
     harness.advance_milliseconds(20);
     assert!(task.is_finished());
-    harness.down = ServerSet::EMPTY;
+    harness.down = ShardSet::EMPTY;
     harness.advance_milliseconds(1000);
     assert_eq!(harness.take_messages(2), []);
     let cause = Cause::Unreachable("refused".into());
-    assert_eq!(task.take_output(), Err(Error::NotApplied { server: ServerId(2), cause }));
+    assert_eq!(task.take_output(), Err(Error::NotApplied { shard: ShardId(2), cause }));
 }
 
 #[test]
@@ -91,10 +91,10 @@ fn refused_change_is_not_applied_unless_a_copy_was_lost() {
             harness.skip_time(Duration::from_millis(20));
             harness.engine.handle_tick();
         }
-        let (server, cause) = (ServerId(3), Cause::Unavailable);
+        let (shard, cause) = (ShardId(3), Cause::Unavailable);
         let expected = match has_lost_copy {
-            true => Error::OutcomeUnknown { server, cause },
-            false => Error::NotApplied { server, cause },
+            true => Error::OutcomeUnknown { shard, cause },
+            false => Error::NotApplied { shard, cause },
         };
         assert_eq!(task.take_output(), Err(expected));
     }
@@ -106,7 +106,7 @@ fn unanswered_change_has_an_unknown_outcome() {
     let task = harness.start_change(create_unlink(2));
     harness.advance_milliseconds(31_000);
     harness.expect_change(2);
-    let expected = Error::OutcomeUnknown { server: ServerId(2), cause: Cause::Timeout };
+    let expected = Error::OutcomeUnknown { shard: ShardId(2), cause: Cause::Timeout };
     assert_eq!(task.take_output(), Err(expected));
 }
 
@@ -129,15 +129,15 @@ fn expired_session_is_replaced_only_if_no_copy_was_lost() {
     let mut harness = Harness::new();
     let task = harness.start_change(create_unlink(2));
     let (tag, _) = harness.expect_change(2);
-    harness.send_reply(2, &ServerMessage::Refused { tag, refusal: Refusal::Expired });
+    harness.send_reply(2, &ShardMessage::Refused { tag, refusal: Refusal::Expired });
     harness.advance_milliseconds(2);
     assert_eq!(harness.expect_change(2).1.session, SessionId(2));
 
     harness.break_connection(2);
     harness.advance_milliseconds(10);
     let (tag, _) = harness.expect_change(2);
-    harness.send_reply(2, &ServerMessage::Refused { tag, refusal: Refusal::Expired });
-    assert_eq!(task.take_output(), Err(Error::Expired { server: ServerId(2) }));
+    harness.send_reply(2, &ShardMessage::Refused { tag, refusal: Refusal::Expired });
+    assert_eq!(task.take_output(), Err(Error::Expired { shard: ShardId(2) }));
 }
 
 #[test]
@@ -170,7 +170,7 @@ fn prepared_request_keeps_its_slot_until_it_is_acknowledged() {
         panic!("expected one acknowledgement: {messages:?}")
     };
     assert_eq!(acknowledged_id, id);
-    harness.send_reply(2, &varve_proto::ServerMessage::Acknowledged { tag });
+    harness.send_reply(2, &varve_proto::ShardMessage::Acknowledged { tag });
     task.take_output().unwrap();
     let _next = harness.start_change(create_unlink(2));
     assert_eq!(harness.expect_change(2).1, RequestId { sequence: 2, ..id });
@@ -194,7 +194,7 @@ fn request_is_submitted_by_another_client_of_the_same_cluster_only() {
 fn unsent_submission_has_an_unknown_outcome() {
     let request = prepare_unlink(&mut Harness::new());
     let mut harness = Harness::new();
-    harness.down.insert(ServerId(2));
+    harness.down.insert(ShardId(2));
     let client = harness.client.clone();
     let task = Task::start_task(client.submit_request(&request));
     harness.advance_milliseconds(31_000);
@@ -222,10 +222,10 @@ fn close_keeps_sessions_with_prepared_requests() {
         [ClientMessage::CloseSession { session: SessionId(2) }, ClientMessage::ReleaseLeases];
     assert_eq!(harness.take_messages(3), expected.map(Received::Other));
     close.take_output();
-    let (server, cause) = (ServerId(3), Cause::Closed);
-    assert_eq!(pending.take_output(), Err(Error::OutcomeUnknown { server, cause: cause.clone() }));
+    let (shard, cause) = (ShardId(3), Cause::Closed);
+    assert_eq!(pending.take_output(), Err(Error::OutcomeUnknown { shard, cause: cause.clone() }));
     let late = harness.start_change(create_unlink(3));
-    assert_eq!(late.take_output(), Err(Error::NotApplied { server, cause }));
+    assert_eq!(late.take_output(), Err(Error::NotApplied { shard, cause }));
 }
 
 #[test]
@@ -235,13 +235,13 @@ fn oversized_arguments_are_refused_without_a_message() {
     let change = XattrChange::Set(vec![0; MAX_XATTR_VALUE_BYTES + 1]);
     let task = Task::start_task(harness.client.change_xattr_of(node, b"user.a", change));
     assert_eq!(task.take_output().unwrap_err(), Errno::E2BIG);
-    let task = Task::start_task(harness.client.get_server_status(ServerId(200)));
+    let task = Task::start_task(harness.client.get_server_status(ShardId(200)));
     assert_eq!(task.take_output().unwrap_err(), Errno::EINVAL);
     assert_eq!(harness.engine.pop_event(), None);
 }
 
 #[test]
-fn calls_to_a_busy_server_wait_for_a_fuller_frame_or_replies_or_the_maximum_delay() {
+fn calls_to_a_busy_shard_wait_for_a_fuller_frame_or_replies_or_the_maximum_delay() {
     let mut harness = Harness::new();
     let mut tasks = Vec::new();
     let mut start_changes = |harness: &mut Harness, count| {

@@ -10,24 +10,24 @@ use futures::task::LocalSpawnExt;
 use varve_client::Client;
 use varve_client::engine::{ConnectionId, DriverEvent, Engine, EngineConfig};
 use varve_core::Destination;
-use varve_proto::{MonotonicTime, ServerId};
+use varve_proto::{MonotonicTime, ShardId};
 
-use crate::SERVER_COUNT;
-use crate::server::ServerNode;
+use crate::SHARD_COUNT;
+use crate::shard::ShardNode;
 
 pub(crate) struct ClientNode {
     index: usize,
     engine: Arc<Engine>,
     client: Client,
     tasks: LocalPool,
-    /// Each connection's ID in the client and in the server.
-    connections: BTreeMap<ServerId, (ConnectionId, Destination)>,
-    received_frames: Vec<(ServerId, Vec<u8>)>,
+    /// Each connection's ID in the client and in the shard.
+    connections: BTreeMap<ShardId, (ConnectionId, Destination)>,
+    received_frames: Vec<(ShardId, Vec<u8>)>,
 }
 
 impl ClientNode {
     pub(crate) fn new(index: usize, clock: Arc<AtomicU64>) -> Self {
-        let config = EngineConfig::new(SERVER_COUNT, index as u64);
+        let config = EngineConfig::new(SHARD_COUNT, index as u64);
         let engine = Engine::new(config, move || MonotonicTime(clock.load(Ordering::Relaxed)));
         Self {
             index,
@@ -44,11 +44,11 @@ impl ClientNode {
         self.tasks.spawner().spawn_local(async move { task(client).await }).unwrap();
     }
 
-    pub(crate) fn push_frame(&mut self, sender: ServerId, frame: Vec<u8>) {
+    pub(crate) fn push_frame(&mut self, sender: ShardId, frame: Vec<u8>) {
         self.received_frames.push((sender, frame));
     }
 
-    pub(crate) fn run_iteration(&mut self, servers: &mut [ServerNode]) {
+    pub(crate) fn run_iteration(&mut self, shards: &mut [ShardNode]) {
         for (sender, frame) in self.received_frames.drain(..) {
             self.engine.handle_frame(self.connections[&sender].0, &frame).unwrap();
         }
@@ -58,14 +58,14 @@ impl ClientNode {
             let DriverEvent::Connect(connection) = event else {
                 panic!("client {} has the event {event:?} without a fault", self.index);
             };
-            let sender = servers[connection.server.to_index()].connect_client(self.index);
-            self.connections.insert(connection.server, (connection, sender));
+            let sender = shards[connection.shard.to_index()].connect_client(self.index);
+            self.connections.insert(connection.shard, (connection, sender));
             self.engine.handle_connected(connection, Waker::noop().clone());
         }
-        for (server, &(connection, sender)) in &self.connections {
+        for (shard, &(connection, sender)) in &self.connections {
             let mut frame = Vec::new();
             while self.engine.take_frame(connection, &mut frame) {
-                servers[server.to_index()].push_frame(sender, std::mem::take(&mut frame));
+                shards[shard.to_index()].push_frame(sender, std::mem::take(&mut frame));
             }
         }
     }

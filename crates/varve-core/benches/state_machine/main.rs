@@ -1,13 +1,13 @@
-//! Measures the CPU time of the servers' state machines alone, without sockets, disks or threads.
+//! Measures the CPU time of the shards' state machines alone, without sockets, disks or threads.
 //!
 //! `cargo bench -p varve-core -- [WORKLOAD] [CHANGE_COUNT]`
 //!
-//! One thread runs 16 servers and 64 production clients in turn, on a simulated clock. Their state
-//! takes gigabytes, so as on a real server, each iteration starts with cold CPU caches. A run is
+//! One thread runs 16 shards and 64 production clients in turn, on a simulated clock. Their state
+//! takes gigabytes, so as on a real shard, each iteration starts with cold CPU caches. A run is
 //! deterministic, and checks every result.
 
 mod client;
-mod server;
+mod shard;
 mod workload;
 
 use std::cell::Cell;
@@ -17,16 +17,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use varve_core::{Destination, Now};
-use varve_proto::{MonotonicTime, ServerSet, Timestamp};
+use varve_proto::{MonotonicTime, ShardSet, Timestamp};
 
 use self::client::ClientNode;
-use self::server::{Costs, ServerNode};
+use self::shard::{Costs, ShardNode};
 use self::workload::{Process, Workload, create_projects};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SERVER_COUNT: usize = 16;
+const SHARD_COUNT: usize = 16;
 const CLIENT_COUNT: usize = 64;
 const PROCESS_COUNT: usize = 6144;
 /// Simulated time from one iteration of a node to its next.
@@ -34,7 +34,7 @@ const ITERATION_TIME: Duration = Duration::from_millis(1);
 
 struct Cluster {
     clock: Arc<AtomicU64>,
-    servers: Vec<ServerNode>,
+    shards: Vec<ShardNode>,
     clients: Vec<ClientNode>,
 }
 
@@ -46,9 +46,9 @@ fn convert_time(nanoseconds: u64) -> Now {
 impl Cluster {
     fn new() -> Self {
         let clock = Arc::new(AtomicU64::new(0));
-        let server_ids = ServerSet::from_count(SERVER_COUNT);
+        let shard_ids = ShardSet::from_count(SHARD_COUNT);
         Self {
-            servers: server_ids.iter().map(|id| ServerNode::new(id, convert_time(0))).collect(),
+            shards: shard_ids.iter().map(|id| ShardNode::new(id, convert_time(0))).collect(),
             clients: (0..CLIENT_COUNT).map(|index| ClientNode::new(index, clock.clone())).collect(),
             clock,
         }
@@ -58,16 +58,16 @@ impl Cluster {
         self.clock.fetch_add(ITERATION_TIME.as_nanos() as u64, Ordering::Relaxed);
         let now = convert_time(self.clock.load(Ordering::Relaxed));
         for client in &mut self.clients {
-            client.run_iteration(&mut self.servers);
+            client.run_iteration(&mut self.shards);
         }
-        for id in ServerSet::from_count(SERVER_COUNT).iter() {
-            for (destination, frame) in self.servers[id.to_index()].run_iteration(now) {
+        for id in ShardSet::from_count(SHARD_COUNT).iter() {
+            for (destination, frame) in self.shards[id.to_index()].run_iteration(now) {
                 match destination {
                     Destination::Peer(peer) => {
-                        self.servers[peer.to_index()].push_frame(Destination::Peer(id), frame)
+                        self.shards[peer.to_index()].push_frame(Destination::Peer(id), frame)
                     }
                     Destination::Client(connection) => {
-                        let index = self.servers[id.to_index()].get_client_index(connection);
+                        let index = self.shards[id.to_index()].get_client_index(connection);
                         self.clients[index].push_frame(id, frame);
                     }
                 }
@@ -75,15 +75,15 @@ impl Cluster {
         }
     }
 
-    /// Runs until `counter` has risen by `count`, and returns the servers' costs in that time.
+    /// Runs until `counter` has risen by `count`, and returns the shards' costs in that time.
     fn measure_costs(&mut self, counter: &Cell<u64>, count: u64) -> Costs {
         counter.set(0);
         while counter.get() < count {
             self.run_iteration();
         }
         let mut costs = Costs::default();
-        for server in &mut self.servers {
-            server.move_costs(&mut costs);
+        for shard in &mut self.shards {
+            shard.move_costs(&mut costs);
         }
         costs
     }
@@ -98,7 +98,7 @@ fn main() {
         .map_or(3_000_000, |text| text.parse().expect("CHANGE_COUNT must be an integer"));
 
     let mut cluster = Cluster::new();
-    // The servers exchange heartbeats before they serve.
+    // The shards exchange heartbeats before they serve.
     for _ in 0..10 {
         cluster.run_iteration();
     }
@@ -123,7 +123,7 @@ fn main() {
     println!("{workload:?}, per change:");
     println!("{:8.2} store reads", divide(costs.store_read_count.into()));
     println!("{:8.0} bytes of log", divide(costs.log_bytes.into()));
-    println!("{:8.0} bytes of frames from servers", divide(costs.frame_bytes.into()));
+    println!("{:8.0} bytes of frames from shards", divide(costs.frame_bytes.into()));
     println!(
         "{:8.0} ns to encode checkpoints and free memory",
         divide(costs.background_time.as_nanos())

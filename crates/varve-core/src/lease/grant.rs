@@ -9,7 +9,7 @@ use varve_namespace::{Action, Inode, Stripe, get_entry_lock, get_inode_lock};
 use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
     ClientId, Credentials, DirectoryHandle, FileHandle, FileKind, Grant, GrantId, InodeId,
-    LeaseKey, LeaseScope, LeaseUpdate, LeasedFile, Name, Node, Query, ServerMessage, Sharing,
+    LeaseKey, LeaseScope, LeaseUpdate, LeasedFile, Name, Node, Query, ShardMessage, Sharing,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockKey, LockMode, LockSet, SendPolicy};
@@ -83,7 +83,7 @@ impl<'a> GrantBuilder<'a> {
                         self.add_current_file(file)
                     }
                     // A mount asks for the permissions next.
-                    Some(Node::Directory(child)) if child.servers.contains(self.context.id) => {
+                    Some(Node::Directory(child)) if child.shards.contains(self.context.id) => {
                         self.add_directory(&child)
                     }
                     _ => {}
@@ -190,7 +190,7 @@ impl<'a> GrantBuilder<'a> {
                 policy = reply_policy;
             }
             let message =
-                ServerMessage::Leased { tag: (policy == reply_policy).then_some(tag), update };
+                ShardMessage::Leased { tag: (policy == reply_policy).then_some(tag), update };
             self.context.outbox.send_to_client(self.connection, &message, policy);
         }
     }
@@ -203,7 +203,7 @@ impl<'a> GrantBuilder<'a> {
             return SendPolicy::Immediate;
         }
         let (update, policy) = self.create_update(LEASE_TERM);
-        let message = ServerMessage::Leased { tag: Some(tag), update };
+        let message = ShardMessage::Leased { tag: Some(tag), update };
         self.context.outbox.send_to_client(self.connection, &message, policy);
         policy
     }
@@ -212,7 +212,7 @@ impl<'a> GrantBuilder<'a> {
     pub(crate) fn send_without_reply(mut self) {
         if !self.grants.is_empty() {
             let (update, policy) = self.create_update(Duration::ZERO);
-            let message = ServerMessage::Leased { tag: None, update };
+            let message = ShardMessage::Leased { tag: None, update };
             self.context.outbox.send_to_client(self.connection, &message, policy);
         }
     }

@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
-use varve_proto::{ClientId, LeaseKey, MonotonicTime};
+use varve_proto::{ClientId, ConnectionGeneration, LeaseKey, MonotonicTime};
 use varve_txn::WaiterId;
 
 use crate::ConnectionId;
@@ -17,7 +17,7 @@ pub(super) struct Holder {
     pub(super) connection: ConnectionId,
     pub(super) client: ClientId,
     /// Orders the connections of `client`.
-    generation: u64,
+    generation: ConnectionGeneration,
     /// Grants with a lower number went to an earlier holder with the same index.
     pub(super) first_sequence: u64,
     pub(super) is_connected: bool,
@@ -50,7 +50,7 @@ impl Holders {
         &mut self,
         connection: ConnectionId,
         client: ClientId,
-        generation: u64,
+        generation: ConnectionGeneration,
         first_sequence: u64,
     ) {
         let index = self.holders.insert(Holder {
@@ -186,8 +186,8 @@ mod tests {
     #[test]
     fn late_attach_of_an_older_connection_does_not_replace_the_newer() {
         let mut holders = Holders::default();
-        holders.add_holder(ConnectionId(1), ClientId(7), 2, 0);
-        holders.add_holder(ConnectionId(2), ClientId(7), 1, 0);
+        holders.add_holder(ConnectionId(1), ClientId(7), ConnectionGeneration(2), 0);
+        holders.add_holder(ConnectionId(2), ClientId(7), ConnectionGeneration(1), 0);
         holders.mark_disconnected(ConnectionId(2));
         assert_eq!(holders.find_by_client(ClientId(7)), Some(HolderIndex(0)));
     }

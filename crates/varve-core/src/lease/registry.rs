@@ -1,4 +1,4 @@
-//! Which clients of an earlier epoch a change has to wait for.
+//! Which clients of an earlier incarnation a change has to wait for.
 //!
 //! Grants are not logged, so after a restart any key may be leased for one more term. Nearly every
 //! change affects a file, an absent name or a stripe. The clients that may hold such *file leases*
@@ -25,7 +25,7 @@ struct Registration {
 #[derive(Default)]
 pub(crate) struct HolderRegistry {
     registrations: FxHashMap<ClientId, Registration>,
-    /// The clients that an earlier epoch registered, and that have not attached since.
+    /// The clients that an earlier incarnation registered, and that have not attached since.
     awaited_clients: FxHashSet<ClientId>,
     earlier_leases_end: MonotonicTime,
 }
@@ -47,7 +47,7 @@ impl HolderRegistry {
             .map(|&client| LogRecord::LeaseHolder { client, is_registered: true })
     }
 
-    /// Records that leases of earlier epochs may be in use until `end_time`.
+    /// Records that leases of earlier incarnations may be in use until `end_time`.
     pub(crate) fn set_earlier_leases_end(&mut self, end_time: MonotonicTime) {
         self.earlier_leases_end = end_time;
         self.awaited_clients = self.registrations.keys().copied().collect();

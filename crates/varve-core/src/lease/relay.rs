@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use varve_proto::LeaseUpdate;
 use varve_proto::codec::append_encoded;
 
-/// The variant index of `ServerMessage::Leased`.
+/// The variant index of `ShardMessage::Leased`.
 const LEASED_VARIANT: u32 = 8;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ impl EncodedLeaseUpdate {
         Self(bytes)
     }
 
-    /// Appends the `ServerMessage::Leased` that precedes the reply to `tag`.
+    /// Appends the `ShardMessage::Leased` that precedes the reply to `tag`.
     #[inline]
     pub(crate) fn append_message(&self, tag: u64, output: &mut Vec<u8>) {
         append_encoded(&(LEASED_VARIANT, Some(tag)), output);
@@ -29,15 +29,15 @@ impl EncodedLeaseUpdate {
 #[cfg(test)]
 mod tests {
     use varve_proto::codec::decode_value;
-    use varve_proto::{Attachment, ServerId, ServerMessage};
+    use varve_proto::{Attachment, ShardId, ShardIncarnation, ShardMessage};
 
     use super::*;
 
     #[test]
     fn relayed_bytes_decode_as_a_leased_message() {
         let update = LeaseUpdate {
-            shard: ServerId(1),
-            attachment: Attachment { epoch: 2, connection: 3 },
+            shard: ShardId(1),
+            attachment: Attachment { incarnation: ShardIncarnation(2), connection: 3 },
             sequence: 4,
             last_revocation: 5,
             term_milliseconds: 6,
@@ -45,6 +45,6 @@ mod tests {
         };
         let mut bytes = Vec::new();
         EncodedLeaseUpdate::new(&update).append_message(300, &mut bytes);
-        assert_eq!(decode_value(&bytes), Ok(ServerMessage::Leased { tag: Some(300), update }));
+        assert_eq!(decode_value(&bytes), Ok(ShardMessage::Leased { tag: Some(300), update }));
     }
 }

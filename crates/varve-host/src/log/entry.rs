@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use varve_core::LogRecord;
 use varve_proto::codec::{DecodeError, append_encoded, decode_next};
-use varve_proto::{LogPosition, ServerId};
+use varve_proto::{LeaderEpoch, LogPosition, ShardId, StoreGeneration};
 use varve_replica::LogPoint;
 
 /// Precedes each entry. No `LogRecord` starts with it, so a batch of disk version 1, which holds
@@ -14,7 +14,7 @@ const ENTRY_MARKER: u8 = 0xff;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaBase {
     /// Names the store. It is 0 after the format, and each full copy has a new one.
-    pub generation: u64,
+    pub generation: StoreGeneration,
     pub point: LogPoint,
 }
 
@@ -22,14 +22,14 @@ pub struct ReplicaBase {
 pub enum LogEntry<'a> {
     /// Encoded `LogRecord`s. They replace everything that the shard's log held from `position` on.
     Records {
-        shard: ServerId,
-        epoch: u64,
+        shard: ShardId,
+        epoch: LeaderEpoch,
         position: LogPosition,
         #[serde(with = "serde_bytes")]
         records: &'a [u8],
     },
     /// `None` states that this server has no replica of the shard.
-    Base { shard: ServerId, base: Option<ReplicaBase> },
+    Base { shard: ShardId, base: Option<ReplicaBase> },
     /// State of the replication protocol. The latest value of each key counts.
     State {
         key: u32,
@@ -47,12 +47,17 @@ impl<'a> LogEntry<'a> {
     /// Decodes `batch`, which starts at the physical `position` of the log of the server whose
     /// index is `home`.
     pub fn decode_batch(
-        home: ServerId,
+        home: ShardId,
         position: LogPosition,
         mut batch: &'a [u8],
     ) -> Result<Vec<Self>, DecodeError> {
         if batch.first().is_some_and(|&byte| byte != ENTRY_MARKER) {
-            return Ok(vec![Self::Records { shard: home, epoch: 0, position, records: batch }]);
+            return Ok(vec![Self::Records {
+                shard: home,
+                epoch: LeaderEpoch(0),
+                position,
+                records: batch,
+            }]);
         }
         let mut entries = Vec::new();
         while !batch.is_empty() {
@@ -64,10 +69,10 @@ impl<'a> LogEntry<'a> {
 
     /// Like [`Self::decode_batch`], but returns each record with its shard and logical position.
     pub fn decode_records(
-        home: ServerId,
+        home: ShardId,
         position: LogPosition,
         batch: &'a [u8],
-    ) -> Result<Vec<(ServerId, LogPosition, LogRecord)>, DecodeError> {
+    ) -> Result<Vec<(ShardId, LogPosition, LogRecord)>, DecodeError> {
         let mut decoded = Vec::new();
         for entry in Self::decode_batch(home, position, batch)? {
             let Self::Records { shard, position, mut records, .. } = entry else { continue };

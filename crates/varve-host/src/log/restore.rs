@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use varve_core::StartError;
 use varve_proto::codec::DecodeError;
-use varve_proto::{HostId, LogPosition, ServerId};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, ShardId, StoreGeneration};
 use varve_replica::{Batch, LogPoint};
 
 use super::{BatchLocation, LogEntry, LogIndex, ReplicaBase, SharedLog};
@@ -41,7 +41,7 @@ pub(crate) struct RestoredReplica {
 /// Everything that a server's disk holds besides the contents of its stores.
 pub struct RestoredLog {
     pub(crate) log: SharedLog,
-    pub(crate) replicas: BTreeMap<ServerId, RestoredReplica>,
+    pub(crate) replicas: BTreeMap<ShardId, RestoredReplica>,
     pub(crate) states: BTreeMap<u32, Bytes>,
     /// Stores of replicas that were removed or replaced, and of incomplete copies.
     pub(crate) obsolete_stores: Vec<StoreId>,
@@ -49,17 +49,17 @@ pub struct RestoredLog {
 
 /// Reads the batches of the physical log in order.
 pub struct LogRestorer {
-    home: ServerId,
+    home: ShardId,
     start: LogPosition,
     log: SharedLog,
-    bases: BTreeMap<ServerId, Option<ReplicaBase>>,
-    batches: BTreeMap<ServerId, Vec<Batch>>,
+    bases: BTreeMap<ShardId, Option<ReplicaBase>>,
+    batches: BTreeMap<ShardId, Vec<Batch>>,
     states: BTreeMap<u32, Bytes>,
 }
 
 impl LogRestorer {
     /// `start` is the physical position of the first batch, and `block_bytes` the log's block size.
-    pub fn new(host: HostId, start: LogPosition, block_bytes: usize) -> Self {
+    pub fn new(server: MetadataServerId, start: LogPosition, block_bytes: usize) -> Self {
         let log = SharedLog {
             index: LogIndex::default(),
             block_bytes,
@@ -69,7 +69,7 @@ impl LogRestorer {
             trim_location: BatchLocation::default(),
         };
         Self {
-            home: ServerId(host.0),
+            home: server.to_unreplicated_shard(),
             start,
             log,
             bases: BTreeMap::new(),
@@ -111,11 +111,11 @@ impl LogRestorer {
         mut read_position: impl FnMut(StoreId) -> Result<LogPosition, StartError>,
     ) -> RestoredLog {
         // A new or migrated disk has no `Base` entry yet. Its logs begin where the physical one does.
-        for store in stores.iter().filter(|store| store.generation == 0) {
+        for store in stores.iter().filter(|store| store.generation == StoreGeneration(0)) {
             self.bases.entry(store.shard).or_insert_with(|| {
                 let base = Some(ReplicaBase {
-                    generation: 0,
-                    point: LogPoint { epoch: 0, position: self.start },
+                    generation: StoreGeneration(0),
+                    point: LogPoint { epoch: LeaderEpoch(0), position: self.start },
                 });
                 self.log.append_entry(LogEntry::Base { shard: store.shard, base });
                 base
@@ -185,11 +185,11 @@ fn skip_prefix(
 mod tests {
     use super::*;
 
-    const SHARD: ServerId = ServerId(3);
-    const FORMATTED: StoreId = StoreId { shard: SHARD, generation: 0 };
-    const COPIED: StoreId = StoreId { shard: SHARD, generation: 9 };
+    const SHARD: ShardId = ShardId(3);
+    const FORMATTED: StoreId = StoreId { shard: SHARD, generation: StoreGeneration(0) };
+    const COPIED: StoreId = StoreId { shard: SHARD, generation: StoreGeneration(9) };
 
-    fn create_records(epoch: u64, position: u64, text: &str) -> LogEntry<'_> {
+    fn create_records(epoch: LeaderEpoch, position: u64, text: &str) -> LogEntry<'_> {
         LogEntry::Records {
             shard: SHARD,
             epoch,
@@ -198,7 +198,7 @@ mod tests {
         }
     }
 
-    fn create_base(store: StoreId, epoch: u64, position: u64) -> LogEntry<'static> {
+    fn create_base(store: StoreId, epoch: LeaderEpoch, position: u64) -> LogEntry<'static> {
         let point = LogPoint { epoch, position: LogPosition(position) };
         LogEntry::Base {
             shard: SHARD,
@@ -207,7 +207,7 @@ mod tests {
     }
 
     fn read_entries(entries: &[LogEntry<'_>]) -> LogRestorer {
-        let mut restorer = LogRestorer::new(HostId(SHARD.0), LogPosition(0), 64);
+        let mut restorer = LogRestorer::new(MetadataServerId(SHARD.0), LogPosition(0), 64);
         for entry in entries {
             let mut batch = Vec::new();
             entry.append_encoded(&mut batch);
@@ -220,7 +220,7 @@ mod tests {
     fn restore_replica(
         restorer: LogRestorer,
         checkpoint: u64,
-    ) -> Result<(u64, String, Vec<StoreId>), RestoreError> {
+    ) -> Result<(LeaderEpoch, String, Vec<StoreId>), RestoreError> {
         let mut log =
             restorer.match_stores(vec![FORMATTED, COPIED], |_| Ok(LogPosition(checkpoint)));
         let replica = log.replicas.remove(&SHARD).unwrap();
@@ -230,28 +230,35 @@ mod tests {
 
     #[test]
     fn later_records_replace_the_suffix_and_the_checkpoint_may_split_a_batch() {
-        let entries =
-            [create_records(1, 0, "abcd"), create_records(1, 4, "ef"), create_records(2, 3, "XY")];
+        let entries = [
+            create_records(LeaderEpoch(1), 0, "abcd"),
+            create_records(LeaderEpoch(1), 4, "ef"),
+            create_records(LeaderEpoch(2), 3, "XY"),
+        ];
         for (checkpoint, epoch, text) in [(0, 0, "abcXY"), (2, 1, "cXY"), (3, 1, "XY"), (5, 2, "")]
         {
             let restored = restore_replica(read_entries(&entries), checkpoint).unwrap();
-            assert_eq!(restored, (epoch, text.into(), vec![COPIED]));
+            assert_eq!(restored, (LeaderEpoch(epoch), text.into(), vec![COPIED]));
         }
     }
 
     #[test]
     fn installed_copy_voids_the_old_store_and_its_records() {
-        let entries =
-            [create_records(1, 0, "abcdef"), create_records(2, 4, ""), create_base(COPIED, 2, 4)];
+        let entries = [
+            create_records(LeaderEpoch(1), 0, "abcdef"),
+            create_records(LeaderEpoch(2), 4, ""),
+            create_base(COPIED, LeaderEpoch(2), 4),
+        ];
         assert_eq!(
             restore_replica(read_entries(&entries), 4).unwrap(),
-            (2, "".into(), vec![FORMATTED])
+            (LeaderEpoch(2), "".into(), vec![FORMATTED])
         );
     }
 
     #[test]
     fn store_that_is_older_or_newer_than_the_log_is_refused() {
-        let entries = [create_base(FORMATTED, 1, 4), create_records(1, 4, "ef")];
+        let entries =
+            [create_base(FORMATTED, LeaderEpoch(1), 4), create_records(LeaderEpoch(1), 4, "ef")];
         for checkpoint in [3, 7] {
             let result = restore_replica(read_entries(&entries), checkpoint);
             assert!(matches!(result, Err(RestoreError::MissingPosition { .. })), "{result:?}");
@@ -260,11 +267,14 @@ mod tests {
 
     #[test]
     fn bare_records_of_disk_version_1_are_continued_by_entries() {
-        let mut restorer = LogRestorer::new(HostId(SHARD.0), LogPosition(100), 64);
+        let mut restorer = LogRestorer::new(MetadataServerId(SHARD.0), LogPosition(100), 64);
         restorer.add_batch(b"old").unwrap();
         let mut batch = Vec::new();
-        create_records(0, 103, "new").append_encoded(&mut batch);
+        create_records(LeaderEpoch(0), 103, "new").append_encoded(&mut batch);
         restorer.add_batch(&batch).unwrap();
-        assert_eq!(restore_replica(restorer, 100).unwrap(), (0, "oldnew".into(), vec![COPIED]));
+        assert_eq!(
+            restore_replica(restorer, 100).unwrap(),
+            (LeaderEpoch(0), "oldnew".into(), vec![COPIED])
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! What a [`Host`](crate::Host) and a [`Shard`](crate::Shard) send each other, in order.
 
-use varve_core::{FatalError, ProtocolError, Server, StoreRequest, StoreResult};
-use varve_proto::{LogPosition, MonotonicTime, ServerId};
+use varve_core::{FatalError, ProtocolError, ShardStateMachine, StoreRequest, StoreResult};
+use varve_proto::{LogPosition, MonotonicTime, ShardId};
 
 use crate::SocketId;
 
@@ -16,7 +16,7 @@ pub(crate) struct ChannelId {
 /// for a closed one is never sent on its successor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct LinkId {
-    pub(crate) peer: ServerId,
+    pub(crate) peer: ShardId,
     pub(crate) number: u64,
 }
 
@@ -30,7 +30,7 @@ pub(crate) struct LeaderLease {
 }
 
 /// Runs on a shard's thread, so it must be short.
-pub type ServerCall = Box<dyn FnOnce(&mut Server) + Send>;
+pub type ServerCall = Box<dyn FnOnce(&mut ShardStateMachine) + Send>;
 
 /// These keep their order among themselves, and wait while the shard accepts no requests.
 #[derive(Clone, Copy)]
@@ -53,8 +53,8 @@ pub(crate) enum Input {
     /// Answers [`Output::WindowFull`] once the socket has taken the channel's frames.
     ResumeChannel(ChannelId),
     ConnectPeer(LinkId),
-    PeerFrame(ServerId),
-    DisconnectPeer(ServerId),
+    PeerFrame(ShardId),
+    DisconnectPeer(ShardId),
     /// The log is on every in-sync replica up to this position.
     LogDurable(LogPosition),
     SetLease(LeaderLease),

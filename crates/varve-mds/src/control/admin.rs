@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use varve_host::Host;
 use varve_net::{AdminRequest, AdminResponse, Connection};
-use varve_proto::ServerId;
+use varve_proto::ShardId;
 use varve_proto::codec::{decode_value, encode_value};
 
 use super::Control;
@@ -51,7 +51,7 @@ impl Control {
     }
 
     /// Waits while `shard` starts or has no lease. Returns `None` unless this server leads it.
-    async fn find_shard(&self, shard: ServerId) -> Result<Option<ShardHandle>> {
+    async fn find_shard(&self, shard: ShardId) -> Result<Option<ShardHandle>> {
         loop {
             let (shards, report) = self.list_shards().await?;
             let handle = shards.into_iter().find(|handle| handle.led.leadership.shard == shard);
@@ -78,7 +78,7 @@ impl Control {
         }
     }
 
-    async fn start_maintenance(&self, shard: ServerId) -> Result<Maintenance> {
+    async fn start_maintenance(&self, shard: ShardId) -> Result<Maintenance> {
         let handle = self.find_shard(shard).await?;
         Ok(Maintenance::new(handle.with_context(|| format!("another server leads shard {shard}"))?))
     }
@@ -119,7 +119,8 @@ impl Control {
             AdminRequest::Maintenance(bytes) => {
                 let maintenance = match maintenance {
                     Some(maintenance) => maintenance,
-                    None => maintenance.insert(self.start_maintenance(self.server).await?),
+                    None => maintenance
+                        .insert(self.start_maintenance(self.server.to_unreplicated_shard()).await?),
                 };
                 let response = maintenance.answer_request(decode_value(&bytes)?).await?;
                 Ok(AdminResponse::Maintenance(encode_value(&response).into()))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use varve_core::{ClusterSnapshotState, RepairStatus, Server};
+use varve_core::{ClusterSnapshotState, RepairStatus, ShardStateMachine};
 use varve_namespace::Action;
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, Scanner};
 
@@ -143,7 +143,7 @@ impl Maintenance {
             }
             for indexes in pending.chunks(REPAIR_BATCH_LENGTH) {
                 let (actions, indexes) = (actions.clone(), indexes.to_vec());
-                let attempt_repairs = move |server: &mut Server| {
+                let attempt_repairs = move |server: &mut ShardStateMachine| {
                     Vec::from_iter(
                         indexes.into_iter().map(|it| (it, server.attempt_repair(&actions[it]))),
                     )

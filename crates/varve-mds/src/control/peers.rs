@@ -18,7 +18,7 @@ use varve_net::{
     ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity,
     set_connection_timeout,
 };
-use varve_proto::{HostId, ServerId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::Control;
 use crate::event_loop::TlsSocket;
@@ -61,10 +61,10 @@ impl Control {
             let latest = config.borrow_and_update().clone();
             let server_count = latest.metadata_servers.len();
             self.inbox.push_event(Event::Servers {
-                host_count: server_count,
+                server_count,
                 first_leaders: latest.list_first_leaders(),
             });
-            for peer in (started_count..server_count).map(|index| ServerId(index as u8)) {
+            for peer in (started_count..server_count).map(|index| MetadataServerId(index as u8)) {
                 if peer < self.server {
                     tokio::spawn(self.clone().maintain_connection(peer));
                 } else if peer > self.server {
@@ -77,12 +77,16 @@ impl Control {
     }
 
     /// Returns the peers that have never answered, although attempts began `timeout` ago.
-    pub(super) fn list_absent_peers(&self, timeout: Duration) -> ServerSet {
-        let is_absent = |peer: &ServerId| self.links[peer.to_index()].is_absent(timeout);
-        ServerSet::from_count(self.links.len()).iter().filter(is_absent).collect()
+    pub(super) fn list_absent_peers(&self, timeout: Duration) -> MetadataServerSet {
+        let is_absent = |peer: &MetadataServerId| self.links[peer.to_index()].is_absent(timeout);
+        MetadataServerSet::from_count(self.links.len()).iter().filter(is_absent).collect()
     }
 
-    pub(super) async fn accept_peer(&self, peer: ServerId, connection: Connection) -> Result<()> {
+    pub(super) async fn accept_peer(
+        &self,
+        peer: MetadataServerId,
+        connection: Connection,
+    ) -> Result<()> {
         let link = &self.links[peer.to_index()];
         link.has_answered.store(true, Relaxed);
         if peer < self.server {
@@ -99,17 +103,17 @@ impl Control {
     /// Passes `connection` to the event loop. The result completes when the connection ends.
     fn transfer_connection(
         &self,
-        peer: ServerId,
+        peer: MetadataServerId,
         connection: Connection,
     ) -> io::Result<oneshot::Receiver<()>> {
         set_connection_timeout(connection.stream.get_ref().0, PEER_TIMEOUT)?;
         let socket = TlsSocket::from_connection(connection)?;
         let (lifetime, receiver) = oneshot::channel();
-        self.inbox.push_event(Event::PeerConnected { peer: HostId(peer.0), socket, lifetime });
+        self.inbox.push_event(Event::PeerConnected { peer, socket, lifetime });
         Ok(receiver)
     }
 
-    async fn maintain_connection(self: Arc<Self>, peer: ServerId) {
+    async fn maintain_connection(self: Arc<Self>, peer: MetadataServerId) {
         let request = &self.links[peer.to_index()].request;
         let mut last_cause = String::new();
         loop {
@@ -139,7 +143,7 @@ impl Control {
         }
     }
 
-    async fn request_connections(self: Arc<Self>, peer: ServerId) {
+    async fn request_connections(self: Arc<Self>, peer: MetadataServerId) {
         let mut connection_count = self.links[peer.to_index()].connection_count.subscribe();
         let mut last_cause = String::new();
         loop {
@@ -157,7 +161,7 @@ impl Control {
         }
     }
 
-    async fn connect_socket(&self, peer: ServerId) -> io::Result<TcpStream> {
+    async fn connect_socket(&self, peer: MetadataServerId) -> io::Result<TcpStream> {
         let config = self.servers.get_config();
         let address = &config.metadata_servers[peer.to_index()].address;
         let link = &self.links[peer.to_index()];
@@ -170,7 +174,7 @@ impl Control {
 
     async fn perform_handshake(
         &self,
-        peer: ServerId,
+        peer: MetadataServerId,
         socket: io::Result<TcpStream>,
     ) -> Result<Connection, ConnectError> {
         let expected = ServerIdentity::new(self.servers.get_file_config(), peer);
@@ -182,7 +186,7 @@ impl Control {
 }
 
 /// Logs a configuration error once. A peer that is merely down shows in the status and metrics.
-fn report_failure(peer: ServerId, error: &ConnectError, last_cause: &mut String) {
+fn report_failure(peer: MetadataServerId, error: &ConnectError, last_cause: &mut String) {
     let cause = error.to_string();
     if error.is_misconfiguration() && cause != *last_cause {
         tracing::error!(%peer, %cause, "cannot connect to peer");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;
-use varve_core::Server;
+use varve_core::ShardStateMachine;
 
 use crate::inbox::{Event, Inbox, LedShard};
 
@@ -20,13 +20,13 @@ pub(super) struct ShardHandle {
 
 impl ShardHandle {
     /// Does not wait for `call`.
-    pub(super) fn submit_call(&self, call: impl FnOnce(&mut Server) + Send + 'static) {
+    pub(super) fn submit_call(&self, call: impl FnOnce(&mut ShardStateMachine) + Send + 'static) {
         self.inbox.push_event(Event::Call(self.led.leadership, Box::new(call)));
     }
 
     pub(super) async fn call_server<T: Send + 'static>(
         &self,
-        call: impl FnOnce(&mut Server) -> T + Send + 'static,
+        call: impl FnOnce(&mut ShardStateMachine) -> T + Send + 'static,
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
         self.submit_call(move |server| {
@@ -38,7 +38,7 @@ impl ShardHandle {
 
     pub(super) async fn wait_until(
         &self,
-        condition: impl Fn(&mut Server) -> bool + Copy + Send + 'static,
+        condition: impl Fn(&mut ShardStateMachine) -> bool + Copy + Send + 'static,
     ) -> Result<()> {
         while !self.call_server(condition).await? {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -47,16 +47,17 @@ impl ShardHandle {
     }
 
     pub(super) async fn flush_log(&self) -> Result<()> {
-        let position = self.call_server(Server::request_log_flush).await?;
+        let position = self.call_server(ShardStateMachine::request_log_flush).await?;
         self.wait_until(move |server| server.is_log_durable(position)).await
     }
 
     /// Returns once the store holds every change that preceded the call.
     pub(super) async fn write_checkpoint(&self) -> Result<()> {
-        let count_checkpoints = |server: &Server| server.get_status().counters.checkpoint_count;
+        let count_checkpoints =
+            |server: &ShardStateMachine| server.get_status().counters.checkpoint_count;
         // The first checkpoint that completes may have begun before the call.
         for _ in 0..2 {
-            let request_checkpoint = move |server: &mut Server| {
+            let request_checkpoint = move |server: &mut ShardStateMachine| {
                 server.request_checkpoint();
                 count_checkpoints(server)
             };

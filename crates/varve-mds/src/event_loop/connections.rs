@@ -13,7 +13,7 @@ use slab::Slab;
 use tokio::sync::oneshot;
 use varve_host::{Endpoint, Host};
 use varve_net::Faults;
-use varve_proto::{HostId, MonotonicTime, ServerId};
+use varve_proto::{MetadataServerId, MonotonicTime};
 
 use super::TlsSocket;
 use super::connection::{Connection, take_frames};
@@ -73,11 +73,11 @@ impl Connections {
     pub(super) fn add_peer(
         &mut self,
         host: &mut Host,
-        peer: HostId,
+        peer: MetadataServerId,
         socket: Box<TlsSocket>,
         lifetime: oneshot::Sender<()>,
     ) {
-        if !self.faults.disconnected_peers.contains(ServerId(peer.0)) {
+        if !self.faults.disconnected_peers.contains(peer) {
             self.close_peer(host, peer, "a new connection replaces it");
             host.connect_peer(peer);
             self.add_connection(host, Endpoint::Peer(peer), socket, Some(lifetime));
@@ -103,7 +103,7 @@ impl Connections {
         }
     }
 
-    fn close_peer(&mut self, host: &mut Host, peer: HostId, cause: &str) {
+    fn close_peer(&mut self, host: &mut Host, peer: MetadataServerId, cause: &str) {
         if let Some(&key) = self.keys.get(&Endpoint::Peer(peer)) {
             self.close_connection(host, key, &io::Error::other(cause));
         }
@@ -145,7 +145,7 @@ impl Connections {
     pub(super) fn set_faults(&mut self, host: &mut Host, faults: Faults) {
         self.faults = faults;
         for peer in faults.disconnected_peers.iter() {
-            self.close_peer(host, HostId(peer.0), "injected fault");
+            self.close_peer(host, peer, "injected fault");
         }
         self.apply_link_delays();
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use varve_host::Endpoint;
 use varve_net::LinkDelay;
-use varve_proto::{MonotonicTime, ServerId};
+use varve_proto::MonotonicTime;
 
 #[derive(Default)]
 pub(super) struct DelayQueue {
@@ -16,8 +16,7 @@ pub(super) struct DelayQueue {
 
 impl DelayQueue {
     pub(super) fn set_delay(&mut self, link: LinkDelay, endpoint: Endpoint) {
-        let is_affected =
-            matches!(endpoint, Endpoint::Peer(peer) if link.peers.contains(ServerId(peer.0)));
+        let is_affected = matches!(endpoint, Endpoint::Peer(peer) if link.peers.contains(peer));
         self.delay = if is_affected { link.delay } else { Duration::ZERO };
     }
 

@@ -127,7 +127,7 @@ impl ShardRunners {
     pub(super) fn remove_shard(&mut self, leadership: Leadership) -> ShardRunner {
         let runner = self.runners.remove(&leadership).expect("only a running shard is stopped");
         if let Some(work) = &runner.work {
-            self.stopped_totals.add_stopped_shard(work.shard.get_server());
+            self.stopped_totals.add_stopped_shard(work.shard.get_state_machine());
         }
         runner
     }
@@ -149,7 +149,9 @@ impl ShardRunners {
     pub(super) fn is_drained(&self) -> bool {
         self.runners.values().all(|runner| {
             let work = runner.work.as_ref();
-            work.is_some_and(|work| work.shard.get_server().get_status().undecided_count == 0)
+            work.is_some_and(|work| {
+                work.shard.get_state_machine().get_status().undecided_count == 0
+            })
         })
     }
 
@@ -198,7 +200,7 @@ impl ShardRunners {
             host.handle_shard_output(work.leadership, &mut work.output);
             match self.runners.get_mut(&work.leadership) {
                 Some(runner) => runner.work = Some(work),
-                None => self.stopped_totals.add_stopped_shard(work.shard.get_server()),
+                None => self.stopped_totals.add_stopped_shard(work.shard.get_state_machine()),
             }
         }
         wait_time

@@ -15,7 +15,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use varve_core::StoreReader;
 use varve_host::StoreId;
 use varve_log::server_directory::sync_directory;
-use varve_proto::{HostId, ServerId};
+use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 
 use super::{Snapshot, Store, convert_error, options, remove_file_if_present};
 
@@ -45,21 +45,25 @@ pub(crate) struct Database {
 }
 
 impl Database {
-    /// The new database has the empty store of the shard whose index is that of `host`.
-    pub(crate) fn create(directory: &Path, host: HostId) -> Result<Arc<Self>> {
+    /// The new database has the empty store of the shard whose index is that of `server`.
+    pub(crate) fn create(directory: &Path, server: MetadataServerId) -> Result<Arc<Self>> {
         let mut options = options::create_options(1 << 20)?;
         options.create_if_missing(true);
         options.set_error_if_exists(true);
-        Self::open_families(directory, host, &options, &[DEFAULT_COLUMN_FAMILY_NAME.into()])
+        Self::open_families(directory, server, &options, &[DEFAULT_COLUMN_FAMILY_NAME.into()])
     }
 
-    pub(crate) fn open(directory: &Path, host: HostId, cache_bytes: usize) -> Result<Arc<Self>> {
+    pub(crate) fn open(
+        directory: &Path,
+        server: MetadataServerId,
+        cache_bytes: usize,
+    ) -> Result<Arc<Self>> {
         let options = options::create_options(cache_bytes)?;
         let names = RocksDb::list_cf(&options, directory)
             .with_context(|| format!("cannot open the store {directory:?}"))?;
         let reserve_path = directory.join(RESERVE_FILE_NAME);
         remove_file_if_present(&reserve_path)?;
-        let open_database = || Self::open_families(directory, host, &options, &names);
+        let open_database = || Self::open_families(directory, server, &options, &names);
         let database = open_database()
             .or_else(|error| open_with_staged_table(directory, error, open_database))?;
         // On a full disk, a smaller reserve or none is no reason to stay down.
@@ -69,7 +73,7 @@ impl Database {
 
     fn open_families(
         directory: &Path,
-        host: HostId,
+        server: MetadataServerId,
         options: &Options,
         names: &[String],
     ) -> Result<Arc<Self>> {
@@ -84,7 +88,8 @@ impl Database {
         });
         let rocksdb = RocksDb::open_cf_with_opts(options, directory, families)
             .with_context(|| format!("cannot open the store {directory:?}"))?;
-        let default_store = StoreId { shard: ServerId(host.0), generation: 0 };
+        let default_store =
+            StoreId { shard: server.to_unreplicated_shard(), generation: StoreGeneration(0) };
         let mut stores: Vec<_> = names.iter().filter_map(|name| parse_family_name(name)).collect();
         stores.extend((!is_default_deleted).then_some(default_store));
         let mut cache_only_options = ReadOptions::default();
@@ -199,7 +204,10 @@ fn get_quarantine_path(directory: &Path, family_name: &str) -> PathBuf {
 
 fn parse_family_name(name: &str) -> Option<StoreId> {
     let (shard, generation) = name.strip_prefix("shard-")?.split_once('-')?;
-    Some(StoreId { shard: ServerId(shard.parse().ok()?), generation: generation.parse().ok()? })
+    Some(StoreId {
+        shard: ShardId(shard.parse().ok()?),
+        generation: StoreGeneration(generation.parse().ok()?),
+    })
 }
 
 /// If the manifest's `fsync` fails, RocksDB deletes the table file that it was ingesting, although

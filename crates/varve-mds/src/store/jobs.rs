@@ -79,7 +79,7 @@ impl Worker {
             tracing::info!(
                 shard = %leadership.shard,
                 replayed_bytes = log.count_bytes(),
-                in_doubt_count = shard.get_server().get_status().counters.in_doubt_at_start_count,
+                in_doubt_count = shard.get_state_machine().get_status().counters.in_doubt_at_start_count,
                 milliseconds = start_time.elapsed().as_millis(),
                 "replayed the update log"
             );

@@ -10,7 +10,8 @@ use varve_net::{
 };
 use varve_proto::codec::{decode_next, encode_value};
 use varve_proto::{
-    Change, ClientMessage, Credentials, Errno, Node, Query, ServerId, ServerMessage, XattrChange,
+    Change, ClientMessage, Credentials, Errno, MetadataServerId, Node, Query, ShardMessage,
+    XattrChange,
 };
 
 use crate::harness::{Cluster, TIMEOUT, encode_query};
@@ -30,7 +31,7 @@ async fn malformed_frames_close_only_their_connection() {
 #[tokio::test]
 async fn client_credentials_open_neither_peer_nor_admin_connections() {
     let cluster = Cluster::start(2).await;
-    for purpose in [Purpose::Peer(ServerId(1)), Purpose::Admin] {
+    for purpose in [Purpose::Peer(MetadataServerId(1)), Purpose::Admin] {
         let error = cluster.connect(0, Role::Client, purpose).await.unwrap_err();
         assert!(matches!(
             error,
@@ -75,7 +76,7 @@ async fn client_that_stops_reading_is_throttled_and_loses_no_reply() {
         let mut frame = timeout(TIMEOUT, paused.read_required_frame()).await.unwrap().unwrap();
         while !frame.is_empty() {
             let reply = decode_next(&mut frame).unwrap();
-            assert!(matches!(reply, ServerMessage::Answered { result: Ok(_), .. }), "{reply:?}");
+            assert!(matches!(reply, ShardMessage::Answered { result: Ok(_), .. }), "{reply:?}");
             reply_count += 1;
         }
     }
@@ -103,7 +104,7 @@ async fn one_frame_of_large_queries_causes_bounded_output() {
         byte_count += frame.len();
         assert!(byte_count < 32 << 20, "the server has queued {byte_count} bytes");
         while !frame.is_empty() {
-            decode_next::<ServerMessage>(&mut frame).unwrap();
+            decode_next::<ShardMessage>(&mut frame).unwrap();
             reply_count += 1;
         }
     }
@@ -142,7 +143,7 @@ async fn concurrent_clients_get_each_reply_once_and_in_order() {
             let mut frame = frame.unwrap().unwrap();
             while !frame.is_empty() {
                 match decode_next(&mut frame).unwrap() {
-                    ServerMessage::Answered { tag, result: Ok(_) } => assert_eq!(tag, expected_tag),
+                    ShardMessage::Answered { tag, result: Ok(_) } => assert_eq!(tag, expected_tag),
                     reply => panic!("unexpected reply {reply:?}"),
                 }
                 expected_tag += 1;
@@ -158,8 +159,10 @@ async fn peer_handshake_is_recognized_from_its_first_packet() {
     let (config, credentials) =
         (&cluster.config, cluster.config.load_credentials(Role::Server).unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    for (purpose, expected) in [(Purpose::Peer(ServerId(1)), true), (Purpose::Client, false)] {
-        let hello = Hello { expected: ServerIdentity::new(config, ServerId(0)), purpose };
+    for (purpose, expected) in
+        [(Purpose::Peer(MetadataServerId(1)), true), (Purpose::Client, false)]
+    {
+        let hello = Hello { expected: ServerIdentity::new(config, MetadataServerId(0)), purpose };
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (accepted, _) = listener.accept().await.unwrap();
         tokio::select! {

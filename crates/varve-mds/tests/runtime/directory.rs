@@ -3,7 +3,7 @@
 use std::fs;
 
 use varve_mds::{ServerHandle, ServerOptions, format_server, get_log_directory};
-use varve_proto::{DISK_VERSION, ServerId};
+use varve_proto::{DISK_VERSION, MetadataServerId};
 
 use crate::harness::Cluster;
 
@@ -27,7 +27,7 @@ fn format_refuses_a_used_directory_and_an_unknown_index() {
     let cluster = Cluster::create(1);
     cluster.format_server(0);
     let format_index = |index| {
-        format_server(&cluster.config, ServerId(index), &cluster.get_directory(index), None)
+        format_server(&cluster.config, MetadataServerId(index), &cluster.get_directory(index), None)
     };
     assert_error(format_index(0), "is not empty");
     assert_error(format_index(1), "lists metadata servers 0 to 0, not 1");
@@ -77,7 +77,8 @@ fn separate_log_volume_must_be_present_and_belong_to_the_server() {
     let cluster = Cluster::create(2);
     let volume = cluster.directory.path().join("volume");
     fs::create_dir_all(volume.join("lost+found")).unwrap();
-    format_server(&cluster.config, ServerId(0), &cluster.get_directory(0), Some(&volume)).unwrap();
+    format_server(&cluster.config, MetadataServerId(0), &cluster.get_directory(0), Some(&volume))
+        .unwrap();
     ServerHandle::start(cluster.get_options(0)).unwrap().stop().unwrap();
 
     fs::remove_dir_all(&volume).unwrap();
@@ -97,7 +98,8 @@ fn format_closes_existing_directories_to_other_users() {
         fs::create_dir(directory).unwrap();
         fs::set_permissions(directory, fs::Permissions::from_mode(0o755)).unwrap();
     }
-    format_server(&cluster.config, ServerId(0), &directories[0], Some(&directories[1])).unwrap();
+    format_server(&cluster.config, MetadataServerId(0), &directories[0], Some(&directories[1]))
+        .unwrap();
     for directory in &directories {
         assert_eq!(fs::metadata(directory).unwrap().permissions().mode() & 0o777, 0o700);
     }

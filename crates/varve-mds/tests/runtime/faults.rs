@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use varve_mds::ServerHandle;
 use varve_net::{AdminRequest, Faults, LinkDelay};
-use varve_proto::{Change, Errno, ServerId};
+use varve_proto::{Change, Errno, ShardId};
 
 use crate::harness::{Cluster, create_file_change, create_name, create_server_set};
 
@@ -74,7 +74,7 @@ async fn cut_off_server_is_unreachable_blocks_no_other_and_returns() {
         ("silent", Faults { outgoing_delay, ..Faults::default() }),
     ] {
         cluster.set_faults(2, faults).await;
-        cluster.wait_for_status(0, |status| status.unreachable_peers == [ServerId(2)]).await;
+        cluster.wait_for_status(0, |status| status.unreachable_peers == [ShardId(2)]).await;
         client.make_directory(cluster.create_mkdir(&format!("while-{name}"), &[0, 1])).await;
         cluster.set_faults(2, Faults::default()).await;
         client.make_directory(cluster.create_mkdir(&format!("after-{name}"), &[2])).await;

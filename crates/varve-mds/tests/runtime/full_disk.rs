@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use varve_mds::{ServerHandle, format_server};
 use varve_net::AdminRequest;
-use varve_proto::{Change, Errno, ServerId};
+use varve_proto::{Change, Errno, MetadataServerId};
 
 use crate::harness::{Cluster, create_file_change, create_name};
 
@@ -53,7 +53,7 @@ async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
     let mut options = cluster.get_options(0);
     options.directory = volume.path.join("mds");
     options.settings.reserve_bytes = 16 << 20;
-    format_server(&cluster.config, ServerId(0), &options.directory, None).unwrap();
+    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
     let parent = cluster.config.get_root();
     let server = ServerHandle::start(options.clone()).unwrap();
     cluster.connect_client(0).await.run_change(create_file_change(parent, "old")).await.unwrap();

@@ -60,11 +60,12 @@ impl Cluster {
     }
 
     pub(crate) fn get_options(&self, index: u8) -> ServerOptions {
-        ServerOptions::new(self.config.clone(), ServerId(index), self.get_directory(index))
+        ServerOptions::new(self.config.clone(), MetadataServerId(index), self.get_directory(index))
     }
 
     pub(crate) fn format_server(&self, index: u8) {
-        format_server(&self.config, ServerId(index), &self.get_directory(index), None).unwrap();
+        format_server(&self.config, MetadataServerId(index), &self.get_directory(index), None)
+            .unwrap();
     }
 
     pub(crate) fn start_server(&mut self, index: u8) {
@@ -86,7 +87,8 @@ impl Cluster {
         role: Role,
         purpose: Purpose,
     ) -> Result<Connection, ConnectError> {
-        let hello = Hello { expected: ServerIdentity::new(&self.config, ServerId(index)), purpose };
+        let hello =
+            Hello { expected: ServerIdentity::new(&self.config, MetadataServerId(index)), purpose };
         let address = &self.config.metadata_servers[usize::from(index)].address;
         Connection::connect_server(address, &self.config.load_credentials(role).unwrap(), hello)
             .await
@@ -99,7 +101,7 @@ impl Cluster {
     /// Returns `None` unless server `index` serves `shard`.
     pub(crate) async fn open_channel(&self, index: u8, shard: u8) -> Option<Client> {
         let socket = self.connect(index, Role::Client, Purpose::Client).await.ok()?;
-        let mut connection = Channel { socket, shard: ServerId(shard) };
+        let mut connection = Channel { socket, shard: ShardId(shard) };
         connection.write_section(SectionKind::Open, &[]).await.ok()?;
         let is_open = connection.read_section().await.ok()?.0 == SectionKind::Opened;
         is_open.then_some(Client { connection, last_id: None })
@@ -107,7 +109,9 @@ impl Cluster {
 
     pub(crate) async fn connect_admin(&self, index: u8) -> AdminConnection {
         let credentials = self.config.load_credentials(Role::Server).unwrap();
-        AdminConnection::connect_server(&self.config, &credentials, ServerId(index)).await.unwrap()
+        AdminConnection::connect_server(&self.config, &credentials, MetadataServerId(index))
+            .await
+            .unwrap()
     }
 
     pub(crate) async fn set_faults(&self, index: u8, faults: Faults) {
@@ -119,7 +123,7 @@ impl Cluster {
     pub(crate) async fn wait_for_status(
         &self,
         index: u8,
-        condition: impl Fn(&ServerStatus) -> bool,
+        condition: impl Fn(&ShardStatus) -> bool,
     ) {
         let deadline = Instant::now() + TIMEOUT;
         let mut admin = self.connect_admin(index).await;
@@ -140,7 +144,7 @@ impl Cluster {
 
     /// Returns a mkdir in the root, which involves servers 0 and 1 and those of `indexes`.
     pub(crate) fn create_mkdir(&self, name: &str, indexes: &[u8]) -> Change {
-        let layout = LayoutRequest::Servers(create_server_set(indexes));
+        let layout = LayoutRequest::Servers(create_server_set(indexes).to_unreplicated_shards());
         Change::Mkdir {
             parent: self.config.get_root(),
             name: create_name(name),
@@ -150,8 +154,8 @@ impl Cluster {
     }
 }
 
-pub(crate) fn create_server_set(indexes: &[u8]) -> ServerSet {
-    indexes.iter().map(|&index| ServerId(index)).collect()
+pub(crate) fn create_server_set(indexes: &[u8]) -> MetadataServerSet {
+    indexes.iter().map(|&index| MetadataServerId(index)).collect()
 }
 
 pub(crate) fn create_name(name: &str) -> Name {
@@ -169,7 +173,7 @@ pub(crate) fn encode_query(query: Query) -> Vec<u8> {
 /// A connection with one channel.
 pub(crate) struct Channel {
     pub socket: Connection,
-    shard: ServerId,
+    shard: ShardId,
 }
 
 impl Channel {
@@ -206,7 +210,7 @@ pub(crate) struct Client {
 
 impl Client {
     /// Returns `None` if the connection ends.
-    async fn exchange_frames(&mut self, request: &[u8]) -> Option<ServerMessage> {
+    async fn exchange_frames(&mut self, request: &[u8]) -> Option<ShardMessage> {
         self.connection.write_frame(request).await.ok()?;
         let frame = tokio::time::timeout(TIMEOUT, self.connection.read_required_frame()).await;
         Some(decode_next(&mut frame.unwrap().ok()?).unwrap())
@@ -233,23 +237,23 @@ impl Client {
             stats_file: false,
         };
         match self.exchange_frames(&encode_query(query)).await? {
-            ServerMessage::Answered { result: Ok(QueryOutput::Entry { node, .. }), .. } => {
+            ShardMessage::Answered { result: Ok(QueryOutput::Entry { node, .. }), .. } => {
                 Some(Ok(node))
             }
-            ServerMessage::Answered { result: Err(errno), .. } => Some(Err(errno)),
+            ShardMessage::Answered { result: Err(errno), .. } => Some(Err(errno)),
             response => panic!("unexpected response {response:?}"),
         }
     }
 
     /// Submits `change` once, under a new request ID.
-    pub(crate) async fn submit_change(&mut self, change: Change) -> Option<ServerMessage> {
+    pub(crate) async fn submit_change(&mut self, change: Change) -> Option<ShardMessage> {
         let id = match self.last_id {
             Some(id) => RequestId { sequence: id.sequence + 1, ..id },
             None => match self
                 .exchange_frames(&encode_value(&ClientMessage::OpenSession { tag: 0 }))
                 .await?
             {
-                ServerMessage::SessionOpened { session, .. } => {
+                ShardMessage::SessionOpened { session, .. } => {
                     RequestId { session, slot: 0, sequence: 1 }
                 }
                 response => panic!("unexpected response {response:?}"),
@@ -271,8 +275,8 @@ impl Client {
         let deadline = Instant::now() + TIMEOUT;
         loop {
             match self.submit_change(change.clone()).await {
-                Some(ServerMessage::Changed { reply, .. }) => return reply.result,
-                Some(ServerMessage::Refused { refusal: Refusal::Unavailable { .. }, .. })
+                Some(ShardMessage::Changed { reply, .. }) => return reply.result,
+                Some(ShardMessage::Refused { refusal: Refusal::Unavailable { .. }, .. })
                     if Instant::now() < deadline =>
                 {
                     tokio::time::sleep(POLL_INTERVAL).await

@@ -36,7 +36,7 @@ async fn each_restarted_server_reconnects_to_lower_and_higher_indexes() {
         cluster.start_server(index);
         let mkdir = cluster.create_mkdir(&format!("after-{index}"), &[0, 1, 2]);
         let directory = cluster.connect_client(0).await.make_directory(mkdir).await;
-        assert_eq!(directory.servers.len(), 3);
+        assert_eq!(directory.shards.len(), 3);
     }
 }
 

@@ -1,4 +1,4 @@
-//! What `apply_action` asserts. Validation and locks ensure it on a live server, but replay has
+//! What `apply_action` asserts. Validation and locks ensure it on a live shard, but replay has
 //! only the log and the store, either of which may be damaged.
 
 use varve_proto::{InodeId, Name, Node};
@@ -10,7 +10,7 @@ use crate::{Action, Namespace, Repair, StoreKey, Stripe};
 pub enum ApplyError {
     #[error("the key {0:?} is absent")]
     MissingKey(StoreKey),
-    #[error("directory {0} has no parent link on this server")]
+    #[error("directory {0} has no parent link on this shard")]
     MissingParentLink(InodeId),
     #[error("the change of inode {inode} takes {counter} out of its range")]
     CounterOverflow { inode: InodeId, counter: &'static str },
@@ -73,7 +73,7 @@ impl Namespace {
                     "file_count",
                 )
             }
-            Action::RemoveDirectory { directory } if directory.inode.get_home() == self.server => {
+            Action::RemoveDirectory { directory } if directory.inode.get_home() == self.shard => {
                 check_counter(self.counts.directory_count > 0, directory.inode, "directory_count")
             }
             Action::MoveDirectory { directory, .. } => self.require_parent_link(directory.inode),

@@ -1,4 +1,4 @@
-//! The waits of the owners that hold locks on this server: its part of the wait-for graph.
+//! The waits of the owners that hold locks on this shard: its part of the wait-for graph.
 
 use rustc_hash::FxHashMap;
 use varve_proto::{LOCK_HINT_TERM, LockOwner, LockWait, MonotonicTime};

@@ -1,10 +1,10 @@
 //! Changes to a regular file's sharing, size, layout and epoch, and its reclamation.
 
 use varve_proto::{
-    Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataLayout, DataState, Errno,
-    FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId, MAX_FILE_BYTES,
-    MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend, Sharing, Timestamp,
-    WriteSummary,
+    Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataEpoch, DataLayout, DataState,
+    Errno, FileGeneration, FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId,
+    MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend, Sharing,
+    Timestamp, WriteSummary,
 };
 
 use super::PlanResult;
@@ -79,7 +79,7 @@ impl Planner<'_> {
         let extension = inode.extension.get_or_insert_default();
         let mut data = match (extension.data.take(), change) {
             (Some(data), DataChange::FinishReclaim) if data.is_reclaiming => {
-                self.add_step(self.get_server().into(), Action::RemoveInode { id })?;
+                self.add_step(self.get_shard().into(), Action::RemoveInode { id })?;
                 return Ok(ChangeOutput::Done);
             }
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),
@@ -105,13 +105,13 @@ impl Planner<'_> {
 
     /// Adds the steps that store the existing `file` as `inode`, and that update its queue entry.
     pub(super) fn replace_inode(&mut self, file: FileHandle, inode: Inode) -> PlanResult<()> {
-        let server = self.get_server().into();
+        let shard = self.get_shard().into();
         let id = file.inode;
         let old_reason = self.namespace.get_inode(file)?.get_queue_reason();
         let reason = inode.get_queue_reason();
-        self.add_step(server, Action::PutInode { id, inode, is_new: false })?;
+        self.add_step(shard, Action::PutInode { id, inode, is_new: false })?;
         if reason != old_reason {
-            self.add_step(server, Action::SetQueueEntry { id, reason })?;
+            self.add_step(shard, Action::SetQueueEntry { id, reason })?;
         }
         Ok(())
     }
@@ -210,7 +210,7 @@ impl FileUpdate<'_> {
         Ok(ChangeOutput::Done)
     }
 
-    fn check_lease(&self, holder: ClientId, generation: u64) -> Result<(), Errno> {
+    fn check_lease(&self, holder: ClientId, generation: FileGeneration) -> Result<(), Errno> {
         let is_current =
             self.data.sharing == Sharing::Exclusive(holder) && self.data.generation == generation;
         if is_current { Ok(()) } else { Err(Errno::ESTALE) }
@@ -224,7 +224,9 @@ impl FileUpdate<'_> {
             return Err(Errno::ENOSPC);
         }
         // Fails an `AcquireLease` whose sender has the old layout.
-        *generation += u64::from(*sharing == Sharing::None);
+        if *sharing == Sharing::None {
+            *generation = generation.get_next();
+        }
         Ok(())
     }
 
@@ -241,7 +243,7 @@ impl FileUpdate<'_> {
     fn acquire_lease(
         &mut self,
         holder: ClientId,
-        generation: u64,
+        generation: FileGeneration,
         is_append: bool,
     ) -> Result<ChangeOutput, Errno> {
         if self.check_lease(holder, generation).is_ok() {
@@ -274,7 +276,7 @@ impl FileUpdate<'_> {
         self.data.get_time_floor(self.inode.times.modify, self.inode.times.change)
     }
 
-    fn commit_shared(&mut self, epoch: u64, writes: &WriteSummary) -> Result<(), Errno> {
+    fn commit_shared(&mut self, epoch: DataEpoch, writes: &WriteSummary) -> Result<(), Errno> {
         if writes.size > 0 {
             self.clear_privilege_bits();
         }
@@ -288,7 +290,7 @@ impl FileUpdate<'_> {
         self.commit_writes(writes)
     }
 
-    fn end_writing(&mut self, generation: u64) -> Result<(), Errno> {
+    fn end_writing(&mut self, generation: FileGeneration) -> Result<(), Errno> {
         match self.data.sharing {
             _ if generation != self.data.generation => return Err(Errno::ESTALE),
             Sharing::Exclusive(holder) if !self.open_leases.is_holder_alive(holder) => {
@@ -329,7 +331,7 @@ impl FileUpdate<'_> {
         }
     }
 
-    fn confirm_epoch(&mut self, epoch: u64, writes: &WriteSummary) -> Result<(), Errno> {
+    fn confirm_epoch(&mut self, epoch: DataEpoch, writes: &WriteSummary) -> Result<(), Errno> {
         if epoch > self.data.epoch {
             return Err(Errno::EINVAL);
         } else if epoch <= self.data.confirmed_epoch {
@@ -356,7 +358,7 @@ impl FileUpdate<'_> {
     fn reserve_append(
         &mut self,
         holder: ClientId,
-        epoch: u64,
+        epoch: DataEpoch,
         sequence: u64,
         length: u64,
     ) -> Result<ChangeOutput, Errno> {
@@ -418,7 +420,7 @@ pub(super) fn replace_write_times(data: &mut DataState, time: Timestamp) -> Chan
     data.time_floor = Some(time);
     match data.sharing {
         // Fails an `AcquireLease` whose sender does not know `time_floor`.
-        Sharing::None => data.generation += 1,
+        Sharing::None => data.generation = data.generation.get_next(),
         Sharing::Exclusive(_) => {}
         Sharing::Shared | Sharing::SharedAppend | Sharing::Ending => {
             data.raise_barrier(Barrier::ReplacesWriteTimes);

@@ -32,7 +32,7 @@ impl Planner<'_> {
                 Action::SetDirectoryXattrs { directory: directory.inode, xattrs }
             }
         };
-        self.add_step(node.get_home_servers(), action)?;
+        self.add_step(node.get_home_shards(), action)?;
         Ok(ChangeOutput::Done)
     }
 }

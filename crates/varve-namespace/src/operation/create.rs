@@ -1,4 +1,4 @@
-//! create, mknod and symlink. The inode is made on the server of its entry.
+//! create, mknod and symlink. The inode is made on the shard of its entry.
 
 use varve_proto::{
     ChangeOutput, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID, Name,
@@ -55,14 +55,14 @@ impl Planner<'_> {
                 return Err(Errno::EPERM.into());
             }
         };
-        let (server, time, kind) = (self.get_server(), self.context.time, file.get_kind());
-        let id = InodeId::new(self.context.id, server);
+        let (shard, time, kind) = (self.get_shard(), self.context.time, file.get_kind());
+        let id = InodeId::new(self.context.id, shard);
         let node = Node::File(FileHandle { inode: id, kind });
         let size = extension.as_ref().map_or(0, |extension| extension.symlink_target.len() as u64);
         let inode =
             Inode { kind, permissions, link_count: 1, size, times: Times::new(time), extension };
         self.set_entry(parent, name, EntryState::default(), Some(node))?;
-        self.add_step(server.into(), Action::PutInode { id, inode, is_new: true })?;
+        self.add_step(shard.into(), Action::PutInode { id, inode, is_new: true })?;
         Ok(ChangeOutput::Created { node, permissions, time })
     }
 

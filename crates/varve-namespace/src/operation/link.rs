@@ -17,24 +17,24 @@ impl<'a> Planner<'a> {
         self.add_link_steps(file, parent, name)
     }
 
-    /// The participants are those of `plan_link`: the file's home and the target entry's servers.
+    /// The participants are those of `plan_link`: the file's home and the target entry's shards.
     pub(super) fn plan_entry_link(
         &mut self,
         source @ (source_parent, source_name): (&DirectoryHandle, &'a Name),
         target @ (target_parent, target_name): (&DirectoryHandle, &'a Name),
     ) -> PlanResult {
-        let server = self.get_server();
+        let shard = self.get_shard();
         let node = self.read_entry(source_parent, source_name)?.0.node.ok_or(Errno::ENOENT)?;
         let file = match node {
-            Node::File(file) if file.inode.get_home() == server => file,
+            Node::File(file) if file.inode.get_home() == shard => file,
             _ => return Ok(ChangeOutput::SourceFound { node }),
         };
         if self.read_target(source, node, target)?.node.is_some() {
             return Err(Errno::EEXIST.into());
         }
-        // A step, because a restarted server locks only the keys that the record names.
+        // A step, because a restarted shard locks only the keys that the record names.
         let source_check = Action::create_entry_check(*source_parent, source_name, Some(node));
-        self.add_step(server.into(), source_check)?;
+        self.add_step(shard.into(), source_check)?;
         self.add_link_steps(file, target_parent, target_name)
     }
 

@@ -2,7 +2,7 @@
 
 use varve_proto::{
     ChangeOutput, DirectoryHandle, Errno, InodeId, LayoutRequest, MODE_SETGID, MODE_STICKY, Name,
-    Node, ServerSet,
+    Node, ShardSet,
 };
 
 use super::PlanResult;
@@ -23,13 +23,13 @@ impl Planner<'_> {
         let parent_permissions = self.require_absent(parent, name)?;
         let mode = mode & (MODE_STICKY | 0o777) | parent_permissions.mode & MODE_SETGID;
         let permissions = self.get_new_permissions(&parent_permissions, mode);
-        let servers = self.choose_servers(parent, layout)?;
-        let (server, time) = (self.get_server(), self.context.time);
-        let home = servers.get_first().filter(|_| !servers.contains(server)).unwrap_or(server);
+        let shards = self.choose_shards(parent, layout)?;
+        let (shard, time) = (self.get_shard(), self.context.time);
+        let home = shards.get_first().filter(|_| !shards.contains(shard)).unwrap_or(shard);
         let initial_rank =
             time.0.max(parent.initial_rank.checked_add(RANK_GAP).ok_or(Errno::EMLINK)?);
         let handle =
-            DirectoryHandle { inode: InodeId::new(self.context.id, home), servers, initial_rank };
+            DirectoryHandle { inode: InodeId::new(self.context.id, home), shards, initial_rank };
         let node = Node::Directory(handle);
         self.set_entry(parent, name, EntryState::default(), Some(node))?;
         let directory = NewDirectory {
@@ -38,38 +38,36 @@ impl Planner<'_> {
             parent: parent.inode,
             parent_rank_bound: parent.initial_rank,
         };
-        self.add_step(servers, Action::CreateDirectory(directory))?;
+        self.add_step(shards, Action::CreateDirectory(directory))?;
         Ok(ChangeOutput::Created { node, permissions, time })
     }
 
-    fn choose_servers(
+    fn choose_shards(
         &mut self,
         parent: &DirectoryHandle,
         layout: LayoutRequest,
-    ) -> Result<ServerSet, PlanError> {
-        let all_servers = self.context.placement.get_all_servers();
+    ) -> Result<ShardSet, PlanError> {
+        let all_shards = self.context.placement.get_all_shards();
         let stripe_count = match layout {
-            LayoutRequest::Servers(servers)
-                if !servers.is_empty() && all_servers.contains_all(servers) =>
+            LayoutRequest::Servers(shards)
+                if !shards.is_empty() && all_shards.contains_all(shards) =>
             {
-                let closed_servers = servers & self.context.placement.get_closed_servers();
-                return if closed_servers.is_empty() {
-                    Ok(servers)
+                let closed_shards = shards & self.context.placement.get_closed_shards();
+                return if closed_shards.is_empty() {
+                    Ok(shards)
                 } else {
                     Err(Errno::ENOSPC.into())
                 };
             }
             LayoutRequest::Servers(_) => return Err(Errno::EINVAL.into()),
             LayoutRequest::StripeCount(count) => count,
-            LayoutRequest::Default => self
-                .namespace
-                .get_stripe(parent)?
-                .default_stripe_count
-                .min(all_servers.len() as i16),
+            LayoutRequest::Default => {
+                self.namespace.get_stripe(parent)?.default_stripe_count.min(all_shards.len() as i16)
+            }
         };
-        if stripe_count != -1 && !(1..=all_servers.len() as i16).contains(&stripe_count) {
+        if stripe_count != -1 && !(1..=all_shards.len() as i16).contains(&stripe_count) {
             return Err(Errno::EINVAL.into());
         }
-        self.context.placement.choose_servers(stripe_count)
+        self.context.placement.choose_shards(stripe_count)
     }
 }

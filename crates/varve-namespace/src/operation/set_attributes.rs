@@ -30,10 +30,10 @@ impl Planner<'_> {
         });
         if let Some(count) = changes.default_stripe_count {
             old_permissions.check_owner(caller)?;
-            let server_count = self.context.placement.get_all_servers().len();
+            let shard_count = self.context.placement.get_all_shards().len();
             if !node.is_directory() {
                 return Err(Errno::ENOTDIR.into());
-            } else if count != -1 && !(1..=server_count as i16).contains(&count) {
+            } else if count != -1 && !(1..=shard_count as i16).contains(&count) {
                 return Err(Errno::EINVAL.into());
             }
         }
@@ -61,7 +61,7 @@ impl Planner<'_> {
                     modify_time,
                 };
                 self.add_step(
-                    directory.servers,
+                    directory.shards,
                     Action::SetDirectoryAttributes { directory: directory.inode, changes },
                 )?;
             }

@@ -41,7 +41,7 @@ impl Planner<'_> {
             self.replace_inode(file, inode)?;
         }
         let change = Box::new(FileLockChange { holder, request, evicted_holders });
-        self.add_step(self.get_server().into(), Action::ChangeFileLocks { id, change })?;
+        self.add_step(self.get_shard().into(), Action::ChangeFileLocks { id, change })?;
         Ok(ChangeOutput::Done)
     }
 }

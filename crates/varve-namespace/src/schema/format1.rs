@@ -2,7 +2,9 @@
 
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
-use varve_proto::{DataLayout, DataState, DataStripe, DiskId, DiskVersion, Truncation};
+use varve_proto::{
+    DataEpoch, DataLayout, DataServerId, DataState, DataStripe, DiskId, DiskVersion, Truncation,
+};
 
 use crate::{InodeExtension, Xattrs};
 
@@ -18,14 +20,14 @@ pub(crate) struct Format1Extension {
 #[derive(Deserialize)]
 struct Format1DataState {
     /// Each stripe's data server and disk ID.
-    stripes: Vec<(u16, [u8; 4])>,
+    stripes: Vec<(DataServerId, [u8; 4])>,
     /// Each written stripe's index, journal position and incarnation.
     written_stripes: Vec<(u8, u64, [u8; 4])>,
-    epoch: u64,
-    confirmed_epoch: u64,
-    forgotten_epoch: u64,
+    epoch: DataEpoch,
+    confirmed_epoch: DataEpoch,
+    forgotten_epoch: DataEpoch,
     /// Each truncation's epoch and size.
-    truncations: Vec<(u64, u64)>,
+    truncations: Vec<(DataEpoch, u64)>,
     reserved_size: u64,
     _pending_appends: Vec<([u8; 8], u64, u64)>,
     _locks: Vec<Format1Lock>,

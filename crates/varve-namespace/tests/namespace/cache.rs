@@ -48,7 +48,7 @@ fn lookups_and_listings_match_a_map_across_checkpoints_evictions_and_late_reads(
                 },
                 1 => assert_eq!(list_entries(&mut shard, parent), expected, "seed {seed}"),
                 2..5 => {
-                    // As on a server, a read starts only after a cache miss.
+                    // As on a shard, a read starts only after a cache miss.
                     if let Err(varve_namespace::ReadError::Miss(key)) =
                         shard.namespace.find_entry(&shard.caller, &parent, &name)
                     {

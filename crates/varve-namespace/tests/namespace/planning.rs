@@ -5,14 +5,14 @@ use varve_namespace::{
     get_inode_lock,
 };
 use varve_proto::{
-    Change, Credentials, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, Node, ServerId,
+    Change, Credentials, DirectoryHandle, Errno, FileHandle, FileKind, InodeId, Node, ShardId,
     Timestamp, TransactionId,
 };
 use varve_txn::LockMode;
 
-use crate::shard::{SERVER, Shard, create_name};
+use crate::shard::{SHARD, Shard, create_name};
 
-const REMOTE_ID: TransactionId = TransactionId { coordinator: ServerId(2), sequence: 1 };
+const REMOTE_ID: TransactionId = TransactionId { coordinator: ShardId(2), sequence: 1 };
 
 fn build_rename(
     source_parent: DirectoryHandle,
@@ -39,18 +39,18 @@ fn rename_assumes_an_absent_remote_target_until_a_participant_reports_one() {
         matches!(steps[..], [_, ref step] if matches!(step.action, Action::SetEntry { old: None, .. }))
     );
 
-    let file = FileHandle { inode: InodeId::new(REMOTE_ID, ServerId(2)), kind: FileKind::Regular };
+    let file = FileHandle { inode: InodeId::new(REMOTE_ID, ShardId(2)), kind: FileKind::Regular };
     let failure = PreconditionFailure::EntryDiffers {
         found: Some(Node::File(file)),
         is_owner_required: false,
     };
     assert_eq!(
-        shard.hints.record_precondition_failure(&steps, 1, ServerId(1), SERVER, failure),
+        shard.hints.record_precondition_failure(&steps, 1, ShardId(1), SHARD, failure),
         None
     );
     let steps = shard.plan_change(&rename).steps;
-    let servers: Vec<_> = steps.iter().map(|step| step.servers).collect();
-    assert_eq!(servers, [0, 1, 2].map(|index| ServerId(index).into()));
+    let shards: Vec<_> = steps.iter().map(|step| step.shards).collect();
+    assert_eq!(shards, [0, 1, 2].map(|index| ShardId(index).into()));
     assert_eq!(steps[2].action, Action::DropLink { file });
 }
 

@@ -1,4 +1,4 @@
-//! One server's namespace on a store in memory.
+//! One shard's namespace on a store in memory.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,10 +10,10 @@ use varve_namespace::{
 };
 use varve_proto::{
     Change, ChangeOutput, Credentials, DirectoryHandle, Errno, FileHandle, InodeId, LayoutRequest,
-    Name, NewFile, Node, ServerId, ServerSet, Timestamp, TransactionId,
+    Name, NewFile, Node, ShardId, ShardSet, Timestamp, TransactionId,
 };
 
-pub(crate) const SERVER: ServerId = ServerId(0);
+pub(crate) const SHARD: ShardId = ShardId(0);
 
 #[derive(Clone, Default)]
 pub(crate) struct MemoryStore(pub(crate) BTreeMap<Vec<u8>, Vec<u8>>);
@@ -50,16 +50,16 @@ impl StoreReader for MemoryStore {
 struct LocalPlacement;
 
 impl Placement for LocalPlacement {
-    fn get_all_servers(&self) -> ServerSet {
-        ServerSet::from_count(3)
+    fn get_all_shards(&self) -> ShardSet {
+        ShardSet::from_count(3)
     }
 
-    fn get_closed_servers(&self) -> ServerSet {
-        ServerSet::EMPTY
+    fn get_closed_shards(&self) -> ShardSet {
+        ShardSet::EMPTY
     }
 
-    fn choose_servers(&mut self, _: i16) -> Result<ServerSet, PlanError> {
-        Ok(SERVER.into())
+    fn choose_shards(&mut self, _: i16) -> Result<ShardSet, PlanError> {
+        Ok(SHARD.into())
     }
 }
 
@@ -85,7 +85,7 @@ impl Shard {
         let mut store = MemoryStore::default();
         store.apply_writes(&writes);
         Self {
-            namespace: Namespace::new(SERVER, Default::default()),
+            namespace: Namespace::new(SHARD, Default::default()),
             store,
             root: root.handle,
             caller: Credentials::default(),
@@ -122,7 +122,7 @@ impl Shard {
     }
 
     fn get_next_id(&self) -> TransactionId {
-        TransactionId { coordinator: SERVER, sequence: self.next_sequence }
+        TransactionId { coordinator: SHARD, sequence: self.next_sequence }
     }
 
     fn get_time(&self) -> Timestamp {
@@ -145,11 +145,11 @@ impl Shard {
         }
     }
 
-    /// Plans `change`, and applies this server's steps if it succeeds.
+    /// Plans `change`, and applies this shard's steps if it succeeds.
     pub(crate) fn run_change(&mut self, change: Change) -> Result<ChangeOutput, PlanError> {
         let plan = self.plan_change(&change);
         let output = plan.result?;
-        for step in plan.steps.iter().filter(|step| step.servers.contains(SERVER)) {
+        for step in plan.steps.iter().filter(|step| step.shards.contains(SHARD)) {
             assert_eq!(self.namespace.check_applicable(&step.action), Ok(()));
             self.namespace.apply_action(&step.action, self.get_next_id(), self.get_time());
         }
@@ -177,9 +177,9 @@ impl Shard {
         &mut self,
         parent: DirectoryHandle,
         name: &str,
-        server_index: u8,
+        shard_index: u8,
     ) -> DirectoryHandle {
-        let layout = LayoutRequest::Servers(ServerId(server_index).into());
+        let layout = LayoutRequest::Servers(ShardId(shard_index).into());
         match self.run_change(Change::Mkdir {
             parent,
             name: create_name(name),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_proto::{HostId, LogPosition, MonotonicTime};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
@@ -80,7 +80,7 @@ impl Follower {
     ) -> Condition {
         let Environment { health, settings, .. } = environment;
         let response_time = self.response_time.max(start_record_time);
-        let contact_time = response_time.min(health.get_receive_time(self.member.host));
+        let contact_time = response_time.min(health.get_receive_time(self.member.server));
         let lag_time = self.get_lag_time(environment);
         if environment.measure_wait(contact_time) >= settings.failure_timeout
             || lag_time >= settings.hung_follower_timeout
@@ -88,7 +88,7 @@ impl Follower {
             Condition::Dead
         } else if self.is_restarted
             || lag_time >= settings.failure_timeout
-            || health.is_impaired(self.member.host)
+            || health.is_impaired(self.member.server)
         {
             Condition::Slow
         } else {
@@ -102,7 +102,7 @@ pub(super) struct InSyncSet {
     /// When the leader appended the first record of its epoch.
     start_record_time: MonotonicTime,
     /// For servers that lagged, the time before which they do not rejoin.
-    rejoin_times: BTreeMap<HostId, MonotonicTime>,
+    rejoin_times: BTreeMap<MetadataServerId, MonotonicTime>,
 }
 
 impl InSyncSet {
@@ -129,7 +129,7 @@ impl InSyncSet {
             }
             true
         });
-        for &member in entry.members.iter().filter(|member| member.host != environment.host) {
+        for &member in entry.members.iter().filter(|member| member.server != environment.server) {
             if !self.is_awaited(member) {
                 self.followers.push(Follower::new(member, Stage::Listed, environment.now));
             }
@@ -153,7 +153,7 @@ impl InSyncSet {
 
     pub(super) fn record_incarnation(&mut self, sender: Member) {
         for follower in &mut self.followers {
-            if follower.member.host == sender.host {
+            if follower.member.server == sender.server {
                 follower.is_restarted = follower.member != sender;
             }
         }
@@ -192,8 +192,8 @@ impl InSyncSet {
     ) -> bool {
         let now = environment.now;
         if self.is_awaited(member)
-            || !environment.health.is_usable(member.host)
-            || self.rejoin_times.get(&member.host).is_some_and(|time| now < *time)
+            || !environment.health.is_usable(member.server)
+            || self.rejoin_times.get(&member.server).is_some_and(|time| now < *time)
         {
             return false;
         }
@@ -218,7 +218,8 @@ impl InSyncSet {
             }
             let is_responding = *now - follower.response_time < settings.failure_timeout / 2;
             if is_responding && follower.get_lag_time(environment) >= settings.failure_timeout {
-                self.rejoin_times.insert(follower.member.host, *now + settings.stabilization_delay);
+                self.rejoin_times
+                    .insert(follower.member.server, *now + settings.stabilization_delay);
             }
         }
         self.followers.retain(|follower| {
@@ -227,13 +228,13 @@ impl InSyncSet {
         });
     }
 
-    /// Returns for how long `host` has been awaited, if it is a healthy member that can take over.
+    /// Returns for how long `server` has been awaited, if it is a healthy member that can take over.
     pub(super) fn get_membership_time(
         &self,
-        host: HostId,
+        server: MetadataServerId,
         environment: &Environment,
     ) -> Option<Duration> {
-        let follower = self.iterate_listed().find(|follower| follower.member.host == host)?;
+        let follower = self.iterate_listed().find(|follower| follower.member.server == server)?;
         let is_healthy = follower.lease_deadline > environment.now
             && follower.get_condition(self.start_record_time, environment) == Condition::Healthy;
         is_healthy.then(|| environment.now - follower.wait_start_time)
@@ -272,8 +273,8 @@ impl InSyncSet {
     fn remove_members(&self, proposal: &mut GroupEntry, environment: &Environment) {
         let get_condition =
             |follower: &Follower| follower.get_condition(self.start_record_time, environment);
-        let has_all_targets = proposal.targets.iter().all(|&host| {
-            host == environment.host || self.get_membership_time(host, environment).is_some()
+        let has_all_targets = proposal.targets.iter().all(|&server| {
+            server == environment.server || self.get_membership_time(server, environment).is_some()
         });
         for follower in self.iterate_listed() {
             let is_removed = match get_condition(follower) {
@@ -286,7 +287,7 @@ impl InSyncSet {
                         && get_condition(other) != Condition::Dead
                 }),
                 Condition::Healthy => {
-                    has_all_targets && !proposal.targets.contains(&follower.member.host)
+                    has_all_targets && !proposal.targets.contains(&follower.member.server)
                 }
             };
             if is_removed {

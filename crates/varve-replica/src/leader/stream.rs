@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use varve_proto::{HostId, LogPosition};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId};
 
 use crate::environment::Environment;
 use crate::log::{LogSummary, ReplicaLog};
 use crate::message::{Append, Body, LeaderMessage};
-use crate::{Batch, Epoch, GroupId, LogPoint};
+use crate::{Batch, GroupId, LogPoint};
 
 /// A catch-up shares its connection with heartbeats and votes. A backlog that delayed them by
 /// their timeouts would cut the two servers off from each other for as long as it lasts.
@@ -31,8 +31,8 @@ struct Progress {
 
 pub(super) struct Stream {
     group: GroupId,
-    epoch: Epoch,
-    follower: HostId,
+    epoch: LeaderEpoch,
+    follower: MetadataServerId,
     /// `None` while the leader probes for the follower's log.
     progress: Option<Progress>,
     /// `None` while the follower is a member.
@@ -40,7 +40,7 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub(super) fn new(group: GroupId, epoch: Epoch, follower: HostId) -> Self {
+    pub(super) fn new(group: GroupId, epoch: LeaderEpoch, follower: MetadataServerId) -> Self {
         Self { group, epoch, follower, progress: None, catch_up_window_bytes: None }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 
 use super::{Ballot, RegisterMessage, Response, Vote};
 use crate::ClusterMap;
@@ -22,7 +22,7 @@ pub(crate) struct Acceptor {
     last_vote: Option<Vote>,
     /// Each leaves once its write is durable.
     #[serde(skip)]
-    pending_responses: VecDeque<(WriteNumber, HostId, RegisterMessage)>,
+    pending_responses: VecDeque<(WriteNumber, MetadataServerId, RegisterMessage)>,
 }
 
 impl Acceptor {
@@ -32,7 +32,7 @@ impl Acceptor {
 
     pub(crate) fn handle_request(
         &mut self,
-        proposer: HostId,
+        proposer: MetadataServerId,
         ballot: Ballot,
         map: Option<Arc<ClusterMap>>,
         environment: &mut Environment,

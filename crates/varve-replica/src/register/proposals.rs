@@ -1,12 +1,12 @@
 //! The changes that await a ballot.
 //!
 //! After a failure, many servers propose at once, and their ballots would reject each other. So
-//! they forward their changes to one coordinator, and run a ballot only if it makes no progress.
+//! they forward their changes to one map proposer, and run a ballot only if it makes no progress.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_proto::{HostId, MonotonicTime};
+use varve_proto::{MetadataServerId, MonotonicTime};
 
 use crate::ClusterMap;
 use crate::environment::Environment;
@@ -14,10 +14,10 @@ use crate::map::MapChange;
 use crate::message::Body;
 
 const FORWARDING_INTERVAL: Duration = Duration::from_millis(100);
-/// Age at which the coordinator drops forwarded changes that were not repeated.
+/// Age at which the map proposer drops forwarded changes that were not repeated.
 const FORWARDED_LIFETIME: Duration = Duration::from_millis(300);
-/// How long the map may stay unchanged before a server stops relying on the coordinator.
-const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(800);
+/// How long the map may stay unchanged before a server stops relying on the map proposer.
+const MAP_PROPOSER_TIMEOUT: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
 pub(crate) struct Proposals {
@@ -26,7 +26,7 @@ pub(crate) struct Proposals {
     progress_time: MonotonicTime,
     next_forwarding_time: MonotonicTime,
     /// With the time of their arrival.
-    forwarded_changes: BTreeMap<HostId, (MonotonicTime, Vec<MapChange>)>,
+    forwarded_changes: BTreeMap<MetadataServerId, (MonotonicTime, Vec<MapChange>)>,
 }
 
 impl Proposals {
@@ -42,10 +42,10 @@ impl Proposals {
         }
         let is_repetition_due = !changes.is_empty() && now >= self.next_forwarding_time;
         if (is_repetition_due || changes != self.own_changes)
-            && let Some(coordinator) = environment.health.get_coordinator()
-            && coordinator != environment.host
+            && let Some(map_proposer) = environment.health.get_map_proposer()
+            && map_proposer != environment.server
         {
-            environment.send_message(coordinator, Body::Propose(changes.clone()));
+            environment.send_message(map_proposer, Body::Propose(changes.clone()));
             self.next_forwarding_time = now + FORWARDING_INTERVAL;
         }
         self.own_changes = changes;
@@ -54,7 +54,7 @@ impl Proposals {
 
     pub(crate) fn set_forwarded_changes(
         &mut self,
-        peer: HostId,
+        peer: MetadataServerId,
         changes: Vec<MapChange>,
         now: MonotonicTime,
     ) {
@@ -65,7 +65,7 @@ impl Proposals {
         self.progress_time = now;
     }
 
-    /// The coordinator's own changes come last, so that placement never delays a takeover.
+    /// The map proposer's own changes come last, so that placement never delays a takeover.
     pub(crate) fn iterate_changes(&self) -> impl Iterator<Item = &MapChange> {
         self.iterate_forwarded_changes().chain(&self.own_changes)
     }
@@ -75,9 +75,9 @@ impl Proposals {
     }
 
     pub(crate) fn needs_ballot(&self, map: &ClusterMap, environment: &Environment) -> bool {
-        let coordinator = environment.health.get_coordinator();
-        let is_forwarding = coordinator.is_some_and(|host| host != environment.host)
-            && environment.now - self.progress_time < COORDINATOR_TIMEOUT;
+        let map_proposer = environment.health.get_map_proposer();
+        let is_forwarding = map_proposer.is_some_and(|server| server != environment.server)
+            && environment.now - self.progress_time < MAP_PROPOSER_TIMEOUT;
         let own_changes = self.own_changes.iter().filter(|_| !is_forwarding);
         self.iterate_forwarded_changes().chain(own_changes).any(|change| map.accepts_change(change))
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use varve_proto::{HostId, MonotonicTime};
+use varve_proto::{MetadataServerId, MonotonicTime};
 
 use super::{Ballot, Proposals, RegisterMessage, Response, Vote};
 use crate::environment::Environment;
@@ -23,8 +23,8 @@ struct Attempt {
     previous_map: Arc<ClusterMap>,
     vote: Vote,
     is_writing: bool,
-    asked_voters: BTreeSet<HostId>,
-    responded_voters: BTreeSet<HostId>,
+    asked_voters: BTreeSet<MetadataServerId>,
+    responded_voters: BTreeSet<MetadataServerId>,
 }
 
 impl Attempt {
@@ -104,7 +104,7 @@ impl Proposer {
         let round = self.highest_round.max(promised.round) + 1;
         self.highest_round = round;
         let attempt = self.attempt.insert(Attempt {
-            ballot: Ballot { round, host: environment.host, incarnation: self.incarnation },
+            ballot: Ballot { round, server: environment.server, incarnation: self.incarnation },
             start_time: environment.now,
             previous_map: chosen_map.clone(),
             vote: Vote { ballot: Ballot::default(), map: chosen_map.clone() },
@@ -126,7 +126,11 @@ impl Proposer {
     }
 
     /// Repeats the request that the previous connection to `peer` may have lost.
-    pub(crate) fn handle_connection(&mut self, peer: HostId, environment: &mut Environment) {
+    pub(crate) fn handle_connection(
+        &mut self,
+        peer: MetadataServerId,
+        environment: &mut Environment,
+    ) {
         if let Some(attempt) = &mut self.attempt {
             attempt.asked_voters.remove(&peer);
             attempt.send_requests(environment);
@@ -136,7 +140,7 @@ impl Proposer {
     /// Returns the map if this response completes its choice.
     pub(crate) fn handle_response(
         &mut self,
-        voter: HostId,
+        voter: MetadataServerId,
         ballot: Ballot,
         response: Response,
         proposals: &Proposals,

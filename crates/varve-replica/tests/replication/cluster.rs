@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 use varve_replica::{
     ClusterMap, Config, GroupId, Member, ReplicaRole, ReplicaStatus, Replicator, Settings,
 };
@@ -40,13 +40,13 @@ pub(crate) struct Cluster {
     pub(crate) world: World,
     pub(crate) servers: Vec<Server>,
     pub(crate) settings: Settings,
-    initial_host_count: usize,
+    initial_server_count: usize,
     replica_count: usize,
 }
 
 impl Cluster {
     /// Returns a formatted cluster whose servers are not running.
-    pub(crate) fn new(host_count: usize, replica_count: usize, seed: u64) -> Self {
+    pub(crate) fn new(server_count: usize, replica_count: usize, seed: u64) -> Self {
         let world = World {
             now: Duration::from_secs(1),
             random: fastrand::Rng::with_seed(seed),
@@ -60,36 +60,36 @@ impl Cluster {
             world,
             servers: Vec::new(),
             settings: Settings::default(),
-            initial_host_count: host_count,
+            initial_server_count: server_count,
             replica_count,
         };
-        (0..host_count).for_each(|_| cluster.add_server());
+        (0..server_count).for_each(|_| cluster.add_server());
         cluster
     }
 
-    pub(crate) fn list_hosts(&self) -> Vec<HostId> {
-        (0..).map(HostId).take(self.servers.len()).collect()
+    pub(crate) fn list_servers(&self) -> Vec<MetadataServerId> {
+        (0..).map(MetadataServerId).take(self.servers.len()).collect()
     }
 
-    pub(crate) fn format_disk(host: HostId) -> Disk {
-        Disk { stores: [(GroupId(host.0.into()), Store::default())].into(), ..Disk::default() }
+    pub(crate) fn format_disk(server: MetadataServerId) -> Disk {
+        Disk { stores: [(GroupId(server.0.into()), Store::default())].into(), ..Disk::default() }
     }
 
     pub(crate) fn add_server(&mut self) {
-        let host = HostId(self.servers.len() as u8);
-        self.servers.push(Server::new(host, Self::format_disk(host), &mut self.world));
-        let hosts = self.list_hosts();
+        let server = MetadataServerId(self.servers.len() as u8);
+        self.servers.push(Server::new(server, Self::format_disk(server), &mut self.world));
+        let servers = self.list_servers();
         for process in self.servers.iter_mut().filter_map(|server| server.process.as_mut()) {
-            process.replicator.extend_cluster(hosts.len(), hosts.clone());
+            process.replicator.extend_cluster(servers.len(), servers.clone());
         }
     }
 
-    pub(crate) fn get_server(&mut self, host: HostId) -> &mut Server {
-        &mut self.servers[host.to_index()]
+    pub(crate) fn get_server(&mut self, server: MetadataServerId) -> &mut Server {
+        &mut self.servers[server.to_index()]
     }
 
-    pub(crate) fn get_replicator(&mut self, host: HostId) -> Option<&mut Replicator> {
-        Some(&mut self.get_server(host).process.as_mut()?.replicator)
+    pub(crate) fn get_replicator(&mut self, server: MetadataServerId) -> Option<&mut Replicator> {
+        Some(&mut self.get_server(server).process.as_mut()?.replicator)
     }
 
     pub(crate) fn get_map(&self) -> Arc<ClusterMap> {
@@ -97,62 +97,62 @@ impl Cluster {
     }
 
     /// Does nothing if the server is running.
-    pub(crate) fn start_server(&mut self, host: HostId) {
-        if self.get_replicator(host).is_some() {
+    pub(crate) fn start_server(&mut self, server: MetadataServerId) {
+        if self.get_replicator(server).is_some() {
             return;
         }
         let config = Config {
-            host,
+            server,
             incarnation: self.world.random.u64(..),
-            initial_host_count: self.initial_host_count,
-            host_count: self.servers.len(),
-            first_leaders: self.list_hosts(),
+            initial_server_count: self.initial_server_count,
+            server_count: self.servers.len(),
+            first_leaders: self.list_servers(),
             replica_count: self.replica_count,
             settings: self.settings.clone(),
         };
-        self.servers[host.to_index()].start_process(config, self.world.now);
-        self.list_hosts().into_iter().for_each(|peer| self.reset_connection(host, peer));
+        self.servers[server.to_index()].start_process(config, self.world.now);
+        self.list_servers().into_iter().for_each(|peer| self.reset_connection(server, peer));
     }
 
     pub(crate) fn start_all(&mut self) {
-        self.list_hosts().into_iter().for_each(|host| self.start_server(host));
+        self.list_servers().into_iter().for_each(|server| self.start_server(server));
     }
 
     /// Messages that the server has already sent are still delivered.
-    pub(crate) fn crash_server(&mut self, host: HostId) {
-        self.servers[host.to_index()].crash_process(&mut self.world);
-        for peer in self.list_hosts() {
+    pub(crate) fn crash_server(&mut self, server: MetadataServerId) {
+        self.servers[server.to_index()].crash_process(&mut self.world);
+        for peer in self.list_servers() {
             if let Some(replicator) = self.get_replicator(peer) {
-                replicator.disconnect_peer(host);
+                replicator.disconnect_peer(server);
             }
         }
     }
 
-    pub(crate) fn reset_connection(&mut self, first: HostId, second: HostId) {
+    pub(crate) fn reset_connection(&mut self, first: MetadataServerId, second: MetadataServerId) {
         if first == second || [first, second].iter().any(|it| self.get_replicator(*it).is_none()) {
             return;
         }
         self.world.network.drop_messages(first, second);
-        for (host, peer) in [(first, second), (second, first)] {
-            let clock = self.servers[host.to_index()].read_clock(self.world.now);
-            let replicator = self.get_replicator(host).expect("both servers run");
+        for (server, peer) in [(first, second), (second, first)] {
+            let clock = self.servers[server.to_index()].read_clock(self.world.now);
+            let replicator = self.get_replicator(server).expect("both servers run");
             replicator.set_time(clock);
             replicator.connect_peer(peer);
         }
     }
 
-    pub(crate) fn isolate_server(&mut self, host: HostId) {
-        for peer in self.list_hosts() {
-            self.world.network.set_blocked(host, peer, true);
-            self.world.network.set_blocked(peer, host, true);
+    pub(crate) fn isolate_server(&mut self, server: MetadataServerId) {
+        for peer in self.list_servers() {
+            self.world.network.set_blocked(server, peer, true);
+            self.world.network.set_blocked(peer, server, true);
         }
     }
 
     fn run_step(&mut self) {
         self.world.now += STEP;
-        let host_count = self.servers.len();
-        for index in 0..host_count {
-            self.servers[index].run_step(host_count, &mut self.world);
+        let server_count = self.servers.len();
+        for index in 0..server_count {
+            self.servers[index].run_step(server_count, &mut self.world);
             self.read_copy_sources(index);
         }
     }
@@ -185,7 +185,7 @@ impl Cluster {
 
     /// Returns the replica's status if `member` is its current incarnation.
     pub(crate) fn find_member(&self, group: GroupId, member: Member) -> Option<ReplicaStatus> {
-        let process = self.servers[member.host.to_index()].process.as_ref()?;
+        let process = self.servers[member.server.to_index()].process.as_ref()?;
         let mut replicas = process.replicator.get_status().replicas.into_iter();
         replicas.find(|replica| replica.group == group && replica.incarnation == member.incarnation)
     }
@@ -196,12 +196,12 @@ impl Cluster {
         for (group, entry) in map.iterate_groups() {
             let durable_position = self.world.oracle.get_durable_state(group).position;
             for &member in &entry.members {
-                let store = self.servers[member.host.to_index()].disk.stores.get(&group);
+                let store = self.servers[member.server.to_index()].disk.stores.get(&group);
                 assert!(
                     store.is_some_and(|store| store.get_end().position >= durable_position)
                         || self.find_member(group, member).is_none(),
                     "group {group}: member {} lacks durable records: {entry:?}",
-                    member.host
+                    member.server
                 );
             }
         }
@@ -225,7 +225,7 @@ impl Cluster {
         let Some(map) = self.world.oracle.get_latest_map() else { return false };
         let is_group_converged = |(group, entry): (_, &varve_replica::GroupEntry)| {
             let has_expected_role = |member: &Member| {
-                let expected_role = match entry.targets.iter().position(|it| *it == member.host) {
+                let expected_role = match entry.targets.iter().position(|it| *it == member.server) {
                     Some(0) => ReplicaRole::Leader,
                     Some(_) => ReplicaRole::Follower,
                     None => return false,
@@ -241,7 +241,7 @@ impl Cluster {
 
     /// Returns whether the cluster has converged, and each server leads one group.
     pub(crate) fn is_balanced(&self) -> bool {
-        let is_leader = |host| self.get_map().groups.iter().any(|entry| entry.leader == host);
-        self.is_converged() && self.list_hosts().into_iter().all(is_leader)
+        let is_leader = |server| self.get_map().groups.iter().any(|entry| entry.leader == server);
+        self.is_converged() && self.list_servers().into_iter().all(is_leader)
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use varve_proto::HostId;
+use varve_proto::MetadataServerId;
 use varve_replica::Message;
 
-pub(crate) const MAX_HOST_COUNT: usize = 16;
+pub(crate) const MAX_SERVER_COUNT: usize = 16;
 
 #[derive(Default)]
 struct Link {
@@ -18,18 +18,18 @@ struct Link {
 #[derive(Default)]
 pub(crate) struct Network {
     /// Indexed by receiver, then by sender.
-    links: [[Link; MAX_HOST_COUNT]; MAX_HOST_COUNT],
+    links: [[Link; MAX_SERVER_COUNT]; MAX_SERVER_COUNT],
 }
 
 impl Network {
-    fn get_link(&mut self, sender: HostId, receiver: HostId) -> &mut Link {
+    fn get_link(&mut self, sender: MetadataServerId, receiver: MetadataServerId) -> &mut Link {
         &mut self.links[receiver.to_index()][sender.to_index()]
     }
 
     pub(crate) fn send_message(
         &mut self,
-        sender: HostId,
-        receiver: HostId,
+        sender: MetadataServerId,
+        receiver: MetadataServerId,
         arrival_time: Duration,
         message: Message,
     ) {
@@ -38,8 +38,8 @@ impl Network {
 
     pub(crate) fn receive_message(
         &mut self,
-        sender: HostId,
-        receiver: HostId,
+        sender: MetadataServerId,
+        receiver: MetadataServerId,
         now: Duration,
     ) -> Option<Message> {
         let Link { is_blocked: false, messages } = self.get_link(sender, receiver) else {
@@ -48,7 +48,12 @@ impl Network {
         messages.pop_front_if(|(time, _)| *time <= now).map(|(_, message)| message)
     }
 
-    pub(crate) fn set_blocked(&mut self, sender: HostId, receiver: HostId, is_blocked: bool) {
+    pub(crate) fn set_blocked(
+        &mut self,
+        sender: MetadataServerId,
+        receiver: MetadataServerId,
+        is_blocked: bool,
+    ) {
         self.get_link(sender, receiver).is_blocked = is_blocked;
     }
 
@@ -56,7 +61,7 @@ impl Network {
         self.links.iter_mut().flatten().for_each(|link| link.is_blocked = false);
     }
 
-    pub(crate) fn drop_messages(&mut self, first: HostId, second: HostId) {
+    pub(crate) fn drop_messages(&mut self, first: MetadataServerId, second: MetadataServerId) {
         self.get_link(first, second).messages.clear();
         self.get_link(second, first).messages.clear();
     }

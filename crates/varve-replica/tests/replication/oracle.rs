@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use varve_proto::LogPosition;
-use varve_replica::{ClusterMap, Epoch, GroupId};
+use varve_proto::{LeaderEpoch, LogPosition};
+use varve_replica::{ClusterMap, GroupId};
 
 use crate::disk::{RECORD_BYTES, State};
 
@@ -15,7 +15,7 @@ struct History {
     has_diverged: bool,
     served_position: LogPosition,
     /// The highest epoch that has served, and the end of the leases that it has granted.
-    serving_epoch: Epoch,
+    serving_epoch: LeaderEpoch,
     grant_end: Duration,
     commit_time: Duration,
     longest_pause: Duration,
@@ -33,7 +33,7 @@ impl Oracle {
             states: vec![State::default()],
             has_diverged: false,
             served_position: LogPosition::default(),
-            serving_epoch: 0,
+            serving_epoch: LeaderEpoch(0),
             grant_end: Duration::ZERO,
             commit_time: Duration::ZERO,
             longest_pause: Duration::ZERO,
@@ -58,7 +58,7 @@ impl Oracle {
     pub(crate) fn record_service(
         &mut self,
         group: GroupId,
-        epoch: Epoch,
+        epoch: LeaderEpoch,
         state: State,
         grant_end: Duration,
         now: Duration,

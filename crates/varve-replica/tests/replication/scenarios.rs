@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use varve_proto::HostId;
-use varve_replica::{GroupId, HostState, ReplicaRole, ReplicationRequest};
+use varve_proto::MetadataServerId;
+use varve_replica::{GroupId, ReplicaRole, ReplicationRequest, ServerState};
 
 use crate::cluster::Cluster;
 
 const SECOND: Duration = Duration::from_secs(1);
 const GROUP: GroupId = GroupId(0);
 
-fn start_cluster(host_count: usize) -> Cluster {
-    let mut cluster = Cluster::new(host_count, 3, 1);
+fn start_cluster(server_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(server_count, 3, 1);
     cluster.start_all();
     cluster.run_until("the new cluster is balanced", Cluster::is_balanced);
     cluster.run_for(5 * SECOND);
@@ -31,10 +31,10 @@ fn assert_pause_below(cluster: &mut Cluster, limit_milliseconds: u128) {
 }
 
 fn submit_request(cluster: &mut Cluster, request: ReplicationRequest) -> Result<(), String> {
-    cluster.get_replicator(HostId(1)).unwrap().submit_request(request)
+    cluster.get_replicator(MetadataServerId(1)).unwrap().submit_request(request)
 }
 
-fn get_targets(cluster: &Cluster) -> [HostId; 3] {
+fn get_targets(cluster: &Cluster) -> [MetadataServerId; 3] {
     cluster.get_map().groups[0].targets.clone().try_into().unwrap()
 }
 
@@ -46,20 +46,20 @@ fn is_served(cluster: &Cluster) -> bool {
 
 #[test]
 fn one_failed_server_pauses_groups_for_less_than_two_seconds() {
-    let faults: [fn(&mut Cluster, HostId); 4] = [
+    let faults: [fn(&mut Cluster, MetadataServerId); 4] = [
         Cluster::crash_server,
         Cluster::isolate_server,
-        |cluster, host| cluster.get_server(host).is_paused = true,
-        |cluster, host| cluster.get_server(host).is_disk_hung = true,
+        |cluster, server| cluster.get_server(server).is_paused = true,
+        |cluster, server| cluster.get_server(server).is_disk_hung = true,
     ];
     for inject_fault in faults {
         // Server 0 is also the coordinator.
-        for host in [HostId(0), HostId(3)] {
+        for server in [MetadataServerId(0), MetadataServerId(3)] {
             let mut cluster = start_cluster(4);
-            inject_fault(&mut cluster, host);
+            inject_fault(&mut cluster, server);
             cluster.run_for(30 * SECOND);
             assert_pause_below(&mut cluster, 1800);
-            assert!(cluster.get_map().groups.iter().all(|entry| !entry.has_member(host)));
+            assert!(cluster.get_map().groups.iter().all(|entry| !entry.has_member(server)));
         }
     }
 }
@@ -82,17 +82,17 @@ fn group_with_two_copies_waits_for_a_reboot_and_needs_no_full_copy() {
     let mut cluster = start_cluster(6);
     let count_copies = |cluster: &Cluster| cluster.servers.iter().map(|it| it.copy_count).sum();
     let expected_count: usize = count_copies(&cluster);
-    cluster.crash_server(HostId(0));
+    cluster.crash_server(MetadataServerId(0));
     cluster.run_for(120 * SECOND);
-    cluster.start_server(HostId(0));
+    cluster.start_server(MetadataServerId(0));
     cluster.run_until("the server leads again", Cluster::is_balanced);
     assert_eq!(count_copies(&cluster), expected_count);
 
-    cluster.crash_server(HostId(0));
+    cluster.crash_server(MetadataServerId(0));
     cluster.run_for(cluster.settings.rebuild_delay);
     cluster.run_until("its replicas are rebuilt", Cluster::is_converged);
-    assert!(!cluster.get_map().involves_host(HostId(0)));
-    cluster.start_server(HostId(0));
+    assert!(!cluster.get_map().involves_server(MetadataServerId(0)));
+    cluster.start_server(MetadataServerId(0));
     cluster.run_until("the server leads again", Cluster::is_balanced);
 }
 
@@ -102,7 +102,7 @@ fn power_loss_with_one_dead_and_one_old_disk_loses_nothing() {
     let [first, second, _] = get_targets(&cluster);
     let old_disk = cluster.get_server(first).disk.clone();
     cluster.run_for(SECOND);
-    cluster.list_hosts().into_iter().for_each(|host| cluster.crash_server(host));
+    cluster.list_servers().into_iter().for_each(|server| cluster.crash_server(server));
     cluster.get_server(first).disk = old_disk;
     cluster.start_all();
     cluster.crash_server(second);
@@ -113,13 +113,13 @@ fn power_loss_with_one_dead_and_one_old_disk_loses_nothing() {
 #[test]
 fn slow_disk_leaves_all_groups_within_two_seconds_and_returns_when_fast() {
     let mut cluster = start_cluster(4);
-    cluster.get_server(HostId(2)).disk_latency = Duration::from_millis(200);
+    cluster.get_server(MetadataServerId(2)).disk_latency = Duration::from_millis(200);
     cluster.run_for(2 * SECOND);
     take_longest_pause(&mut cluster);
     cluster.run_for(30 * SECOND);
     assert_pause_below(&mut cluster, 20);
-    assert!(cluster.get_map().groups.iter().all(|entry| !entry.has_member(HostId(2))));
-    cluster.get_server(HostId(2)).disk_latency = Duration::ZERO;
+    assert!(cluster.get_map().groups.iter().all(|entry| !entry.has_member(MetadataServerId(2))));
+    cluster.get_server(MetadataServerId(2)).disk_latency = Duration::ZERO;
     cluster.run_until("the server leads again", Cluster::is_balanced);
 }
 
@@ -136,8 +136,8 @@ fn equally_slow_disks_change_nothing() {
 fn slowness_leaves_two_members() {
     let mut cluster = start_cluster(8);
     let [_, second, third] = get_targets(&cluster);
-    for host in [second, third] {
-        cluster.get_server(host).disk_latency = Duration::from_millis(300);
+    for server in [second, third] {
+        cluster.get_server(server).disk_latency = Duration::from_millis(300);
     }
     for _ in 0..1000 {
         cluster.run_for(Duration::from_millis(10));
@@ -148,11 +148,11 @@ fn slowness_leaves_two_members() {
 #[test]
 fn rolling_restart_pauses_groups_briefly() {
     let mut cluster = start_cluster(4);
-    for host in cluster.list_hosts() {
-        cluster.get_server(host).begin_shutdown();
-        cluster.run_until("the server exits", |it| it.servers[host.to_index()].process.is_none());
+    for server in cluster.list_servers() {
+        cluster.get_server(server).begin_shutdown();
+        cluster.run_until("the server exits", |it| it.servers[server.to_index()].process.is_none());
         cluster.run_for(2 * SECOND);
-        cluster.start_server(host);
+        cluster.start_server(server);
         cluster.run_until("the server leads again", Cluster::is_balanced);
     }
     assert_pause_below(&mut cluster, 150);
@@ -161,26 +161,27 @@ fn rolling_restart_pauses_groups_briefly() {
 #[test]
 fn drained_server_can_be_removed_and_added_server_takes_its_share() {
     let mut cluster = start_cluster(5);
-    let host = HostId(0);
-    let removal = ReplicationRequest::SetHostState(host, HostState::Removed);
+    let server = MetadataServerId(0);
+    let removal = ReplicationRequest::SetServerState(server, ServerState::Removed);
     assert!(submit_request(&mut cluster, removal).unwrap_err().contains("not been drained"));
-    submit_request(&mut cluster, ReplicationRequest::SetHostState(host, HostState::Draining))
+    submit_request(&mut cluster, ReplicationRequest::SetServerState(server, ServerState::Draining))
         .unwrap();
-    cluster.run_until("the server is drained", |it| !it.get_map().involves_host(host));
+    cluster.run_until("the server is drained", |it| !it.get_map().involves_server(server));
     cluster.run_until("its stores are deleted", |it| it.servers[0].disk.stores.is_empty());
     submit_request(&mut cluster, removal).unwrap();
     cluster.run_for(SECOND);
-    cluster.crash_server(host);
+    cluster.crash_server(server);
     cluster.run_for(SECOND);
     assert_pause_below(&mut cluster, 150);
-    let second_drain = ReplicationRequest::SetHostState(HostId(2), HostState::Draining);
+    let second_drain =
+        ReplicationRequest::SetServerState(MetadataServerId(2), ServerState::Draining);
     assert!(submit_request(&mut cluster, second_drain).unwrap_err().contains("needs 4 active"));
 
     cluster.add_server();
-    cluster.start_server(HostId(5));
+    cluster.start_server(MetadataServerId(5));
     cluster.run_until("the added server holds three replicas", |cluster| {
         let map = cluster.get_map();
-        let entries = map.groups.iter().filter(|entry| entry.has_member(HostId(5)));
+        let entries = map.groups.iter().filter(|entry| entry.has_member(MetadataServerId(5)));
         cluster.is_converged() && entries.count() >= 3
     });
 }
@@ -209,7 +210,7 @@ fn group_that_lost_two_disks_waits_for_forced_recovery() {
     assert!(force_recovery(&mut cluster).unwrap_err().contains("it has a leader"));
     let old_disk = cluster.get_server(survivor).disk.clone();
     cluster.run_for(SECOND);
-    [first, second, survivor].into_iter().for_each(|host| cluster.crash_server(host));
+    [first, second, survivor].into_iter().for_each(|server| cluster.crash_server(server));
     cluster.get_server(survivor).disk = old_disk;
     cluster.start_server(survivor);
     cluster.run_for(20 * SECOND);
@@ -235,7 +236,7 @@ fn sole_member_on_an_old_disk_neither_serves_nor_overwrites_former_members() {
     let old_disk = cluster.get_server(leader).disk.clone();
     cluster.run_for(5 * SECOND);
     cluster.world.copy_time = 1000 * SECOND;
-    [second, third].into_iter().for_each(|host| cluster.isolate_server(host));
+    [second, third].into_iter().for_each(|server| cluster.isolate_server(server));
     cluster.run_until("one member remains", |it| it.get_map().groups[0].members.len() == 1);
     cluster.crash_server(leader);
     cluster.world.network.unblock_all();
@@ -257,10 +258,10 @@ fn old_and_empty_disks_wait_for_the_third_member() {
     let [first, second, third] = get_targets(&cluster);
     let old_disk = cluster.get_server(first).disk.clone();
     cluster.run_for(SECOND);
-    [first, second, third].into_iter().for_each(|host| cluster.crash_server(host));
+    [first, second, third].into_iter().for_each(|server| cluster.crash_server(server));
     cluster.get_server(first).disk = old_disk;
     cluster.get_server(second).disk = Cluster::format_disk(second);
-    [first, second].into_iter().for_each(|host| cluster.start_server(host));
+    [first, second].into_iter().for_each(|server| cluster.start_server(server));
     cluster.run_for(10 * SECOND);
     assert!(!is_served(&cluster));
     cluster.start_server(third);
@@ -281,9 +282,9 @@ fn longer_log_of_an_earlier_epoch_loses_the_comparison() {
     let current_end = cluster.get_server(second).disk.stores[&GROUP].get_end();
     assert!(old_disk.stores[&GROUP].get_end().position > current_end.position);
 
-    [first, second, third].into_iter().for_each(|host| cluster.crash_server(host));
+    [first, second, third].into_iter().for_each(|server| cluster.crash_server(server));
     cluster.get_server(first).disk = old_disk;
-    [first, second].into_iter().for_each(|host| cluster.start_server(host));
+    [first, second].into_iter().for_each(|server| cluster.start_server(server));
     cluster.run_until("the group is served", is_served);
     assert_eq!(cluster.get_map().groups[0].leader, second);
 }
@@ -319,8 +320,8 @@ fn old_disk_does_not_compare_with_a_member_that_can_still_acknowledge() {
 #[test]
 fn joint_configuration_needs_both_majorities() {
     let mut map = varve_replica::ClusterMap::clone(&start_cluster(4).get_map());
-    map.next_voters = Some([2, 3, 4, 5].map(HostId).into());
-    for (hosts, expected) in [(0..4, false), (2..6, false), (1..5, true)] {
-        assert_eq!(map.has_quorum(|host| hosts.contains(&host.0)), expected, "{hosts:?}");
+    map.next_voters = Some([2, 3, 4, 5].map(MetadataServerId).into());
+    for (servers, expected) in [(0..4, false), (2..6, false), (1..5, true)] {
+        assert_eq!(map.has_quorum(|server| servers.contains(&server.0)), expected, "{servers:?}");
     }
 }

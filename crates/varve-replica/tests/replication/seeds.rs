@@ -4,8 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use varve_proto::HostId;
-use varve_replica::{GroupId, HostState, ReplicationRequest};
+use varve_proto::MetadataServerId;
+use varve_replica::{GroupId, ReplicationRequest, ServerState};
 
 use crate::cluster::Cluster;
 use crate::disk::Disk;
@@ -16,9 +16,9 @@ const FAULT_KIND_COUNT: usize = 16;
 
 struct Run {
     cluster: Cluster,
-    old_disks: Vec<(HostId, Disk)>,
+    old_disks: Vec<(MetadataServerId, Disk)>,
     /// The server whose disk was replaced, until the cluster has repaired that.
-    unrepaired_host: Option<HostId>,
+    unrepaired_server: Option<MetadataServerId>,
 }
 
 impl Run {
@@ -36,15 +36,18 @@ impl Run {
             cluster.settings.voter_replacement_delay = Duration::from_millis(600);
         }
         cluster.start_all();
-        let mut run = Self { cluster, old_disks: Vec::new(), unrepaired_host: None };
-        run.submit_request(HostId(0), ReplicationRequest::SetReplicaCount(replica_count.max(2)));
+        let mut run = Self { cluster, old_disks: Vec::new(), unrepaired_server: None };
+        run.submit_request(
+            MetadataServerId(0),
+            ReplicationRequest::SetReplicaCount(replica_count.max(2)),
+        );
         run.cluster.run_until("a map is chosen", |it| it.world.oracle.get_latest_map().is_some());
         run
     }
 
     /// A refusal is as valid an outcome as a change.
-    fn submit_request(&mut self, host: HostId, request: ReplicationRequest) {
-        if let Some(replicator) = self.cluster.get_replicator(host) {
+    fn submit_request(&mut self, server: MetadataServerId, request: ReplicationRequest) {
+        if let Some(replicator) = self.cluster.get_replicator(server) {
             let _ = replicator.submit_request(request);
         }
     }
@@ -52,100 +55,103 @@ impl Run {
     fn inject_fault(&mut self, kind: usize) {
         let cluster = &mut self.cluster;
         let mut random = cluster.world.random.fork();
-        let hosts = cluster.list_hosts();
-        let [host, peer] = [(); 2].map(|()| hosts[random.usize(..hosts.len())]);
+        let servers = cluster.list_servers();
+        let [server, peer] = [(); 2].map(|()| servers[random.usize(..servers.len())]);
         match kind {
-            0 => cluster.crash_server(host),
+            0 => cluster.crash_server(server),
             1 => {
-                cluster.crash_server(host);
-                cluster.start_server(host);
+                cluster.crash_server(server);
+                cluster.start_server(server);
             }
             2 => {
-                hosts.iter().for_each(|host| cluster.crash_server(*host));
-                hosts.iter().filter(|it| **it != host).for_each(|host| cluster.start_server(*host));
+                servers.iter().for_each(|server| cluster.crash_server(*server));
+                servers
+                    .iter()
+                    .filter(|it| **it != server)
+                    .for_each(|server| cluster.start_server(*server));
             }
-            3 => cluster.get_server(host).is_paused = true,
-            4 => cluster.isolate_server(host),
-            5 => cluster.world.network.set_blocked(host, peer, true),
-            6 => cluster.reset_connection(host, peer),
-            7 => cluster.get_server(host).is_disk_hung = true,
-            8 => cluster.get_server(host).disk_latency = Duration::from_millis(random.u64(..400)),
-            9 => cluster.get_server(host).begin_shutdown(),
-            10 | 11 => self.replace_disk(host, &mut random),
+            3 => cluster.get_server(server).is_paused = true,
+            4 => cluster.isolate_server(server),
+            5 => cluster.world.network.set_blocked(server, peer, true),
+            6 => cluster.reset_connection(server, peer),
+            7 => cluster.get_server(server).is_disk_hung = true,
+            8 => cluster.get_server(server).disk_latency = Duration::from_millis(random.u64(..400)),
+            9 => cluster.get_server(server).begin_shutdown(),
+            10 | 11 => self.replace_disk(server, &mut random),
             12 => {
-                self.submit_request(host, ReplicationRequest::SetReplicaCount(random.usize(1..5)))
+                self.submit_request(server, ReplicationRequest::SetReplicaCount(random.usize(1..5)))
             }
             13 => {
-                let state = [HostState::Active, HostState::Draining][random.usize(..2)];
-                self.submit_request(host, ReplicationRequest::SetHostState(peer, state));
+                let state = [ServerState::Active, ServerState::Draining][random.usize(..2)];
+                self.submit_request(server, ReplicationRequest::SetServerState(peer, state));
             }
-            14 if hosts.len() < 9 && random.u8(..4) == 0 => cluster.add_server(),
+            14 if servers.len() < 9 && random.u8(..4) == 0 => cluster.add_server(),
             _ => {
-                if let Some(replicator) = cluster.get_replicator(host) {
+                if let Some(replicator) = cluster.get_replicator(server) {
                     replicator.resign_leadership(GroupId(peer.0.into()));
                 }
             }
         }
     }
 
-    /// Gives `host` an old, empty or damaged disk, unless another server's is unrepaired.
-    fn replace_disk(&mut self, host: HostId, random: &mut fastrand::Rng) {
-        if self.unrepaired_host.is_some() || self.is_sole_member(host, |_| true) {
+    /// Gives `server` an old, empty or damaged disk, unless another server's is unrepaired.
+    fn replace_disk(&mut self, server: MetadataServerId, random: &mut fastrand::Rng) {
+        if self.unrepaired_server.is_some() || self.is_sole_member(server, |_| true) {
             return;
         }
-        self.unrepaired_host = Some(host);
+        self.unrepaired_server = Some(server);
         let cluster = &mut self.cluster;
-        if let Some(replicator) = cluster.get_replicator(host).filter(|_| random.u8(..4) == 0) {
-            return replicator.invalidate_replica(GroupId(host.0.into()));
+        if let Some(replicator) = cluster.get_replicator(server).filter(|_| random.u8(..4) == 0) {
+            return replicator.invalidate_replica(GroupId(server.0.into()));
         }
         let is_power_loss = random.bool();
-        let mut hosts = cluster.list_hosts();
-        hosts.retain(|other| *other == host || is_power_loss);
-        hosts.iter().for_each(|host| cluster.crash_server(*host));
-        let old_disk = self.old_disks.iter().rfind(|old| old.0 == host && random.u8(..3) > 0);
-        cluster.get_server(host).disk =
-            old_disk.map_or_else(|| Cluster::format_disk(host), |old| old.1.clone());
-        hosts.iter().for_each(|host| cluster.start_server(*host));
+        let mut servers = cluster.list_servers();
+        servers.retain(|other| *other == server || is_power_loss);
+        servers.iter().for_each(|server| cluster.crash_server(*server));
+        let old_disk = self.old_disks.iter().rfind(|old| old.0 == server && random.u8(..3) > 0);
+        cluster.get_server(server).disk =
+            old_disk.map_or_else(|| Cluster::format_disk(server), |old| old.1.clone());
+        servers.iter().for_each(|server| cluster.start_server(*server));
     }
 
     /// `accepts` receives whether the member is the replica's current incarnation.
-    fn is_sole_member(&self, host: HostId, accepts: impl Fn(bool) -> bool) -> bool {
+    fn is_sole_member(&self, server: MetadataServerId, accepts: impl Fn(bool) -> bool) -> bool {
         self.cluster.get_map().iterate_groups().any(|(group, entry)| {
-            matches!(entry.members[..], [member] if member.host == host
+            matches!(entry.members[..], [member] if member.server == server
                 && accepts(self.cluster.find_member(group, member).is_some()))
         })
     }
 
-    fn repair_server(&mut self, host: HostId) {
-        self.cluster.start_server(host);
-        let server = self.cluster.get_server(host);
-        server.is_paused = false;
-        server.is_disk_hung = false;
-        server.disk_latency = Duration::ZERO;
-        for peer in self.cluster.list_hosts() {
-            self.cluster.world.network.set_blocked(host, peer, false);
-            self.cluster.world.network.set_blocked(peer, host, false);
+    fn repair_server(&mut self, server: MetadataServerId) {
+        self.cluster.start_server(server);
+        let machine = self.cluster.get_server(server);
+        machine.is_paused = false;
+        machine.is_disk_hung = false;
+        machine.disk_latency = Duration::ZERO;
+        for peer in self.cluster.list_servers() {
+            self.cluster.world.network.set_blocked(server, peer, false);
+            self.cluster.world.network.set_blocked(peer, server, false);
         }
     }
 
     /// Returns false if a proposal has made a lost disk a sole member. Nothing is promised then.
     fn run_within_fault_model(&mut self, duration: Duration) -> bool {
-        let Some(host) = self.unrepaired_host else {
+        let Some(server) = self.unrepaired_server else {
             self.cluster.run_for(duration);
             return true;
         };
         let end_time = self.cluster.world.now + duration;
         while self.cluster.world.now < end_time {
             self.cluster.run_for(Duration::from_millis(10));
-            if self.is_sole_member(host, |is_current| !is_current) {
+            if self.is_sole_member(server, |is_current| !is_current) {
                 return false;
             }
         }
-        let replicator = self.cluster.get_replicator(host);
+        let replicator = self.cluster.get_replicator(server);
         if replicator.is_some_and(|it| it.get_status().is_voter_repaired)
             && self.cluster.is_converged()
         {
-            self.unrepaired_host = None;
+            self.unrepaired_server = None;
         }
         true
     }
@@ -162,10 +168,10 @@ impl Run {
             if !self.run_within_fault_model(Duration::from_secs(3).mul_f32(random.f32().powi(3))) {
                 return false;
             }
-            for host in self.cluster.list_hosts() {
+            for server in self.cluster.list_servers() {
                 if random.f32() < repair_probability {
-                    self.repair_server(host);
-                    self.old_disks.push((host, self.cluster.get_server(host).disk.clone()));
+                    self.repair_server(server);
+                    self.old_disks.push((server, self.cluster.get_server(server).disk.clone()));
                 }
             }
         }
@@ -176,10 +182,10 @@ impl Run {
         self.cluster.world.max_delay = Duration::ZERO;
         for _ in 0..90 {
             // If no server remembers the first request's outcome, the operator repeats it.
-            if self.cluster.get_replicator(HostId(0)).is_some_and(|it| !it.is_active()) {
-                self.submit_request(HostId(0), ReplicationRequest::SetReplicaCount(2));
+            if self.cluster.get_replicator(MetadataServerId(0)).is_some_and(|it| !it.is_active()) {
+                self.submit_request(MetadataServerId(0), ReplicationRequest::SetReplicaCount(2));
             }
-            self.cluster.list_hosts().into_iter().for_each(|host| self.repair_server(host));
+            self.cluster.list_servers().into_iter().for_each(|server| self.repair_server(server));
             if !self.run_within_fault_model(Duration::from_secs(1)) {
                 return false;
             }
@@ -192,11 +198,11 @@ impl Run {
         let map = self.cluster.get_map();
         // A member that crashed just after it joined is a second empty disk.
         let has_only_empty_members = map.iterate_groups().any(|(group, entry)| {
-            let mut statuses = entry.members.iter().flat_map(|it| &replicas[it.host.to_index()]);
+            let mut statuses = entry.members.iter().flat_map(|it| &replicas[it.server.to_index()]);
             !statuses.any(|status| status.group == group && status.is_listed)
         });
         assert!(
-            has_only_empty_members && self.unrepaired_host.is_some(),
+            has_only_empty_members && self.unrepaired_server.is_some(),
             "no convergence without faults: {map:?}\n{replicas:?}"
         );
         false

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use varve_proto::{HostId, MonotonicTime};
-use varve_replica::{Config, Effect, Epoch, GroupId, Replicator, Write};
+use varve_proto::{LeaderEpoch, MetadataServerId, MonotonicTime};
+use varve_replica::{Config, Effect, GroupId, Replicator, Write};
 
 use crate::cluster::World;
 use crate::disk::{Checkpoint, Disk, State, Store};
 
 struct StateMachine {
-    epoch: Epoch,
+    epoch: LeaderEpoch,
     /// When its replay ends. `None` once it has appended its start record.
     start_time: Option<Duration>,
     /// The durable state, then the state after each later record.
@@ -21,7 +21,7 @@ struct StateMachine {
 }
 
 pub(crate) struct Copy {
-    pub(crate) source: HostId,
+    pub(crate) source: MetadataServerId,
     /// Read from the source's disk by the cluster.
     pub(crate) checkpoint: Option<Checkpoint>,
     end_time: Duration,
@@ -38,7 +38,7 @@ pub(crate) struct Process {
 }
 
 pub(crate) struct Server {
-    host: HostId,
+    server: MetadataServerId,
     pub(crate) disk: Disk,
     pub(crate) process: Option<Process>,
     pub(crate) is_paused: bool,
@@ -50,9 +50,9 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub(crate) fn new(host: HostId, disk: Disk, world: &mut World) -> Self {
+    pub(crate) fn new(server: MetadataServerId, disk: Disk, world: &mut World) -> Self {
         Self {
-            host,
+            server,
             disk,
             process: None,
             is_paused: false,
@@ -100,15 +100,15 @@ impl Server {
         }
     }
 
-    pub(crate) fn run_step(&mut self, host_count: usize, world: &mut World) {
+    pub(crate) fn run_step(&mut self, server_count: usize, world: &mut World) {
         let clock = self.read_clock(world.now);
         let Some(mut process) = self.process.take_if(|_| !self.is_paused) else { return };
         process.replicator.set_time(clock);
         // A process that resumes may serve before it has read anything.
         self.run_effects(&mut process, world);
         self.run_machines(&mut process, world);
-        for peer in (0..).map(HostId).take(host_count) {
-            while let Some(message) = world.network.receive_message(peer, self.host, world.now) {
+        for peer in (0..).map(MetadataServerId).take(server_count) {
+            while let Some(message) = world.network.receive_message(peer, self.server, world.now) {
                 process.replicator.handle_message(peer, message);
                 self.run_effects(&mut process, world);
             }
@@ -136,7 +136,7 @@ impl Server {
             match effect {
                 Effect::Send { peer, message } => {
                     let arrival_time = world.now + world.draw_delay();
-                    world.network.send_message(self.host, peer, arrival_time, message);
+                    world.network.send_message(self.server, peer, arrival_time, message);
                 }
                 Effect::Write(write) => {
                     let end_time = world.now + self.disk_latency + world.draw_delay();

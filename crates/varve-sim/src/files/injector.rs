@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_proto::ServerId;
+use varve_proto::{DataServerId, MetadataServerId};
 
 use super::history::History;
 use crate::cluster::Cluster;
@@ -187,8 +187,8 @@ impl FileInjector {
     ) -> Vec<(Fault, Option<Fault>)> {
         let config = cluster.get_config();
         let random = &mut self.random;
-        let server = ServerId(random.u8(..config.server_count as u8));
-        let data_server = random.u16(..config.data_server_count);
+        let server = MetadataServerId(random.u8(..config.server_count as u8));
+        let data_server = DataServerId(random.u16(..config.data_server_count));
         let create_data_fault = |fault| Fault::DataServer(data_server, fault);
         let metadata_servers = cluster.get_all_servers().iter().map(Machine::Server);
         let (fault, repair) = match kind {
@@ -237,7 +237,8 @@ impl FileInjector {
                 return block_links(client, metadata_servers, random);
             }
             FaultKind::ClientPartition => {
-                let data_servers = (0..config.data_server_count).map(Machine::DataServer);
+                let data_servers =
+                    (0..config.data_server_count).map(DataServerId).map(Machine::DataServer);
                 return block_links(client, metadata_servers.chain(data_servers), random);
             }
             FaultKind::ClientPause => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use varve_proto::{ServerId, ServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 use varve_txn::coverage::record_mark;
 
 use super::Run;
@@ -22,10 +22,10 @@ impl Run {
     pub(super) fn run_replicated_phases(
         &mut self,
         injector: &mut Injector,
-        id: ServerId,
+        id: MetadataServerId,
         backup: Disk,
     ) {
-        injector.repair_faults(&mut self.cluster, ServerSet::EMPTY);
+        injector.repair_faults(&mut self.cluster, MetadataServerSet::EMPTY);
         self.run_late_operations(PROGRESS_TIMEOUT);
         self.cluster.wait_until_replicated();
         if self.random.bool() {
@@ -49,7 +49,7 @@ impl Run {
         let has_three_replicas = config.replica_count >= 3;
         let tolerates_two = has_three_replicas && config.server_count >= SIX_VOTER_SERVER_COUNT;
         let dead_count = if tolerates_two && self.random.bool() { 2 } else { 1 };
-        let dead_servers: ServerSet = (0..dead_count).map(|_| self.draw_server()).collect();
+        let dead_servers: MetadataServerSet = (0..dead_count).map(|_| self.draw_server()).collect();
         trace!(self.cluster.environment.scheduler, "phase: servers {dead_servers:?} stay dead");
         self.start_interrupted_operations();
         for id in dead_servers.iter() {
@@ -65,7 +65,7 @@ impl Run {
     }
 
     /// Server `id` restarts on an old, an empty or a damaged disk, alone or with all others.
-    fn run_with_bad_disk(&mut self, id: ServerId, backup: Disk) {
+    fn run_with_bad_disk(&mut self, id: MetadataServerId, backup: Disk) {
         trace!(self.cluster.environment.scheduler, "phase: server {id} gets a bad disk");
         let recent_backup = self.cluster.get_disk(id).copy_disk();
         self.run_late_operations(PROGRESS_TIMEOUT);

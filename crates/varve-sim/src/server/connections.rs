@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use varve_host::{Endpoint, Host as Server};
-use varve_proto::{HostId, ServerId};
+use varve_proto::MetadataServerId;
 
 use super::{Host, ServerEvent};
 use crate::environment::Environment;
@@ -42,14 +42,14 @@ impl Connections {
             has_unread_frames: false,
         };
         for index in 0..environment.config.server_count {
-            connections.connect_peer(ServerId(index as u8), host, environment);
+            connections.connect_peer(MetadataServerId(index as u8), host, environment);
         }
         connections
     }
 
     pub(super) fn connect_peer(
         &mut self,
-        peer: ServerId,
+        peer: MetadataServerId,
         host: &Host,
         environment: &mut Environment,
     ) {
@@ -93,7 +93,7 @@ impl Connections {
 
     fn handle_peer_packet(
         &mut self,
-        peer: ServerId,
+        peer: MetadataServerId,
         socket: SocketId,
         packet: Packet,
         server: &mut Server,
@@ -112,10 +112,10 @@ impl Connections {
                 }
                 self.peers[peer.to_index()] =
                     Peer { socket: Some(socket), is_connected: true, failure_count: 0 };
-                server.connect_peer(HostId(peer.0));
+                server.connect_peer(peer);
             }
             Packet::Frame(frame) => {
-                if let Err(error) = server.handle_frame(Endpoint::Peer(HostId(peer.0)), &frame) {
+                if let Err(error) = server.handle_frame(Endpoint::Peer(peer), &frame) {
                     panic!("server {} rejected a frame of server {peer}: {error}", host.id);
                 }
             }
@@ -128,7 +128,7 @@ impl Connections {
 
     fn disconnect_peer(
         &mut self,
-        peer: ServerId,
+        peer: MetadataServerId,
         server: &mut Server,
         host: &Host,
         environment: &mut Environment,
@@ -138,7 +138,7 @@ impl Connections {
         environment.network.close_socket(socket, &mut environment.scheduler);
         if std::mem::take(&mut state.is_connected) {
             trace!(environment.scheduler, "server {} disconnects server {peer}", host.id);
-            let endpoint = Endpoint::Peer(HostId(peer.0));
+            let endpoint = Endpoint::Peer(peer);
             self.ready_endpoints.retain(|&ready| ready != endpoint);
             server.disconnect_endpoint(endpoint);
         }

@@ -5,13 +5,13 @@ use std::error::Error;
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_core::{Server, ServerState};
+use varve_core::{ShardState, ShardStateMachine};
 use varve_host::{
     HostConfig, Job, JobResult, Leadership, LogRestorer, Shard, ShardInput, ShardOutput,
 };
 use varve_log::{LogError, LogStart, LogWriter, SimulatedStorage};
 use varve_proto::codec::encode_value;
-use varve_proto::{HostId, LogPosition, MonotonicTime, ServerId};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::connections::Connections;
@@ -31,7 +31,7 @@ pub(crate) enum ServerEvent {
     Tick,
     /// The end of a pacing delay.
     SendOutput,
-    ConnectPeer(ServerId),
+    ConnectPeer(MetadataServerId),
     LogWritten,
     /// A job takes effect.
     ExecuteJob(Box<PendingJob>),
@@ -68,16 +68,16 @@ impl Process {
         environment: &mut Environment,
     ) -> Result<Self, Box<dyn Error>> {
         let config = HostConfig {
-            host: HostId(host.id.0),
+            server: host.id,
             incarnation: xxh3_64(&encode_value(&(
                 environment.config.seed,
                 host.id,
                 host.generation,
             ))),
-            host_count: environment.config.server_count,
-            initial_host_count: environment.config.server_count,
+            server_count: environment.config.server_count,
+            initial_server_count: environment.config.server_count,
             first_leaders: (0..environment.config.get_shard_count())
-                .map(|index| HostId((index % environment.config.server_count) as u8))
+                .map(|index| MetadataServerId((index % environment.config.server_count) as u8))
                 .collect(),
             replica_count: environment.config.replica_count,
             settings: environment.config.host_settings.clone(),
@@ -86,7 +86,7 @@ impl Process {
         let disk = &host.disk;
         let log_start = LogStart::open(disk.log.clone())?;
         let start = log_start.get_position();
-        let mut restorer = LogRestorer::new(config.host, start, BLOCK_BYTES as usize);
+        let mut restorer = LogRestorer::new(config.server, start, BLOCK_BYTES as usize);
         let log = LogWriter::open(disk.log.clone(), start, |batch| {
             restorer.add_batch(batch).map_err(Box::<dyn Error>::from)
         })?;
@@ -94,7 +94,7 @@ impl Process {
         trace!(environment.scheduler, "server {} read its log from {start:?} to {end:?}", host.id);
         let restored = restorer.match_stores(disk.list_stores(), |store| {
             let store = disk.find_store(store).expect("the store was listed");
-            Ok(ServerState::read_from_store(store)?.position)
+            Ok(ShardState::read_from_store(store)?.position)
         });
         let mut process = Self {
             server: varve_host::Host::new(
@@ -131,21 +131,24 @@ impl Process {
     }
 
     /// Returns the epoch and the state machine of `shard`, if this process runs it.
-    pub(super) fn find_server(&self, shard: ServerId) -> Option<(u64, &Server)> {
+    pub(super) fn find_state_machine(
+        &self,
+        shard: ShardId,
+    ) -> Option<(LeaderEpoch, &ShardStateMachine)> {
         let running = self.shards.iter().rfind(|(leadership, _)| leadership.shard == shard);
-        running.map(|(leadership, running)| (leadership.epoch, running.shard.get_server()))
+        running.map(|(leadership, running)| (leadership.epoch, running.shard.get_state_machine()))
     }
 
     /// Calls `update` in an iteration of `shard`, if this process runs it.
-    pub(super) fn update_server<T>(
+    pub(super) fn update_state_machine<T>(
         &mut self,
-        shard: ServerId,
+        shard: ShardId,
         now: varve_core::Now,
-        update: impl FnOnce(&mut Server) -> T,
+        update: impl FnOnce(&mut ShardStateMachine) -> T,
     ) -> Option<T> {
         let (&leadership, running) =
             self.shards.iter_mut().rfind(|(leadership, _)| leadership.shard == shard)?;
-        let server = running.shard.get_server_mut();
+        let server = running.shard.get_state_machine_mut();
         server.set_time(now);
         // Input causes the iteration that takes the output of `update`.
         self.server.call_server(leadership, Box::new(|_| ()));
@@ -212,7 +215,8 @@ impl Process {
             ServerEvent::UpdateDiskSpace => self.update_disk_space(host),
             ServerEvent::RequestCheckpoint => {
                 for &leadership in self.shards.keys() {
-                    self.server.call_server(leadership, Box::new(Server::request_checkpoint));
+                    self.server
+                        .call_server(leadership, Box::new(ShardStateMachine::request_checkpoint));
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{Client, Error};
-use varve_proto::{DirectoryHandle, LayoutRequest, Query, ServerId};
+use varve_proto::{DirectoryHandle, LayoutRequest, Query, ShardId};
 use varve_sim::Cluster;
 
 use crate::support::*;
@@ -46,7 +46,7 @@ impl Load {
 
 /// A loop of cache hits takes no simulated time, and so would never end.
 async fn wait_for_round_trip(client: &Client) -> Result<(), Error> {
-    client.get_server_status(ServerId(2)).await.map(drop)
+    client.get_server_status(ShardId(2)).await.map(drop)
 }
 
 /// Keeps multi-server transactions pending on every stripe of `directory`.

@@ -1,6 +1,6 @@
 //! Each multi-server operation, with each subset of its servers crashed after each event.
 
-use varve_proto::{AttributeChanges, Change, Node, ServerId, ServerSet};
+use varve_proto::{AttributeChanges, Change, Node, ShardId, ShardSet};
 use varve_sim::{Cluster, Fault};
 
 use crate::support::*;
@@ -16,7 +16,7 @@ type Setup = fn(&mut Cluster) -> Change;
 fn run_with_crash(
     setup: Setup,
     event_count: usize,
-    crashed: ServerSet,
+    crashed: ShardSet,
     [old, new]: &[Tree; 2],
 ) -> bool {
     let context = format!("servers {crashed:?} crashed after {event_count} events");
@@ -35,13 +35,13 @@ fn run_with_crash(
     for id in crashed.iter() {
         let is_power_lost = (event_count + id.to_index()).is_multiple_of(2);
         cluster.apply_fault(if is_power_lost {
-            Fault::CutPower(id)
+            Fault::CutPower(id.to_unreplicated_server())
         } else {
-            Fault::KillServer(id)
+            Fault::KillServer(id.to_unreplicated_server())
         });
     }
     let undecidable_count =
-        cluster.wait_until_unlocked(cluster.get_all_servers() - crashed, SECOND * 2);
+        cluster.wait_until_unlocked(cluster.get_all_shards() - crashed, SECOND * 2);
     assert!(crashed.len() > 1 || undecidable_count == 0, "{context}");
     cluster.finish_scenario();
     let tree = cluster.read_tree();
@@ -56,8 +56,8 @@ fn run_with_crash(
     first_result.is_some()
 }
 
-fn select_servers(bits: u8) -> ServerSet {
-    (0..SERVER_COUNT as u8).filter(|index| bits >> index & 1 == 1).map(ServerId).collect()
+fn select_servers(bits: u8) -> ShardSet {
+    (0..SERVER_COUNT as u8).filter(|index| bits >> index & 1 == 1).map(ShardId).collect()
 }
 
 fn check_all_crash_points(setup: Setup, expected_participant_count: u8) {
@@ -182,7 +182,7 @@ fn chain_of_acknowledged_operations_survives_power_loss_on_every_subset() {
         }
         cluster.run_change(build_create(directories[step_count - 1], create_name("last"))).unwrap();
         for id in select_servers(bits).iter() {
-            cluster.apply_fault(Fault::CutPower(id));
+            cluster.apply_fault(Fault::CutPower(id.to_unreplicated_server()));
         }
         cluster.finish_scenario();
         let paths: Vec<_> = cluster.read_tree().into_keys().filter(|path| path.len() > 2).collect();

@@ -2,7 +2,7 @@
 
 use varve_client::Error;
 use varve_log::Storage;
-use varve_proto::{Change, Errno, ServerId};
+use varve_proto::{Change, Errno, MetadataServerId, ShardId};
 use varve_sim::{Disk, DiskSpace, ExitCause, Fault};
 
 use crate::support::*;
@@ -23,7 +23,7 @@ fn full_participant_refuses_growth_allows_removal_and_recovers() {
     ];
     let tree = cluster.read_tree();
 
-    cluster.apply_fault(Fault::SetDiskSpace(ServerId(2), DiskSpace::BelowReserve));
+    cluster.apply_fault(Fault::SetDiskSpace(MetadataServerId(2), DiskSpace::BelowReserve));
     for change in growth.clone() {
         assert_eq!(cluster.run_change(change.clone()), Err(Errno::ENOSPC.into()), "{change:?}");
     }
@@ -31,14 +31,14 @@ fn full_participant_refuses_growth_allows_removal_and_recovers() {
     cluster.run_change(Change::Unlink { parent: full, name: create_name("old") }).unwrap();
     cluster.run_change(Change::Rmdir { parent: healthy, name: create_name("old") }).unwrap();
 
-    cluster.apply_fault(Fault::SetDiskSpace(ServerId(2), DiskSpace::Ample));
+    cluster.apply_fault(Fault::SetDiskSpace(MetadataServerId(2), DiskSpace::Ample));
     growth.into_iter().for_each(|change| cluster.run_change(change).unwrap());
     cluster.finish_scenario();
 }
 
 #[test]
 fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
-    for failing in [1, 2].map(ServerId) {
+    for failing in [1, 2].map(ShardId) {
         let mut cluster = start_cluster(3);
         let parent = cluster.create_directory("/parent", &[1]);
         cluster.create_file("/parent/first");
@@ -46,17 +46,20 @@ fn failed_fsync_stops_the_server_and_acknowledges_nothing() {
         cluster.run_for(SECOND * 2);
         let tree = cluster.read_tree();
 
-        cluster.apply_fault(Fault::SetSyncFailing(failing, true));
+        cluster.apply_fault(Fault::SetSyncFailing(failing.to_unreplicated_server(), true));
         let change = build_mkdir(parent, "new", &[2]);
         let result = cluster
             .run_task(0, async move |client| client.with_timeout(SECOND).change(change).await);
         assert!(result.is_err_and(|error| error.is_retryable()));
-        assert!(matches!(cluster.get_exit_cause(failing), Some(ExitCause::LogFailed(_))));
+        assert!(matches!(
+            cluster.get_exit_cause(failing.to_unreplicated_server()),
+            Some(ExitCause::LogFailed(_))
+        ));
 
         // The unwritten pages are still cached, and the next process must not trust them.
-        cluster.apply_fault(Fault::StartServer(failing));
+        cluster.apply_fault(Fault::StartServer(failing.to_unreplicated_server()));
         cluster.wait_until_settled();
-        cluster.apply_fault(Fault::CutPower(failing));
+        cluster.apply_fault(Fault::CutPower(failing.to_unreplicated_server()));
         cluster.finish_scenario();
         assert_eq!(cluster.read_tree(), tree);
     }
@@ -67,8 +70,8 @@ fn damage_inside_the_log_stops_the_server() {
     let mut cluster = start_cluster(3);
     cluster.create_directory("/parent", &[2]);
     (0..10).for_each(|index| _ = cluster.create_file(&format!("/parent/file{index}")));
-    cluster.apply_fault(Fault::KillServer(ServerId(2)));
-    let log = &cluster.get_disk(ServerId(2)).log;
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
+    let log = &cluster.get_disk(MetadataServerId(2)).log;
     for name in log.list_files().unwrap() {
         let pattern = b"file3";
         let flip_byte = |bytes: &mut Vec<u8>| {
@@ -78,8 +81,8 @@ fn damage_inside_the_log_stops_the_server() {
         log.damage_file(&name, flip_byte).unwrap();
     }
 
-    cluster.apply_fault(Fault::StartServer(ServerId(2)));
-    let cause = cluster.get_exit_cause(ServerId(2));
+    cluster.apply_fault(Fault::StartServer(MetadataServerId(2)));
+    let cause = cluster.get_exit_cause(MetadataServerId(2));
     assert!(
         matches!(cause, Some(ExitCause::StartFailed(text)) if text.contains("damaged")),
         "{cause:?}"
@@ -88,19 +91,23 @@ fn damage_inside_the_log_stops_the_server() {
 
 #[test]
 fn old_and_empty_disks_are_refused() {
-    for id in [0, 2].map(ServerId) {
+    for id in [0, 2].map(ShardId) {
         let mut cluster = start_cluster(3);
-        let earlier_incarnation = cluster.get_disk(id).copy_disk();
-        cluster.apply_fault(Fault::KillServer(id));
+        let earlier_incarnation = cluster.get_disk(id.to_unreplicated_server()).copy_disk();
+        cluster.apply_fault(Fault::KillServer(id.to_unreplicated_server()));
         cluster.finish_scenario();
-        let same_incarnation = cluster.get_disk(id).copy_disk();
+        let same_incarnation = cluster.get_disk(id.to_unreplicated_server()).copy_disk();
         cluster.create_directory("/directory", &[0, 2]);
         cluster.run_for(SECOND);
         let tree = cluster.read_tree();
 
-        let empty = Disk::format_disk(id, cluster.get_config(), Default::default());
+        let empty = Disk::format_disk(
+            id.to_unreplicated_server(),
+            cluster.get_config(),
+            Default::default(),
+        );
         for disk in [same_incarnation, earlier_incarnation, empty] {
-            cluster.check_disk_refusal(id, disk);
+            cluster.check_disk_refusal(id.to_unreplicated_server(), disk);
         }
         cluster.finish_scenario();
         assert_eq!(cluster.read_tree(), tree);
@@ -110,18 +117,20 @@ fn old_and_empty_disks_are_refused() {
 #[test]
 fn old_disk_is_refused_after_all_peers_have_restarted() {
     let mut cluster = start_cluster(3);
-    let backup = cluster.get_disk(ServerId(2)).copy_disk();
+    let backup = cluster.get_disk(MetadataServerId(2)).copy_disk();
     cluster.create_directory("/directory", &[2]);
     cluster.run_for(SECOND * 2);
-    let servers = cluster.get_all_servers();
-    servers.iter().for_each(|id| cluster.apply_fault(Fault::CutPower(id)));
-    cluster.replace_disk(ServerId(2), backup);
-    servers.iter().for_each(|id| cluster.apply_fault(Fault::StartServer(id)));
+    let servers = cluster.get_all_shards();
+    servers.iter().for_each(|id| cluster.apply_fault(Fault::CutPower(id.to_unreplicated_server())));
+    cluster.replace_disk(MetadataServerId(2), backup);
+    servers
+        .iter()
+        .for_each(|id| cluster.apply_fault(Fault::StartServer(id.to_unreplicated_server())));
 
     let result = cluster
         .run_task(1, async |client| client.with_timeout(SECOND * 5).stat("/directory").await);
-    assert!(matches!(result, Err(Error::NotApplied { server: ServerId(2), .. })), "{result:?}");
-    assert!(matches!(cluster.get_exit_cause(ServerId(2)), Some(ExitCause::Refused(_))));
+    assert!(matches!(result, Err(Error::NotApplied { shard: ShardId(2), .. })), "{result:?}");
+    assert!(matches!(cluster.get_exit_cause(MetadataServerId(2)), Some(ExitCause::Refused(_))));
 }
 
 #[test]
@@ -129,10 +138,10 @@ fn power_loss_after_any_event_of_a_start_is_not_taken_for_an_old_disk() {
     let mut cluster = start_cluster(3);
     cluster.create_directory("/directory", &[0, 1, 2]);
     for event_count in 0..120 {
-        cluster.apply_fault(Fault::CutPower(ServerId(2)));
-        cluster.apply_fault(Fault::StartServer(ServerId(2)));
+        cluster.apply_fault(Fault::CutPower(MetadataServerId(2)));
+        cluster.apply_fault(Fault::StartServer(MetadataServerId(2)));
         cluster.run_events(event_count, || false);
-        assert_eq!(cluster.get_exit_cause(ServerId(2)), None);
+        assert_eq!(cluster.get_exit_cause(MetadataServerId(2)), None);
     }
     cluster.finish_scenario();
 }
@@ -140,16 +149,19 @@ fn power_loss_after_any_event_of_a_start_is_not_taken_for_an_old_disk() {
 #[test]
 fn server_that_started_alone_on_an_old_disk_stops_when_a_peer_returns() {
     let mut cluster = start_cluster(3);
-    let backup = cluster.get_disk(ServerId(2)).copy_disk();
+    let backup = cluster.get_disk(MetadataServerId(2)).copy_disk();
     cluster.create_directory("/directory", &[2]);
     cluster.run_for(SECOND * 2);
-    cluster.get_all_servers().iter().for_each(|id| cluster.apply_fault(Fault::CutPower(id)));
-    cluster.replace_disk(ServerId(2), backup);
-    cluster.apply_fault(Fault::StartServer(ServerId(2)));
+    cluster
+        .get_all_shards()
+        .iter()
+        .for_each(|id| cluster.apply_fault(Fault::CutPower(id.to_unreplicated_server())));
+    cluster.replace_disk(MetadataServerId(2), backup);
+    cluster.apply_fault(Fault::StartServer(MetadataServerId(2)));
     cluster.wait_until_connected(collect_servers(&[2]));
 
-    cluster.apply_fault(Fault::StartServer(ServerId(0)));
-    assert!(cluster.run_until(SECOND, |cluster| cluster.get_server(ServerId(2)).is_none()));
-    assert!(matches!(cluster.get_exit_cause(ServerId(2)), Some(ExitCause::Refused(_))));
-    assert_eq!(cluster.get_exit_cause(ServerId(0)), None);
+    cluster.apply_fault(Fault::StartServer(MetadataServerId(0)));
+    assert!(cluster.run_until(SECOND, |cluster| cluster.get_state_machine(ShardId(2)).is_none()));
+    assert!(matches!(cluster.get_exit_cause(MetadataServerId(2)), Some(ExitCause::Refused(_))));
+    assert_eq!(cluster.get_exit_cause(MetadataServerId(0)), None);
 }

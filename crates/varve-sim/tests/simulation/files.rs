@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{File, OpenOptions};
-use varve_proto::{Errno, LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES};
+use varve_proto::{DataServerId, Errno, LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES};
 use varve_sim::{
     Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, Task, run_campaign,
 };
@@ -55,7 +55,7 @@ fn block_data_link(cluster: &mut Cluster, client: usize, is_blocked: bool) {
     let source = Machine::Client(client);
     cluster.apply_fault(Fault::SetLinkBlocked {
         source,
-        destination: Machine::DataServer(0),
+        destination: Machine::DataServer(DataServerId(0)),
         is_blocked,
     });
 }
@@ -71,12 +71,12 @@ fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     block_data_link(&mut cluster, 0, true);
     let append = cluster.spawn_task(0, async move |_| slow_file.append(b"late").await);
     cluster.run_for(HOLD_TERM + SECOND);
-    cluster.apply_fault(Fault::DataServer(0, DataFault::SetFull(true)));
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(true)));
     cluster.run_task(1, async move |_| {
         other_file.write_at(STRIPE_UNIT_BYTES, b"discarded").await.unwrap();
         assert_eq!(other_file.sync().await.unwrap_err(), Errno::ENOSPC);
     });
-    cluster.apply_fault(Fault::DataServer(0, DataFault::SetFull(false)));
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(false)));
     cluster.run_for(100 * MILLISECOND);
     block_data_link(&mut cluster, 0, false);
     let error = cluster.finish_task(&append).unwrap_err();
@@ -114,7 +114,7 @@ fn shared_write_that_is_resent_after_a_restart_is_applied_once() {
         write_bytes(&mut cluster, &files, client, *b"share");
     }
     let block_replies = |is_blocked| Fault::SetLinkBlocked {
-        source: Machine::DataServer(0),
+        source: Machine::DataServer(DataServerId(0)),
         destination: Machine::Client(0),
         is_blocked,
     };
@@ -125,7 +125,7 @@ fn shared_write_that_is_resent_after_a_restart_is_applied_once() {
     write_bytes(&mut cluster, &files, 1, *b"newer");
     assert!(!older_write.is_finished());
     let crash = DataFault::Crash { loses_power: true, downtime: Duration::ZERO };
-    cluster.apply_fault(Fault::DataServer(0, crash));
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
     // The client gives up its connection, and with it the reply.
     cluster.run_for(10 * SECOND);
     cluster.apply_fault(block_replies(false));
@@ -137,11 +137,14 @@ fn shared_write_that_is_resent_after_a_restart_is_applied_once() {
 fn slow_write_from_a_broken_connection_does_not_replace_a_later_one() {
     let (mut cluster, files) = open_shared_file();
     write_bytes(&mut cluster, &files, 0, *b"lease");
-    cluster.apply_fault(Fault::DataServer(0, DataFault::SetDiskLatency(2 * SECOND)));
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetDiskLatency(2 * SECOND)));
     let older_write = start_write(&mut cluster, &files, 0, *b"older");
     cluster.run_for(20 * MILLISECOND);
-    cluster.apply_fault(Fault::DataServer(0, DataFault::SetDiskLatency(MILLISECOND)));
-    cluster.apply_fault(Fault::BreakConnections(Machine::Client(0), Machine::DataServer(0)));
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetDiskLatency(MILLISECOND)));
+    cluster.apply_fault(Fault::BreakConnections(
+        Machine::Client(0),
+        Machine::DataServer(DataServerId(0)),
+    ));
     cluster.finish_task(&older_write);
     write_bytes(&mut cluster, &files, 0, *b"newer");
     cluster.run_for(5 * SECOND);
@@ -156,14 +159,14 @@ fn pause_of_the_home_does_not_evict_a_writer() {
     cluster.run_task(0, async move |_| file.write_at(0, b"extended").await.unwrap());
     let block_writer = |is_blocked| Fault::SetLinkBlocked {
         source: Machine::Client(0),
-        destination: Machine::Server(home),
+        destination: Machine::Server(home.to_unreplicated_server()),
         is_blocked,
     };
-    cluster.apply_fault(Fault::PauseServer(home));
+    cluster.apply_fault(Fault::PauseServer(home.to_unreplicated_server()));
     cluster.run_for(2 * HOLD_TERM);
     // The reader reaches the home before the writer's renewal does.
     cluster.apply_fault(block_writer(true));
-    cluster.apply_fault(Fault::ResumeServer(home));
+    cluster.apply_fault(Fault::ResumeServer(home.to_unreplicated_server()));
     let file = files[1].clone();
     let read = cluster.spawn_task(1, async move |_| file.read_at(0, 10).await.unwrap());
     cluster.run_for(SECOND);

@@ -5,15 +5,15 @@ mod generator;
 
 use serde::Serialize;
 use varve_core::{
-    ConnectionId, Destination, FatalError, LogRecord, PeerMessage, Replay, Server, StartError,
-    TransactionRecord,
+    ConnectionId, Destination, FatalError, LogRecord, PeerMessage, Replay, ShardStateMachine,
+    StartError, TransactionRecord,
 };
 use varve_proto::codec::{decode_next, decode_value, encode_value};
 use varve_proto::limits::MAX_XATTR_VALUE_BYTES;
 use varve_proto::{
     Change, ChangeBody, ClientId, ClientMessage, Credentials, DataLayout, InodeId,
-    MAX_RENEWAL_INODE_COUNT, NewFile, Node, Query, RequestId, ServerId, ServerMessage, SessionId,
-    TransactionId, XattrChange,
+    MAX_RENEWAL_INODE_COUNT, MetadataServerId, NewFile, Node, Query, RequestId, SessionId, ShardId,
+    ShardMessage, TransactionId, XattrChange,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault, decode_all};
 use varve_txn::{EngineMessage, Outcome};
@@ -65,16 +65,16 @@ fn start_populated_cluster(seed: u64, is_auditing: bool) -> (Cluster, Generator)
 }
 
 fn restart_servers(cluster: &mut Cluster) {
-    for id in cluster.get_all_servers().iter() {
-        cluster.apply_fault(Fault::KillServer(id));
-        cluster.apply_fault(Fault::StartServer(id));
-        assert_eq!(cluster.get_exit_cause(id), None);
+    for id in cluster.get_all_shards().iter() {
+        cluster.apply_fault(Fault::KillServer(id.to_unreplicated_server()));
+        cluster.apply_fault(Fault::StartServer(id.to_unreplicated_server()));
+        assert_eq!(cluster.get_exit_cause(id.to_unreplicated_server()), None);
     }
 }
 
 /// Returns a frame and the server that it is meant for.
-fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ServerId, Vec<u8>) {
-    let any_server = ServerId(generator.random.u8(..SERVER_COUNT));
+fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ShardId, Vec<u8>) {
+    let any_server = ShardId(generator.random.u8(..SERVER_COUNT));
     let credentials = Credentials::new(
         generator.random.choice([0, 0, 0, 1000, u32::MAX]).unwrap(),
         0,
@@ -96,7 +96,7 @@ fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ServerId,
                 query = generator.mutate_value(&query);
             }
             (
-                query.get_servers().get_first(),
+                query.get_shards().get_first(),
                 encode_value(&ClientMessage::from_query(0, credentials, query)),
             )
         }
@@ -121,7 +121,7 @@ fn generate_client_frame(generator: &mut Generator, sequence: u64) -> (ServerId,
 /// Above the small numbers that the generator favors, so that it is rarely closed.
 const FUZZ_SESSION: SessionId = SessionId(20);
 
-fn open_sessions(server: &mut Server) -> ConnectionId {
+fn open_sessions(server: &mut ShardStateMachine) -> ConnectionId {
     let connection = server.connect_client();
     let frame =
         encode_value(&ClientMessage::OpenSession { tag: 0 }).repeat(FUZZ_SESSION.0 as usize);
@@ -134,13 +134,15 @@ fn client_frames_cause_no_panic_and_no_damage() {
     let (mut rejected_count, mut cross_server_count) = (0, 0);
     for seed in 0..get_seed_count() {
         let (mut cluster, mut generator) = start_populated_cluster(seed, true);
-        let servers = cluster.get_all_servers();
-        let connections: Vec<_> =
-            servers.iter().map(|id| cluster.update_server(id, open_sessions).unwrap()).collect();
+        let servers = cluster.get_all_shards();
+        let connections: Vec<_> = servers
+            .iter()
+            .map(|id| cluster.update_state_machine(id, open_sessions).unwrap())
+            .collect();
         let initial_count = cluster.get_audit().iterate_transactions().count();
         for sequence in 1..2000 {
             let (id, frame) = generate_client_frame(&mut generator, sequence);
-            let result = cluster.update_server(id, |server| {
+            let result = cluster.update_state_machine(id, |server| {
                 server.handle_client_frame(connections[id.to_index()], &frame)
             });
             rejected_count += usize::from(result.expect("the server is running").is_err());
@@ -158,13 +160,13 @@ fn client_frames_cause_no_panic_and_no_damage() {
 }
 
 /// The server that the peer test impersonates, and the one that receives its frames.
-const SENDER: ServerId = ServerId(1);
-const RECEIVER: ServerId = ServerId(0);
+const SENDER: ShardId = ShardId(1);
+const RECEIVER: ShardId = ShardId(0);
 
 fn send_peer_frame(cluster: &mut Cluster, message: &impl Serialize) {
     let frame = encode_value(message);
     cluster
-        .update_server(RECEIVER, |server| server.handle_peer_frame(SENDER, &frame))
+        .update_state_machine(RECEIVER, |shard| shard.handle_peer_frame(SENDER, &frame))
         .expect("the server is running")
         .ok();
 }
@@ -178,9 +180,9 @@ fn generate_record(
     let mut record = generator.random.choice(records).unwrap().clone();
     for step in &mut record.steps {
         match generator.random.u32(..3) {
-            0 => (step.action, step.servers) = (generator.generate_variant(), RECEIVER.into()),
+            0 => (step.action, step.shards) = (generator.generate_variant(), RECEIVER.into()),
             1 => step.action = generator.mutate_value(&step.action),
-            _ => step.servers = SENDER.into(),
+            _ => step.shards = SENDER.into(),
         }
     }
     if generator.random.u32(..4) == 0 {
@@ -216,7 +218,7 @@ fn peer_frames_cause_no_panic() {
         let initial_count = cluster.get_status(RECEIVER).counters.prepare_count;
         // The sender stays reachable, and never sees the replies.
         cluster.set_blocked(get_machine(RECEIVER.0), get_machine(SENDER.0), true);
-        cluster.apply_fault(Fault::KillServer(ServerId(2)));
+        cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
         for sequence in 1000..2000 {
             match generator.generate_variant() {
                 // Evidence of an old disk stops the receiver on purpose.
@@ -235,9 +237,9 @@ fn peer_frames_cause_no_panic() {
             cluster.run_for(MILLISECOND / 2);
         }
         prepared_count += cluster.get_status(RECEIVER).counters.prepare_count - initial_count;
-        cluster.apply_fault(Fault::KillServer(SENDER));
-        cluster.apply_fault(Fault::KillServer(RECEIVER));
-        cluster.apply_fault(Fault::StartServer(RECEIVER));
+        cluster.apply_fault(Fault::KillServer(SENDER.to_unreplicated_server()));
+        cluster.apply_fault(Fault::KillServer(RECEIVER.to_unreplicated_server()));
+        cluster.apply_fault(Fault::StartServer(RECEIVER.to_unreplicated_server()));
         cluster.wait_until_connected(RECEIVER.into());
     }
     assert!(prepared_count > 100, "{prepared_count}");
@@ -249,7 +251,7 @@ fn second_outcome_from_a_peer_stops_the_server_and_keeps_the_first() {
         let (mut cluster, _) = start_populated_cluster(0, false);
         let id = TransactionId { coordinator: SENDER, sequence: 1000 };
         cluster
-            .update_server(RECEIVER, |server| {
+            .update_state_machine(RECEIVER, |server| {
                 let mut log_ends = Vec::new();
                 for outcome in outcomes {
                     let message = PeerMessage::Engine(EngineMessage::Outcome { id, outcome });
@@ -281,7 +283,7 @@ fn replies_to_one_frame_are_bounded_and_the_other_queries_are_refused() {
         Query::GetXattr { node, name },
     ));
     cluster
-        .update_server(ServerId(0), |server| {
+        .update_state_machine(ShardId(0), |server| {
             let connection = server.connect_client();
             // Taking the output of the first round makes room for the second.
             for _ in 0..2 {
@@ -289,7 +291,7 @@ fn replies_to_one_frame_are_bounded_and_the_other_queries_are_refused() {
                 let mut output = Vec::new();
                 while server.take_frame(Destination::Client(connection), &mut output) {}
                 let (refusals, replies): (Vec<_>, Vec<_>) = decode_all(&output)
-                    .partition(|message| matches!(message, ServerMessage::Refused { .. }));
+                    .partition(|message| matches!(message, ShardMessage::Refused { .. }));
                 assert_eq!((replies.len(), refusals.len()), (256, QUERY_COUNT - 256));
             }
         })
@@ -299,14 +301,14 @@ fn replies_to_one_frame_are_bounded_and_the_other_queries_are_refused() {
 #[test]
 fn renewal_of_too_many_inodes_is_rejected() {
     start_cluster(1)
-        .update_server(ServerId(0), |server| {
+        .update_state_machine(ShardId(0), |server| {
             let connection = server.connect_client();
             for (inode_count, is_accepted) in
                 [(MAX_RENEWAL_INODE_COUNT, true), (MAX_RENEWAL_INODE_COUNT + 1, false)]
             {
                 let inodes = vec![InodeId::ROOT; inode_count];
                 let query =
-                    Query::RenewOpenLeases { server: ServerId(0), holder: ClientId(1), inodes };
+                    Query::RenewOpenLeases { shard: ShardId(0), holder: ClientId(1), inodes };
                 let frame =
                     encode_value(&ClientMessage::from_query(0, Credentials::default(), query));
                 assert_eq!(server.handle_client_frame(connection, &frame).is_ok(), is_accepted);
@@ -323,8 +325,8 @@ fn undecodable_peer_frames_are_rejected_and_change_nothing() {
         let mut frame = generator.generate_bytes(&[]);
         frame.truncate(generator.random.usize(1..frame.len()));
         if decode_next::<PeerMessage>(&mut frame.as_slice()).is_err() {
-            let result =
-                cluster.update_server(RECEIVER, |server| server.handle_peer_frame(SENDER, &frame));
+            let result = cluster
+                .update_state_machine(RECEIVER, |shard| shard.handle_peer_frame(SENDER, &frame));
             assert!(result.unwrap().is_err());
         }
     }
@@ -335,10 +337,10 @@ fn undecodable_peer_frames_are_rejected_and_change_nothing() {
 #[test]
 fn log_records_decode_as_they_were_encoded_or_fail_the_start() {
     let (cluster, mut generator) = start_populated_cluster(0, true);
-    let store = &cluster.get_disk(RECEIVER).store;
+    let store = &cluster.get_disk(RECEIVER.to_unreplicated_server()).store;
     let config = varve_core::Config {
-        server: RECEIVER,
-        server_count: SERVER_COUNT.into(),
+        shard: RECEIVER,
+        shard_count: SERVER_COUNT.into(),
         settings: Default::default(),
     };
     for _ in 0..2000 {
@@ -362,10 +364,10 @@ fn inapplicable_log_records_fail_the_start_without_a_panic() {
     cluster.write_checkpoint(RECEIVER);
     let transactions: Vec<_> =
         cluster.get_audit().iterate_transactions().map(|logged| logged.record.clone()).collect();
-    let store = &cluster.get_disk(RECEIVER).store;
+    let store = &cluster.get_disk(RECEIVER.to_unreplicated_server()).store;
     let config = varve_core::Config {
-        server: RECEIVER,
-        server_count: SERVER_COUNT.into(),
+        shard: RECEIVER,
+        shard_count: SERVER_COUNT.into(),
         settings: Default::default(),
     };
     let mut applied_count = 0;

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use varve_client::Error;
-use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, ServerId};
+use varve_proto::{Change, DirectoryHandle, Errno, LayoutRequest, MetadataServerId, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Fault, Probe, Task};
 
 use crate::support::*;
 
 fn create_directory_on_each_server(cluster: &mut Cluster) -> Vec<DirectoryHandle> {
-    let servers = cluster.get_all_servers();
+    let servers = cluster.get_all_shards();
     servers.iter().map(|id| cluster.create_directory(&format!("/server{id}"), &[id.0])).collect()
 }
 
@@ -27,7 +27,7 @@ fn spawn_cross_server_load(
 }
 
 /// Applies `death` to server `dead` at `delay` into a burst of transactions.
-fn check_one_death(server_count: usize, dead: ServerId, death: Fault, delay: Duration) {
+fn check_one_death(server_count: usize, dead: ShardId, death: Fault, delay: Duration) {
     let mut cluster = start_cluster(server_count);
     let probe =
         cluster.run_task(1, async |client| Probe::create_directories(&client).await).unwrap();
@@ -37,7 +37,7 @@ fn check_one_death(server_count: usize, dead: ServerId, death: Fault, delay: Dur
     cluster.apply_fault(death);
 
     cluster.run_for(SECOND * 2);
-    let live_servers = cluster.get_all_servers() - dead.into();
+    let live_servers = cluster.get_all_shards() - dead.into();
     for id in live_servers.iter() {
         assert_eq!(
             cluster.get_status(id).locked_key_count,
@@ -50,8 +50,8 @@ fn check_one_death(server_count: usize, dead: ServerId, death: Fault, delay: Dur
     }
     cluster.run_task(1, async move |client| probe.run_job(&client, live_servers).await).unwrap();
 
-    cluster.apply_fault(Fault::ResumeServer(dead));
-    cluster.apply_fault(Fault::StartServer(dead));
+    cluster.apply_fault(Fault::ResumeServer(dead.to_unreplicated_server()));
+    cluster.apply_fault(Fault::StartServer(dead.to_unreplicated_server()));
     tasks.iter().for_each(|task| cluster.finish_task(task).unwrap());
     cluster.finish_scenario();
 }
@@ -59,8 +59,12 @@ fn check_one_death(server_count: usize, dead: ServerId, death: Fault, delay: Dur
 #[test]
 fn one_dead_server_leaves_no_lock_after_two_seconds() {
     for (server_count, index) in [(3, 0), (3, 2), (4, 1), (16, 0), (16, 9)] {
-        let dead = ServerId(index);
-        for death in [Fault::PauseServer(dead), Fault::KillServer(dead), Fault::CutPower(dead)] {
+        let dead = ShardId(index);
+        for death in [
+            Fault::PauseServer(dead.to_unreplicated_server()),
+            Fault::KillServer(dead.to_unreplicated_server()),
+            Fault::CutPower(dead.to_unreplicated_server()),
+        ] {
             for step in 0..12 {
                 check_one_death(server_count, dead, death, Duration::from_micros(300) * step);
             }
@@ -96,12 +100,12 @@ fn dead_server_pins_neither_log_nor_memory_for_ten_minutes() {
         let parents = create_directory_on_each_server(&mut cluster);
         spawn_cross_server_load(&mut cluster, &parents);
         assert!(
-            cluster.run_until(SECOND, |cluster| cluster.get_status(ServerId(dead)).undecided_count
-                > 5)
+            cluster
+                .run_until(SECOND, |cluster| cluster.get_status(ShardId(dead)).undecided_count > 5)
         );
-        cluster.apply_fault(Fault::CutPower(ServerId(dead)));
-        let live_servers = cluster.get_all_servers() - ServerId(dead).into();
-        cluster.wait_until_down(ServerId(dead).into());
+        cluster.apply_fault(Fault::CutPower(MetadataServerId(dead)));
+        let live_servers = cluster.get_all_shards() - ShardId(dead).into();
+        cluster.wait_until_down(ShardId(dead).into());
 
         let mut measure_after = |duration| {
             run_churn(&mut cluster, parents[coordinator], duration);
@@ -112,10 +116,10 @@ fn dead_server_pins_neither_log_nor_memory_for_ten_minutes() {
                 (
                     cluster.get_log_bytes(id).unwrap(),
                     store_bytes,
-                    cluster.get_status(id).unsettled_count,
+                    cluster.get_status(id.to_unreplicated_shard()).unsettled_count,
                 )
             };
-            live_servers.iter().map(measure).collect::<Vec<_>>()
+            live_servers.to_unreplicated_servers().iter().map(measure).collect::<Vec<_>>()
         };
         let (early, late) = (measure_after(SECOND * 60), measure_after(SECOND * 540));
         assert!(early.iter().any(|&(_, _, unsettled_count)| unsettled_count > 0));
@@ -133,8 +137,11 @@ fn dead_server_pins_neither_log_nor_memory_for_ten_minutes() {
 
 #[test]
 fn slow_server_delays_only_the_operations_that_touch_it() {
-    let slow = ServerId(3);
-    for fault in [Fault::PauseServer(slow), Fault::SetDiskLatency(slow, MILLISECOND * 200)] {
+    let slow = ShardId(3);
+    for fault in [
+        Fault::PauseServer(slow.to_unreplicated_server()),
+        Fault::SetDiskLatency(slow.to_unreplicated_server(), MILLISECOND * 200),
+    ] {
         let mut cluster = start_cluster(4);
         let parent = cluster.create_directory("/parent", &[0]);
         let striped = cluster.create_directory("/striped", &[0, 1, 2, 3]);
@@ -213,7 +220,7 @@ fn directory_read_does_not_wait_for_a_response_that_a_restart_lost() {
     for event_count in 0.. {
         let mut cluster = start_cluster(3);
         let directory = cluster.create_directory("/striped", &[1, 2]);
-        let peer = (directory.servers - directory.inode.get_home().into()).get_first().unwrap();
+        let peer = (directory.shards - directory.inode.get_home().into()).get_first().unwrap();
         cluster.wait_until_settled();
         cluster.apply_fault(Fault::RestartClient(0));
         let task = cluster.spawn_task(0, async |client| client.stat("/striped").await);
@@ -221,8 +228,8 @@ fn directory_read_does_not_wait_for_a_response_that_a_restart_lost() {
             assert!(event_count > 10);
             break;
         }
-        cluster.apply_fault(Fault::KillServer(peer));
-        cluster.apply_fault(Fault::StartServer(peer));
+        cluster.apply_fault(Fault::KillServer(peer.to_unreplicated_server()));
+        cluster.apply_fault(Fault::StartServer(peer.to_unreplicated_server()));
         let start_time = cluster.get_time();
         cluster.finish_task(&task).unwrap();
         let duration = cluster.get_time() - start_time;
@@ -236,18 +243,18 @@ fn restart_with_thousands_in_doubt_serves_at_once_while_another_server_is_dead()
     let mut cluster = start_cluster(5);
     let parents = create_directory_on_each_server(&mut cluster);
     cluster.create_file("/server2/first");
-    cluster.apply_fault(Fault::KillServer(ServerId(4)));
-    cluster.wait_until_down(ServerId(4).into());
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(4)));
+    cluster.wait_until_down(ShardId(4).into());
     cluster.set_blocked(get_machine(3), get_machine(2), true);
     let tasks: Vec<_> = (0..IN_DOUBT_COUNT)
         .map(|index| cluster.spawn_change(build_mkdir(parents[2], &format!("d{index}"), &[3])))
         .collect();
     cluster.run_for(MILLISECOND * 50);
 
-    cluster.apply_fault(Fault::KillServer(ServerId(2)));
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
     cluster.set_blocked(get_machine(3), get_machine(2), false);
-    cluster.apply_fault(Fault::StartServer(ServerId(2)));
-    assert_eq!(cluster.get_status(ServerId(2)).counters.in_doubt_at_start_count, IN_DOUBT_COUNT);
+    cluster.apply_fault(Fault::StartServer(MetadataServerId(2)));
+    assert_eq!(cluster.get_status(ShardId(2)).counters.in_doubt_at_start_count, IN_DOUBT_COUNT);
     assert!(cluster.time_change(build_create(parents[2], create_name("other"))) < SECOND);
     assert!(cluster.run_until(SECOND, |_| tasks.iter().all(Task::is_finished)));
     assert!(tasks.iter().all(|task| task.take_output() == Some(Ok(()))));
@@ -258,8 +265,8 @@ fn restart_with_thousands_in_doubt_serves_at_once_while_another_server_is_dead()
 fn key_of_an_undecidable_transaction_blocks_its_readers_and_no_others() {
     let mut cluster = start_cluster(4);
     let parent = cluster.create_directory("/parent", &[1]);
-    cluster.apply_fault(Fault::PauseServer(ServerId(2)));
-    cluster.apply_fault(Fault::PauseServer(ServerId(3)));
+    cluster.apply_fault(Fault::PauseServer(MetadataServerId(2)));
+    cluster.apply_fault(Fault::PauseServer(MetadataServerId(3)));
     let mkdir = cluster.spawn_change(build_mkdir(parent, "stuck", &[2, 3]));
     cluster.run_for(MILLISECOND * 20);
     assert_eq!(cluster.wait_until_unlocked(collect_servers(&[0, 1]), SECOND), 1);
@@ -280,8 +287,8 @@ fn key_of_an_undecidable_transaction_blocks_its_readers_and_no_others() {
     }
     assert!(!lookups.iter().any(Task::is_finished));
 
-    cluster.apply_fault(Fault::ResumeServer(ServerId(2)));
-    cluster.apply_fault(Fault::ResumeServer(ServerId(3)));
+    cluster.apply_fault(Fault::ResumeServer(MetadataServerId(2)));
+    cluster.apply_fault(Fault::ResumeServer(MetadataServerId(3)));
     cluster.finish_task(&mkdir).unwrap();
     for lookup in lookups {
         assert!(matches!(cluster.finish_task(&lookup), Ok(_) | Err(Error::Errno(Errno::ENOENT))));
@@ -292,7 +299,7 @@ fn key_of_an_undecidable_transaction_blocks_its_readers_and_no_others() {
 #[test]
 fn new_directories_avoid_a_server_with_a_slow_disk_until_it_recovers() {
     let mut cluster = start_cluster(4);
-    let (all_servers, slow_server) = (cluster.get_all_servers(), ServerId(3));
+    let (all_servers, slow_server) = (cluster.get_all_shards(), ShardId(3));
     cluster.create_directory("/fast", &[0]);
     cluster.create_directory("/slow", &[slow_server.0]);
     for client_index in 0..2 {
@@ -306,14 +313,20 @@ fn new_directories_avoid_a_server_with_a_slow_disk_until_it_recovers() {
         let (path, layout) = (format!("/fast/{name}"), LayoutRequest::StripeCount(stripe_count));
         let result =
             cluster.run_task(1, async move |client| client.mkdir(path, 0o755, layout).await);
-        result.unwrap().handle.servers
+        result.unwrap().handle.shards
     };
-    cluster.apply_fault(Fault::SetDiskLatency(slow_server, Duration::from_millis(200)));
+    cluster.apply_fault(Fault::SetDiskLatency(
+        slow_server.to_unreplicated_server(),
+        Duration::from_millis(200),
+    ));
     cluster.run_for(SECOND * 2);
     assert_eq!(make_directory(&mut cluster, "automatic", -1), all_servers - slow_server.into());
     assert_eq!(make_directory(&mut cluster, "exact", 4), all_servers);
 
-    cluster.apply_fault(Fault::SetDiskLatency(slow_server, Duration::from_micros(200)));
+    cluster.apply_fault(Fault::SetDiskLatency(
+        slow_server.to_unreplicated_server(),
+        Duration::from_micros(200),
+    ));
     cluster.run_for(SECOND);
     assert_eq!(make_directory(&mut cluster, "later", -1), all_servers);
     cluster.finish_scenario();
@@ -325,7 +338,7 @@ fn neither_half_of_an_even_partition_decides() {
     let parent = cluster.create_directory("/parent", &[0]);
     let mkdir = cluster.spawn_change(build_mkdir(parent, "striped", &[1, 2, 3]));
     let is_prepared =
-        |cluster: &Cluster, index| cluster.get_status(ServerId(index)).undecided_count > 0;
+        |cluster: &Cluster, index| cluster.get_status(ShardId(index)).undecided_count > 0;
     assert!(
         cluster.run_until(SECOND, |cluster| is_prepared(cluster, 2) && is_prepared(cluster, 3))
     );
@@ -349,23 +362,24 @@ fn new_directories_avoid_a_silent_server_before_it_counts_as_down() {
     let mut cluster = start_cluster(4);
     cluster.create_directory("/parent", &[0]);
     cluster.create_file("/parent/file");
-    cluster.apply_fault(Fault::PauseServer(ServerId(3)));
+    cluster.apply_fault(Fault::PauseServer(MetadataServerId(3)));
     cluster.run_for(MILLISECOND * 310);
     let layout = LayoutRequest::StripeCount(-1);
     let result =
         cluster.run_task(0, async move |client| client.mkdir("/parent/new", 0o755, layout).await);
-    assert_eq!(result.unwrap().handle.servers, collect_servers(&[0, 1, 2]));
-    assert_eq!(cluster.get_status(ServerId(0)).unreachable_peers, []);
-    cluster.apply_fault(Fault::ResumeServer(ServerId(3)));
+    assert_eq!(result.unwrap().handle.shards, collect_servers(&[0, 1, 2]));
+    assert_eq!(cluster.get_status(ShardId(0)).unreachable_peers, []);
+    cluster.apply_fault(Fault::ResumeServer(MetadataServerId(3)));
     cluster.finish_scenario();
 }
 
 #[test]
 fn new_stripes_avoid_a_server_for_which_many_transactions_wait() {
-    let (mut cluster, busy_server) = (start_cluster(6), ServerId(5));
+    let (mut cluster, busy_server) = (start_cluster(6), ShardId(5));
     cluster.create_directory("/parent", &[0]);
     // Below the latency at which a server reports itself as slow.
-    cluster.apply_fault(Fault::SetDiskLatency(busy_server, MILLISECOND * 30));
+    cluster
+        .apply_fault(Fault::SetDiskLatency(busy_server.to_unreplicated_server(), MILLISECOND * 30));
     let tasks: Vec<_> = (0..20)
         .map(|task_index| {
             cluster.spawn_task(0, async move |client| {
@@ -373,7 +387,7 @@ fn new_stripes_avoid_a_server_for_which_many_transactions_wait() {
                 for index in 0..50 {
                     let path = format!("/parent/{task_index}-{index}");
                     let result = client.mkdir(path, 0o755, LayoutRequest::StripeCount(2)).await;
-                    busy_count += usize::from(result.unwrap().handle.servers.contains(busy_server));
+                    busy_count += usize::from(result.unwrap().handle.shards.contains(busy_server));
                 }
                 busy_count
             })

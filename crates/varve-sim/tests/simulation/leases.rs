@@ -3,8 +3,8 @@
 use varve_client::{Client, ClientOptions, Error};
 use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
-    AttributeChanges, DirectoryHandle, Errno, LayoutRequest, MonotonicTime, Node, Query,
-    ServerCounters, ServerId, TimeChange, Timestamp, XattrChange,
+    AttributeChanges, DirectoryHandle, Errno, LayoutRequest, MetadataServerId, MonotonicTime, Node,
+    Query, ShardCounters, ShardId, TimeChange, Timestamp, XattrChange,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault, Machine};
 
@@ -64,8 +64,8 @@ fn lease_of_a_partitioned_holder_ends_before_the_rename_despite_clock_drift() {
 fn restarted_server_waits_for_the_leases_of_its_previous_process() {
     let (mut cluster, parent) = start_with_lease(1);
     cluster.set_blocked(get_machine(2), Machine::Client(HOLDER), true);
-    cluster.apply_fault(Fault::KillServer(ServerId(2)));
-    cluster.apply_fault(Fault::StartServer(ServerId(2)));
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
+    cluster.apply_fault(Fault::StartServer(MetadataServerId(2)));
     assert!(cluster.time_change(build_create(parent, create_name("file"))) < MILLISECOND * 100);
     cluster.run_change(build_rename((parent, "old"), (parent, "new"))).unwrap();
     assert!(!is_cached(&mut cluster, parent));
@@ -80,12 +80,12 @@ fn restarted_server_waits_for_a_holder_of_file_leases_until_it_reconnects() {
         cluster.run_for(MILLISECOND * 10);
         assert!(is_absence_cached(&mut cluster, parent));
         if has_checkpoint {
-            cluster.write_checkpoint(ServerId(2));
+            cluster.write_checkpoint(ShardId(2));
         }
         cluster.set_blocked(get_machine(2), Machine::Client(HOLDER), is_partitioned);
-        cluster.apply_fault(Fault::KillServer(ServerId(2)));
-        cluster.apply_fault(Fault::StartServer(ServerId(2)));
-        cluster.spawn_task(HOLDER, async |client| client.get_server_status(ServerId(2)).await);
+        cluster.apply_fault(Fault::KillServer(MetadataServerId(2)));
+        cluster.apply_fault(Fault::StartServer(MetadataServerId(2)));
+        cluster.spawn_task(HOLDER, async |client| client.get_server_status(ShardId(2)).await);
         let latency = cluster.time_change(build_create(parent, create_name("old")));
         assert!(!is_absence_cached(&mut cluster, parent));
         let limit = if is_partitioned { LEASE_TERM * 5 / 4 } else { MILLISECOND * 100 };
@@ -98,7 +98,7 @@ fn read_does_not_wait_for_the_registration_that_its_grant_needs() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[2]);
     cluster.wait_until_settled();
-    cluster.apply_fault(Fault::SetDiskLatency(ServerId(2), MILLISECOND * 100));
+    cluster.apply_fault(Fault::SetDiskLatency(MetadataServerId(2), MILLISECOND * 100));
     look_up(&mut cluster, parent).unwrap_err();
     assert!(!is_absence_cached(&mut cluster, parent));
     cluster.run_for(MILLISECOND * 500);
@@ -126,7 +126,7 @@ fn grant_that_a_revocation_overtakes_is_not_cached() {
     cluster.create_directory("/parent/first", &[2]);
     look_up(&mut cluster, parent).unwrap_err();
     // The grant waits for the first rename's fsync, and the revocation for nothing.
-    cluster.apply_fault(Fault::SetDiskLatency(ServerId(2), MILLISECOND * 50));
+    cluster.apply_fault(Fault::SetDiskLatency(MetadataServerId(2), MILLISECOND * 50));
     cluster.spawn_change(build_rename((parent, "first"), (parent, "old")));
     cluster.run_for(MILLISECOND);
     let lookup = cluster
@@ -199,7 +199,7 @@ fn changes_request_no_file_leases_while_those_stay_unused() {
                 }
             }
         });
-        cluster.get_status(ServerId(2))
+        cluster.get_status(ShardId(2))
     };
     let status = create_files(&mut cluster, "unread", 0);
     assert!((2000..2300).contains(&status.leased_key_count), "{}", status.leased_key_count);
@@ -228,8 +228,8 @@ fn scan_beyond_the_cache_capacity_stops_asking_for_leases_for_a_while() {
     }
 }
 
-fn sum_counters(cluster: &Cluster, get_count: fn(&ServerCounters) -> u64) -> u64 {
-    cluster.get_all_servers().iter().map(|id| get_count(&cluster.get_status(id).counters)).sum()
+fn sum_counters(cluster: &Cluster, get_count: fn(&ShardCounters) -> u64) -> u64 {
+    cluster.get_all_shards().iter().map(|id| get_count(&cluster.get_status(id).counters)).sum()
 }
 
 /// Returns how many queries and revocations the servers count while the holder runs `task`.
@@ -331,8 +331,8 @@ fn permissions_are_read_from_any_live_stripe() {
         let mut cluster = start_cluster(5);
         let node = Node::Directory(cluster.create_directory("/striped", &[2, 3, 4]));
         cluster.wait_until_settled();
-        cluster.apply_fault(Fault::KillServer(ServerId(dead_servers[0])));
-        cluster.apply_fault(Fault::PauseServer(ServerId(dead_servers[1])));
+        cluster.apply_fault(Fault::KillServer(MetadataServerId(dead_servers[0])));
+        cluster.apply_fault(Fault::PauseServer(MetadataServerId(dead_servers[1])));
         let start_time = cluster.get_time();
         cluster.run_task(HOLDER, async move |client| {
             assert_eq!(client.get_permissions_of(node).await.unwrap().mode, 0o755);
@@ -345,7 +345,7 @@ fn permissions_are_read_from_any_live_stripe() {
 #[test]
 fn lease_ends_with_the_leaders_lease() {
     let (mut cluster, parent) = start_with_lease(1);
-    cluster.update_server(ServerId(2), |server| server.set_leader_lease(MonotonicTime(0)));
+    cluster.update_state_machine(ShardId(2), |shard| shard.set_leader_lease(MonotonicTime(0)));
     cluster.run_for(LEASE_TERM * 2);
     look_up(&mut cluster, parent).unwrap();
     assert!(!is_cached(&mut cluster, parent));
@@ -389,7 +389,7 @@ fn evicted_key_is_not_changed_while_a_partitioned_holder_uses_it() {
         cluster.run_for(LEASE_TERM * 2);
         fill_table(&mut cluster, round);
     }
-    let key_count = cluster.get_status(ServerId(2)).leased_key_count;
+    let key_count = cluster.get_status(ShardId(2)).leased_key_count;
     assert!(key_count <= 16 + 200 + 10, "{key_count}");
 }
 
@@ -425,7 +425,10 @@ fn cached_attributes_equal_the_servers_after_every_change() {
     let mut config = ClusterConfig::new(4, 1);
     config.client_options.push(ClientOptions { cache_capacity: 0, ..ClientOptions::default() });
     let mut cluster = Cluster::start_cluster(config);
-    cluster.apply_fault(Fault::ShiftWallClock { server: ServerId(2), nanoseconds: -50_000_000 });
+    cluster.apply_fault(Fault::ShiftWallClock {
+        server: MetadataServerId(2),
+        nanoseconds: -50_000_000,
+    });
     cluster.create_directory("/a", &[1, 2, 3]);
     cluster.create_directory("/b", &[2]);
     const PATHS: [&str; 10] =
@@ -494,7 +497,7 @@ fn relayed_grant_from_before_a_reconnection_is_void() {
     cluster.run_for(MILLISECOND * 10);
 
     cluster.apply_fault(Fault::BreakConnections(get_machine(2), Machine::Client(HOLDER)));
-    cluster.run_task(HOLDER, async |client| client.get_server_status(ServerId(2)).await).unwrap();
+    cluster.run_task(HOLDER, async |client| client.get_server_status(ShardId(2)).await).unwrap();
     let created = cluster.run_task(0, async |client| client.resolve_directory("/other/new").await);
     cluster.create_file("/other/new/old");
     cluster.set_blocked(get_machine(1), Machine::Client(HOLDER), false);
@@ -533,7 +536,7 @@ fn lookup_of_a_mount_grants_the_directorys_permissions_unless_its_server_is_unre
         cluster.run_task(HOLDER, async |client| client.get_cluster_status().await);
         cluster.run_for(LEASE_TERM * 2);
         if is_paused {
-            cluster.apply_fault(Fault::PauseServer(ServerId(3)));
+            cluster.apply_fault(Fault::PauseServer(MetadataServerId(3)));
         }
         let start_time = cluster.get_time();
         let mode = cluster.run_task(HOLDER, async move |client| {

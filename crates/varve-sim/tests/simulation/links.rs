@@ -1,7 +1,7 @@
 //! Hard links by path: requests, participants and errors.
 
 use varve_client::Error;
-use varve_proto::{Change, Credentials, Errno, ServerId};
+use varve_proto::{Change, Credentials, Errno, MetadataServerId};
 use varve_sim::{Cluster, Fault};
 
 use crate::support::*;
@@ -95,7 +95,7 @@ fn link_from_the_root_needs_only_one_replica() {
     let mut cluster = create_tree();
     cluster.run_task(0, async |client| client.rename("/single/file", "/moved").await).unwrap();
     cluster.wait_until_settled();
-    cluster.apply_fault(Fault::KillServer(ServerId(0)));
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(0)));
     cluster.run_task(0, async |client| client.link("/moved", "/target/link").await).unwrap();
 }
 

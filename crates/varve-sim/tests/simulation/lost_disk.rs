@@ -8,7 +8,7 @@ use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
 use varve_client::Client;
 use varve_core::{Replacement, StoreReader, create_replacement_writes};
 use varve_fsck::{Fault as Damage, check_stores};
-use varve_proto::{DirectoryHandle, Node, ServerId, ServerSet};
+use varve_proto::{DirectoryHandle, MetadataServerId, Node, ShardId, ShardSet};
 use varve_sim::{Cluster, ClusterConfig, Disk, Fault, MemoryStore, PROGRESS_TIMEOUT, Task};
 
 use crate::support::*;
@@ -25,21 +25,23 @@ fn start_callers(cluster: &mut Cluster, workload: &Rc<Workload<Client>>) -> Vec<
     (0..8).map(start_caller).collect()
 }
 
-fn flush_logs(cluster: &mut Cluster, servers: ServerSet) {
+fn flush_logs(cluster: &mut Cluster, servers: ShardSet) {
     for id in servers.iter() {
-        let position = cluster.update_server(id, |server| server.request_log_flush()).unwrap();
+        let position = cluster.update_state_machine(id, |shard| shard.request_log_flush()).unwrap();
         let is_durable =
-            |cluster: &Cluster| cluster.get_server(id).unwrap().is_log_durable(position);
+            |cluster: &Cluster| cluster.get_state_machine(id).unwrap().is_log_durable(position);
         assert!(cluster.run_until(PROGRESS_TIMEOUT, is_durable));
     }
 }
 
 /// Returns the new identity, and whether recovery was blocked on the lost server.
-fn retire_disk(cluster: &mut Cluster, lost: ServerId) -> (Replacement, bool) {
-    let survivors = cluster.get_all_servers() - lost.into();
+fn retire_disk(cluster: &mut Cluster, lost: ShardId) -> (Replacement, bool) {
+    let survivors = cluster.get_all_shards() - lost.into();
     let list_statuses = |cluster: &Cluster| {
         Vec::from_iter(
-            survivors.iter().map(|id| cluster.get_server(id).unwrap().get_lost_peer_status(lost)),
+            survivors
+                .iter()
+                .map(|id| cluster.get_state_machine(id).unwrap().get_lost_peer_status(lost)),
         )
     };
     let is_decided =
@@ -53,27 +55,30 @@ fn retire_disk(cluster: &mut Cluster, lost: ServerId) -> (Replacement, bool) {
 
     let mut replacement = Replacement { incarnation: 7, first_sequence: 0 };
     for id in survivors.iter() {
-        assert_eq!(cluster.update_server(id, |it| it.fence_peer(lost, replacement)), Some(true));
+        assert_eq!(
+            cluster.update_state_machine(id, |it| it.fence_peer(lost, replacement)),
+            Some(true)
+        );
     }
     flush_logs(cluster, survivors);
     for id in survivors.iter() {
-        cluster.update_server(id, |server| server.settle_without_peer(lost));
+        cluster.update_state_machine(id, |shard| shard.settle_without_peer(lost));
     }
     assert!(cluster.run_until(PROGRESS_TIMEOUT, is_decided), "the survivors cannot decide");
     let bounds = list_statuses(cluster).into_iter().map(|status| status.sequence_bound);
     replacement.first_sequence = bounds.max().unwrap() + (1 << 42);
     for id in survivors.iter() {
-        cluster.update_server(id, |server| server.forget_peer_transactions(lost, replacement));
+        cluster.update_state_machine(id, |shard| shard.forget_peer_transactions(lost, replacement));
     }
     flush_logs(cluster, survivors);
     (replacement, was_blocked)
 }
 
 /// Returns whether recovery was blocked on the lost server.
-fn replace_disk(cluster: &mut Cluster, lost: ServerId) -> bool {
-    let (replacement, was_blocked) = retire_disk(cluster, lost);
+fn replace_disk(cluster: &mut Cluster, lost: MetadataServerId) -> bool {
+    let (replacement, was_blocked) = retire_disk(cluster, lost.to_unreplicated_shard());
     let mut store = MemoryStore::default();
-    store.apply_writes(&create_replacement_writes(lost, replacement, None));
+    store.apply_writes(&create_replacement_writes(lost.to_unreplicated_shard(), replacement, None));
     let empty_disk = Disk::format_disk(lost, cluster.get_config(), Default::default());
     cluster.replace_disk(lost, Disk { store, ..empty_disk });
     cluster.apply_fault(Fault::StartServer(lost));
@@ -81,13 +86,13 @@ fn replace_disk(cluster: &mut Cluster, lost: ServerId) -> bool {
 }
 
 /// Any other damage would show that the survivors disagree about a transaction.
-fn is_explained_by_loss(damage: &Damage, lost: ServerId) -> bool {
+fn is_explained_by_loss(damage: &Damage, lost: ShardId) -> bool {
     match damage {
-        Damage::MissingStripe { server, .. } => *server == lost,
-        Damage::RootCopiesDiffer { entry } => entry.server == lost,
+        Damage::MissingStripe { shard: server, .. } => *server == lost,
+        Damage::RootCopiesDiffer { entry } => entry.shard == lost,
         Damage::DanglingEntry { entry } => match entry.node {
             Node::File(file) => file.inode.get_home() == lost,
-            Node::Directory(directory) => directory.servers == lost.into(),
+            Node::Directory(directory) => directory.shards == lost.into(),
         },
         Damage::WrongLinkCount { link_count, entry_count, .. } => link_count > entry_count,
         Damage::OrphanFile { .. } | Damage::OrphanDirectory { .. } => true,
@@ -116,23 +121,26 @@ fn run_scenario(seed: u64) -> bool {
     let mut tasks = start_callers(&mut cluster, &workload);
     cluster.run_events(random.usize(100..2000), || false);
 
-    let [lost, restarted] = [(); 2].map(|()| ServerId(random.u8(..server_count)));
-    cluster.apply_fault(Fault::KillServer(lost));
+    let [lost, restarted] = [(); 2].map(|()| ShardId(random.u8(..server_count)));
+    cluster.apply_fault(Fault::KillServer(lost.to_unreplicated_server()));
     if restarted != lost {
-        cluster.apply_fault(Fault::CutPower(restarted));
-        cluster.apply_fault(Fault::StartServer(restarted));
+        cluster.apply_fault(Fault::CutPower(restarted.to_unreplicated_server()));
+        cluster.apply_fault(Fault::StartServer(restarted.to_unreplicated_server()));
     }
-    let was_blocked = replace_disk(&mut cluster, lost);
+    let was_blocked = replace_disk(&mut cluster, lost.to_unreplicated_server());
     tasks.extend(start_callers(&mut cluster, &workload));
     assert!(cluster.run_until(PROGRESS_TIMEOUT, |_| tasks.iter().all(Task::is_finished)));
     cluster.wait_until_settled();
 
-    let servers = cluster.get_all_servers();
+    let servers = cluster.get_all_shards();
     for id in servers.iter().chain(servers.iter()) {
         cluster.write_checkpoint(id);
     }
-    let stores =
-        Vec::from_iter(servers.iter().map(|id| &cluster.get_disk(id).store as &dyn StoreReader));
+    let stores = Vec::from_iter(
+        servers
+            .iter()
+            .map(|id| &cluster.get_disk(id.to_unreplicated_server()).store as &dyn StoreReader),
+    );
     let report = check_stores(&stores, DirectoryHandle::create_root(server_count.into())).unwrap();
     for finding in report.findings {
         assert!(is_explained_by_loss(&finding.fault, lost), "seed {seed}: {finding:?}");
@@ -152,23 +160,23 @@ fn shard_that_is_rolled_back_to_an_old_copy_settles_with_its_peers() {
     for seed in 0..300 {
         let mut random = Rng::with_seed(seed);
         let (mut cluster, workload) = start_workload(4, seed);
-        let lost = ServerId(random.u8(..4));
+        let lost = ShardId(random.u8(..4));
         let mut tasks = start_callers(&mut cluster, &workload);
         cluster.run_events(random.usize(100..1500), || false);
-        let copy = cluster.get_disk(lost).copy_disk();
+        let copy = cluster.get_disk(lost.to_unreplicated_server()).copy_disk();
         cluster.run_events(1 << random.usize(..12), || false);
-        cluster.apply_fault(Fault::KillServer(lost));
+        cluster.apply_fault(Fault::KillServer(lost.to_unreplicated_server()));
         let (replacement, _) = retire_disk(&mut cluster, lost);
-        cluster.replace_disk(lost, copy);
-        cluster.apply_fault(Fault::StartServer(lost));
-        cluster.update_server(lost, |server| server.log_rollback(replacement, lost.into()));
+        cluster.replace_disk(lost.to_unreplicated_server(), copy);
+        cluster.apply_fault(Fault::StartServer(lost.to_unreplicated_server()));
+        cluster.update_state_machine(lost, |shard| shard.log_rollback(replacement, lost.into()));
 
         tasks.extend(start_callers(&mut cluster, &workload));
         assert!(cluster.run_until(PROGRESS_TIMEOUT, |_| tasks.iter().all(Task::is_finished)));
         cluster.wait_until_settled();
         // The rollback's records replay.
-        cluster.apply_fault(Fault::CutPower(lost));
-        cluster.apply_fault(Fault::StartServer(lost));
+        cluster.apply_fault(Fault::CutPower(lost.to_unreplicated_server()));
+        cluster.apply_fault(Fault::StartServer(lost.to_unreplicated_server()));
         cluster.wait_until_settled();
     }
     assert!(varve_txn::coverage::take_marks()["prepared_transaction_rolled_back"] >= 50);

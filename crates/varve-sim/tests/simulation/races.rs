@@ -1,7 +1,7 @@
 //! Pairs of conflicting operations, started at every distance in events from each other.
 
 use varve_client::Error;
-use varve_proto::{Change, Errno, ServerId};
+use varve_proto::{Change, Errno, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Fault};
 
 use crate::support::*;
@@ -189,10 +189,10 @@ fn thousands_of_links_to_one_file_survive_power_loss() {
             })
         })
         .collect();
-    for id in [2, 0, 1].map(ServerId) {
+    for id in [2, 0, 1].map(ShardId) {
         cluster.run_for(MILLISECOND * 500);
-        cluster.apply_fault(Fault::CutPower(id));
-        cluster.apply_fault(Fault::StartServer(id));
+        cluster.apply_fault(Fault::CutPower(id.to_unreplicated_server()));
+        cluster.apply_fault(Fault::StartServer(id.to_unreplicated_server()));
     }
     tasks.iter().for_each(|task| cluster.finish_task(task));
     assert_eq!(cluster.read_tree()["/files/file"].1, LINK_COUNT + 1);

@@ -1,7 +1,7 @@
 //! A request ID is applied at most once, and every retry gets the first answer.
 
 use varve_client::{Changed, Error, Request};
-use varve_proto::{Change, Errno, LayoutRequest, ServerId};
+use varve_proto::{Change, Errno, LayoutRequest, MetadataServerId, ShardId};
 use varve_sim::{Cluster, ClusterConfig, Fault, Machine};
 
 use crate::support::*;
@@ -21,7 +21,7 @@ fn submit_request(
     cluster.run_task(client_index, async move |client| client.submit_request(&request).await)
 }
 
-fn restart_server(cluster: &mut Cluster, id: ServerId) {
+fn restart_server(cluster: &mut Cluster, id: MetadataServerId) {
     cluster.apply_fault(Fault::CutPower(id));
     cluster.apply_fault(Fault::StartServer(id));
 }
@@ -37,9 +37,9 @@ fn retry_gets_the_first_layout_although_one_of_its_servers_is_dead() {
         Change::Mkdir { parent, name: create_name("job"), mode: 0o755, layout },
     );
     let first = submit_request(&mut cluster, 0, &request).unwrap();
-    cluster.write_checkpoint(ServerId(1));
-    cluster.apply_fault(Fault::KillServer(ServerId(3)));
-    restart_server(&mut cluster, ServerId(1));
+    cluster.write_checkpoint(ShardId(1));
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(3)));
+    restart_server(&mut cluster, MetadataServerId(1));
     assert_eq!(submit_request(&mut cluster, 1, &request), Ok(first));
 }
 
@@ -51,7 +51,7 @@ fn retry_gets_the_first_error_although_its_cause_is_gone() {
         prepare_request(&mut cluster, 0, Change::Unlink { parent, name: create_name("file") });
     assert_eq!(submit_request(&mut cluster, 0, &request), Err(Errno::ENOENT.into()));
     cluster.create_file("/parent/file");
-    restart_server(&mut cluster, ServerId(1));
+    restart_server(&mut cluster, MetadataServerId(1));
     assert_eq!(submit_request(&mut cluster, 1, &request), Err(Errno::ENOENT.into()));
     assert!(cluster.read_tree().contains_key("/parent/file"));
 }
@@ -61,12 +61,12 @@ fn confirmed_acknowledgement_survives_a_power_loss() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[1]);
     let request = prepare_request(&mut cluster, 0, build_create(parent, create_name("file")));
-    cluster.apply_fault(Fault::SetDiskLatency(ServerId(1), MILLISECOND * 200));
+    cluster.apply_fault(Fault::SetDiskLatency(MetadataServerId(1), MILLISECOND * 200));
     let copy = request.clone();
     cluster.run_task(0, async move |client| client.acknowledge_request(&copy).await).unwrap();
-    restart_server(&mut cluster, ServerId(1));
+    restart_server(&mut cluster, MetadataServerId(1));
     let result = submit_request(&mut cluster, 1, &request);
-    assert_eq!(result, Err(Error::Expired { server: ServerId(1) }));
+    assert_eq!(result, Err(Error::Expired { shard: ShardId(1) }));
 }
 
 #[test]
@@ -74,15 +74,15 @@ fn copy_that_joins_an_acknowledged_request_expires_when_the_attempt_ends() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[1]);
     let request = prepare_request(&mut cluster, 0, build_mkdir(parent, "new", &[2]));
-    cluster.apply_fault(Fault::PauseServer(ServerId(2)));
+    cluster.apply_fault(Fault::PauseServer(MetadataServerId(2)));
     let [original, acknowledged] = [request.clone(), request.clone()];
     let _original = cluster.spawn_task(0, async move |it| it.submit_request(&original).await);
     cluster.run_for(MILLISECOND * 20);
     cluster.run_task(0, async move |it| it.acknowledge_request(&acknowledged).await).unwrap();
     let copy = cluster.spawn_task(1, async move |it| it.submit_request(&request).await);
     cluster.run_for(MILLISECOND * 20);
-    cluster.apply_fault(Fault::ResumeServer(ServerId(2)));
-    assert_eq!(cluster.finish_task(&copy), Err(Error::Expired { server: ServerId(1) }));
+    cluster.apply_fault(Fault::ResumeServer(MetadataServerId(2)));
+    assert_eq!(cluster.finish_task(&copy), Err(Error::Expired { shard: ShardId(1) }));
     assert!(cluster.read_tree().contains_key("/parent/new"));
 }
 
@@ -91,7 +91,7 @@ fn clients_with_equal_sequence_numbers_are_kept_apart_across_a_crash() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[2]);
     let first = prepare_request(&mut cluster, 0, build_create(parent, create_name("first")));
-    restart_server(&mut cluster, ServerId(2));
+    restart_server(&mut cluster, MetadataServerId(2));
     let second = prepare_request(&mut cluster, 1, build_create(parent, create_name("second")));
     assert_eq!((first.id.slot, first.id.sequence), (second.id.slot, second.id.sequence));
     for request in [first, second] {
@@ -105,13 +105,13 @@ fn copy_that_arrives_beside_the_running_original_shares_its_reply() {
     let mut cluster = start_cluster(3);
     let parent = cluster.create_directory("/parent", &[1]);
     let request = prepare_request(&mut cluster, 0, build_mkdir(parent, "new", &[2]));
-    cluster.apply_fault(Fault::PauseServer(ServerId(2)));
+    cluster.apply_fault(Fault::PauseServer(MetadataServerId(2)));
     let tasks = [0, 1].map(|index| {
         let request = request.clone();
         cluster.spawn_task(index, async move |client| client.submit_request(&request).await)
     });
     cluster.run_for(MILLISECOND * 50);
-    cluster.apply_fault(Fault::ResumeServer(ServerId(2)));
+    cluster.apply_fault(Fault::ResumeServer(MetadataServerId(2)));
     let [first, second] = tasks.map(|task| cluster.finish_task(&task).unwrap());
     assert_eq!(first, second);
 }
@@ -133,7 +133,7 @@ fn copy_that_arrives_after_later_requests_is_not_executed() {
         .unwrap();
     cluster.run_change(Change::Unlink { parent, name: create_name("file") }).unwrap();
     cluster.set_blocked(Machine::Client(1), get_machine(1), false);
-    assert_eq!(cluster.finish_task(&late_copy), Err(Error::Expired { server: ServerId(1) }));
+    assert_eq!(cluster.finish_task(&late_copy), Err(Error::Expired { shard: ShardId(1) }));
     assert_eq!(cluster.read_tree().len(), 1);
 }
 
@@ -156,7 +156,7 @@ fn session_ages_only_while_its_server_is_serving() {
     let parent = cluster.create_directory("/parent", &[1]);
     let request = prepare_request(&mut cluster, 0, build_create(parent, create_name("file")));
     let first = submit_request(&mut cluster, 0, &request);
-    cluster.apply_fault(Fault::KillServer(ServerId(1)));
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(1)));
     cluster.run_for(SECOND * 60);
     cluster.finish_scenario();
     cluster.run_for(SECOND * 10);
@@ -165,6 +165,6 @@ fn session_ages_only_while_its_server_is_serving() {
     cluster.run_for(SECOND * 30);
     assert_eq!(
         submit_request(&mut cluster, 1, &request),
-        Err(Error::Expired { server: ServerId(1) })
+        Err(Error::Expired { shard: ShardId(1) })
     );
 }

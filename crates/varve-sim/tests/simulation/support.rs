@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use varve_client::{Client, Error};
 use varve_proto::{
-    Change, DirectoryHandle, FileHandle, LayoutRequest, Name, NewFile, Node, ServerId, ServerSet,
+    Change, DirectoryHandle, FileHandle, LayoutRequest, MetadataServerId, Name, NewFile, Node,
+    ShardId, ShardSet,
 };
 use varve_sim::{Cluster, ClusterConfig, Fault, Machine, PROGRESS_TIMEOUT, SimulatedTime, Task};
 
@@ -20,12 +21,12 @@ pub(crate) fn start_cluster(server_count: usize) -> Cluster {
     })
 }
 
-pub(crate) fn collect_servers(indexes: &[u8]) -> ServerSet {
-    indexes.iter().copied().map(ServerId).collect()
+pub(crate) fn collect_servers(indexes: &[u8]) -> ShardSet {
+    indexes.iter().copied().map(ShardId).collect()
 }
 
 pub(crate) fn get_machine(server_index: u8) -> Machine {
-    Machine::Server(ServerId(server_index))
+    Machine::Server(MetadataServerId(server_index))
 }
 
 pub(crate) fn create_name(text: &str) -> Name {
@@ -35,7 +36,7 @@ pub(crate) fn create_name(text: &str) -> Name {
 /// Returns a name that starts with `prefix` and whose entry in `directory` is on `server_index`.
 pub(crate) fn find_name(directory: DirectoryHandle, server_index: u8, prefix: &str) -> Name {
     let mut names = (0..).map(|index| create_name(&format!("{prefix}{index}")));
-    names.find(|name| directory.get_entry_server(name) == ServerId(server_index)).unwrap()
+    names.find(|name| directory.get_entry_shard(name) == ShardId(server_index)).unwrap()
 }
 
 pub(crate) fn build_create(parent: DirectoryHandle, name: Name) -> Change {
@@ -102,7 +103,7 @@ pub(crate) trait Script {
     fn set_blocked(&mut self, source: Machine, destination: Machine, is_blocked: bool);
     /// Advances by `event_count` events, or fewer if `is_done`. Returns whether it is.
     fn run_events(&mut self, event_count: usize, is_done: impl Fn() -> bool) -> bool;
-    fn write_checkpoint(&mut self, id: ServerId);
+    fn write_checkpoint(&mut self, id: ShardId);
     /// Starts every server that is down, waits until all is settled, and runs fsck.
     fn finish_scenario(&mut self);
 }
@@ -150,16 +151,18 @@ impl Script for Cluster {
         is_done()
     }
 
-    fn write_checkpoint(&mut self, id: ServerId) {
+    fn write_checkpoint(&mut self, id: ShardId) {
         let count = self.get_status(id).counters.checkpoint_count;
-        self.apply_fault(Fault::RequestCheckpoint(id));
+        self.apply_fault(Fault::RequestCheckpoint(id.to_unreplicated_server()));
         assert!(self.run_until(PROGRESS_TIMEOUT, |cluster| {
             cluster.get_status(id).counters.checkpoint_count > count
         }));
     }
 
     fn finish_scenario(&mut self) {
-        self.get_all_servers().iter().for_each(|id| self.apply_fault(Fault::StartServer(id)));
+        self.get_all_shards()
+            .iter()
+            .for_each(|id| self.apply_fault(Fault::StartServer(id.to_unreplicated_server())));
         self.wait_until_settled();
         self.check_stores();
     }

@@ -48,7 +48,7 @@ impl LockChange<'_> {
                 () = &mut timer => break Cause::Timeout,
             }
         };
-        Err(Error::OutcomeUnknown { server: self.file.inode.get_home(), cause })
+        Err(Error::OutcomeUnknown { shard: self.file.inode.get_home(), cause })
     }
 }
 
@@ -229,7 +229,7 @@ impl OpenFile {
 
     async fn delay_unlock(&self, error: Error) {
         let error = match error {
-            Error::NotApplied { server, cause } => Error::OutcomeUnknown { server, cause },
+            Error::NotApplied { shard, cause } => Error::OutcomeUnknown { shard, cause },
             error => error,
         };
         self.lock_owners.lock().stalls.record_error(error);

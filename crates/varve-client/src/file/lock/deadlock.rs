@@ -1,6 +1,6 @@
 //! Finds cycles of processes that wait for each other's range locks.
 //!
-//! A waiter publishes its wait on each server where it holds a lock. A file's home can therefore
+//! A waiter publishes its wait on each shard where it holds a lock. A file's home can therefore
 //! tell what the owners that block a request are waiting for, and the waiter follows those edges.
 //! It follows only waits with smaller IDs, so exactly one member of a cycle finds it. A waiter that
 //! holds no lock is in no cycle, and sends nothing.
@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use varve_proto::{
     Errno, InodeId, LOCK_HINT_TERM, LockClass, LockQuery, LockRequest, LockWait, LockWaitId,
-    MAX_LOCK_WAIT_COUNT, MonotonicTime, QueryOutput, ServerId,
+    MAX_LOCK_WAIT_COUNT, MonotonicTime, QueryOutput, ShardId,
 };
 
 use crate::Client;
@@ -27,8 +27,8 @@ pub(super) struct DeadlockDetector<'a> {
     /// Its timeout is `LOCK_HINT_TERM`.
     client: Client,
     wait: LockWait,
-    /// For each server that may have the wait, a file through which it is addressed.
-    publications: BTreeMap<ServerId, InodeId>,
+    /// For each shard that may have the wait, a file through which it is addressed.
+    publications: BTreeMap<ShardId, InodeId>,
     search_delay: Duration,
     next_search_time: MonotonicTime,
 }
@@ -51,7 +51,7 @@ impl<'a> DeadlockDetector<'a> {
         }
     }
 
-    /// Searches if that is due. An unreachable server only hides the edges that it has.
+    /// Searches if that is due. An unreachable shard only hides the edges that it has.
     pub(super) async fn check_for_deadlock(&mut self) -> Result<(), Errno> {
         let now = self.service.engine.get_time();
         if self.wait.request.class != LockClass::Range || now < self.next_search_time {

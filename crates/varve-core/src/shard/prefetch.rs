@@ -3,7 +3,7 @@
 
 use varve_namespace::{PrefetchKey, PrefetchKeys, get_inode_lock, get_name_hash_lock};
 use varve_proto::codec::{DecodeError, decode_next};
-use varve_proto::{LeaseKey, RequestId, ServerId, TransactionId};
+use varve_proto::{LeaseKey, RequestId, ShardId, TransactionId};
 use varve_txn::{EngineMessage, PrefetchStage, prefetch_value};
 
 use crate::PeerMessage;
@@ -38,9 +38,9 @@ pub(super) struct Prefetcher {
 }
 
 impl Prefetcher {
-    pub(super) fn new(server: ServerId) -> Self {
+    pub(super) fn new(shard: ShardId) -> Self {
         Self {
-            keys: PrefetchKeys::new(server),
+            keys: PrefetchKeys::new(shard),
             lease_keys: Vec::new(),
             requests: Vec::new(),
             transactions: Vec::new(),
@@ -48,17 +48,17 @@ impl Prefetcher {
     }
 
     #[inline]
-    pub(super) fn add_peer_message(&mut self, server: ServerId, message: &PeerMessage) {
+    pub(super) fn add_peer_message(&mut self, shard: ShardId, message: &PeerMessage) {
         match *message {
             PeerMessage::Prepare(ref record) => {
                 self.transactions.push(record.header.id);
-                for (_, step) in record.iterate_steps(server) {
+                for (_, step) in record.iterate_steps(shard) {
                     self.keys.add_action(&step.action);
                 }
             }
             PeerMessage::Engine(
                 EngineMessage::Prepared { sequence } | EngineMessage::OutcomeLogged { sequence },
-            ) => self.transactions.push(TransactionId { coordinator: server, sequence }),
+            ) => self.transactions.push(TransactionId { coordinator: shard, sequence }),
             PeerMessage::Engine(EngineMessage::Outcome { id, .. }) => self.transactions.push(id),
             PeerMessage::LeaseRequest(ref lease) => {
                 self.lease_keys.extend(lease.request.released_grants.iter().map(|grant| grant.key))

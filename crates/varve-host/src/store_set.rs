@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use varve_proto::{HostId, LogPosition, ServerId};
+use varve_proto::{LogPosition, MetadataServerId, ShardId};
 use varve_replica::{Batch, Write};
 use varve_txn::coverage::record_mark;
 
@@ -14,15 +14,15 @@ use crate::shard_logs::{to_group, to_shard};
 use crate::store::Store;
 use crate::{Job, LogEntry, Notice, ReplicaBase, RestoreError, StoreId, TransferMessage};
 
-pub(crate) struct Replicas {
-    stores: BTreeMap<ServerId, Store>,
+pub(crate) struct StoreSet {
+    stores: BTreeMap<ShardId, Store>,
     pub(crate) sender: CopySender,
     pub(crate) receiver: CopyReceiver,
     /// Stores to delete once the physical log, which stops naming them, is durable at the position.
     obsolete_stores: VecDeque<(LogPosition, StoreId)>,
 }
 
-impl Replicas {
+impl StoreSet {
     pub(crate) fn new(incarnation: u64) -> Self {
         Self {
             stores: BTreeMap::new(),
@@ -35,7 +35,7 @@ impl Replicas {
     /// Fails if the replica is unusable, and no other can replace it.
     pub(crate) fn restore_replica(
         &mut self,
-        shard: ServerId,
+        shard: ShardId,
         replica: RestoredReplica,
         context: &mut Context,
     ) -> Result<(), RestoreError> {
@@ -52,7 +52,7 @@ impl Replicas {
     }
 
     /// This server must have a replica of `shard`.
-    pub(crate) fn get_store(&mut self, shard: ServerId) -> &mut Store {
+    pub(crate) fn get_store(&mut self, shard: ShardId) -> &mut Store {
         self.stores.get_mut(&shard).unwrap_or_else(|| panic!("shard {shard} has no store here"))
     }
 
@@ -67,7 +67,7 @@ impl Replicas {
     }
 
     /// The replica counts as empty until a full copy has replaced it.
-    pub(crate) fn invalidate_store(&mut self, shard: ServerId, cause: &str, context: &mut Context) {
+    pub(crate) fn invalidate_store(&mut self, shard: ShardId, cause: &str, context: &mut Context) {
         self.get_store(shard).mark_damaged();
         self.sender.close_copies(|_, target| target.shard == shard, context);
         context.logs.replicator.invalidate_replica(to_group(shard));
@@ -103,7 +103,7 @@ impl Replicas {
     }
 
     /// The pending physical batch must get the entry that replaces the store's `Base`.
-    fn remove_store(&mut self, shard: ServerId, context: &mut Context) {
+    fn remove_store(&mut self, shard: ShardId, context: &mut Context) {
         self.sender.close_copies(|_, target| target.shard == shard, context);
         let position = LogPosition(context.logs.physical.get_end_position().0 + 1);
         self.obsolete_stores.extend(self.stores.remove(&shard).map(|it| (position, it.get_id())));
@@ -119,7 +119,7 @@ impl Replicas {
     /// Starts the jobs and requests that are due, and installs complete copies.
     pub(crate) fn start_due_work(
         &mut self,
-        is_led: impl Fn(ServerId) -> bool,
+        is_led: impl Fn(ShardId) -> bool,
         context: &mut Context,
     ) {
         while let Some(store) = self.receiver.advance_copies(context) {
@@ -135,7 +135,7 @@ impl Replicas {
         }
     }
 
-    pub(crate) fn handle_disconnection(&mut self, peer: HostId, context: &mut Context) {
+    pub(crate) fn handle_disconnection(&mut self, peer: MetadataServerId, context: &mut Context) {
         self.sender.close_copies(|receiver, _| receiver == peer, context);
         self.receiver.abort_copies(|source, _| source == peer);
         self.stores.values_mut().for_each(|store| store.handle_disconnection(peer));
@@ -143,7 +143,7 @@ impl Replicas {
 
     pub(crate) fn handle_message(
         &mut self,
-        peer: HostId,
+        peer: MetadataServerId,
         message: TransferMessage,
         context: &mut Context,
     ) {

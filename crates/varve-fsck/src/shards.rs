@@ -5,23 +5,23 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use futures::future::try_join_all;
 use varve_namespace::ParentLink;
-use varve_proto::{DirectoryHandle, InodeId, ServerId};
+use varve_proto::{DirectoryHandle, InodeId, ShardId};
 use varve_scan::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse, StoredEntry, StoredStripe};
 
-/// The connections, by server index.
-pub(crate) struct Servers<'a, C>(pub(crate) &'a mut [C]);
+/// The connections, by shard index.
+pub(crate) struct Shards<'a, C>(pub(crate) &'a mut [C]);
 
-impl<C: ScanConnection> Servers<'_, C> {
-    /// Sends each server its requests in order, and returns all responses in the order of servers.
+impl<C: ScanConnection> Shards<'_, C> {
+    /// Sends each shard its requests in order, and returns all responses in the order of shards.
     pub(crate) async fn send_requests<R: IntoIterator<Item = ScanRequest>>(
         &mut self,
-        create_requests: impl Fn(ServerId) -> R,
-    ) -> Result<Vec<(ServerId, ScanResponse)>> {
+        create_requests: impl Fn(ShardId) -> R,
+    ) -> Result<Vec<(ShardId, ScanResponse)>> {
         let create_requests = &create_requests;
         let calls = self.0.iter_mut().enumerate().map(async |(index, connection)| {
-            let (server, mut responses) = (ServerId(index as u8), Vec::new());
-            for request in create_requests(server) {
-                responses.push((server, connection.send_request(request).await?));
+            let (shard, mut responses) = (ShardId(index as u8), Vec::new());
+            for request in create_requests(shard) {
+                responses.push((shard, connection.send_request(request).await?));
             }
             anyhow::Ok(responses)
         });
@@ -30,10 +30,10 @@ impl<C: ScanConnection> Servers<'_, C> {
 
     pub(crate) async fn read_stripes(
         &mut self,
-        list_directories: impl Fn(ServerId) -> Vec<InodeId>,
+        list_directories: impl Fn(ShardId) -> Vec<InodeId>,
     ) -> Result<Vec<StoredStripe>> {
-        let create_requests = |server| {
-            let directories = list_directories(server);
+        let create_requests = |shard| {
+            let directories = list_directories(shard);
             let batches = directories.chunks(MAX_BATCH_LENGTH);
             batches.map(|batch| ScanRequest::ReadStripes(batch.into())).collect::<Vec<_>>()
         };
@@ -53,7 +53,7 @@ impl<C: ScanConnection> Servers<'_, C> {
         directories: &[InodeId],
     ) -> Result<BTreeMap<InodeId, (DirectoryHandle, ParentLink)>> {
         let select_by_home =
-            |server| directories.iter().copied().filter(|it| it.get_home() == server).collect();
+            |shard| directories.iter().copied().filter(|it| it.get_home() == shard).collect();
         let stripes = self.read_stripes(select_by_home).await?.into_iter();
         let pairs = stripes.filter_map(|stripe| Some((stripe.attributes.handle, stripe.position?)));
         Ok(pairs.map(|pair| (pair.0.inode, pair)).collect())
@@ -77,11 +77,11 @@ impl<C: ScanConnection> Servers<'_, C> {
     }
 }
 
-/// A way to reach one server's scanner.
+/// A way to reach one shard's scanner.
 pub(crate) trait ScanConnection {
     async fn send_request(&mut self, request: ScanRequest) -> anyhow::Result<ScanResponse>;
 }
 
 pub(crate) fn create_response_error() -> anyhow::Error {
-    anyhow::anyhow!("a server's response to fsck does not match the request")
+    anyhow::anyhow!("a shard's response to fsck does not match the request")
 }

@@ -1,27 +1,27 @@
 //! The calls of administrators, monitoring and tests. Serving requests needs none of them.
 
 use varve_namespace::Action;
-use varve_proto::{LogPosition, ServerCounters, ServerId, ServerSet, ServerStatus, SessionId};
+use varve_proto::{LogPosition, SessionId, ShardCounters, ShardId, ShardSet, ShardStatus};
 use varve_txn::coverage::record_mark;
 use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
 
-use super::Server;
+use super::ShardStateMachine;
 use crate::context::Context;
 use crate::maintenance::{attempt_repair, get_lost_peer_status};
 use crate::{
     ClusterSnapshotState, LatencyHistogram, LogRecord, LostPeerStatus, RepairStatus, Replacement,
 };
 
-impl Server {
-    pub fn get_status(&self) -> ServerStatus {
+impl ShardStateMachine {
+    pub fn get_status(&self) -> ShardStatus {
         let Context { id, now, database, membership, outbox, leases, counters, .. } = &self.context;
         let engine = database.engine.get_status();
         let counts = database.namespace.get_counts();
         let usage = membership.get_usage(*id);
-        let unreachable = membership.get_all_servers() - membership.get_reachable() - (*id).into();
-        ServerStatus {
-            server: *id,
-            server_count: membership.get_all_servers().len(),
+        let unreachable = membership.get_all_shards() - membership.get_reachable() - (*id).into();
+        ShardStatus {
+            shard: *id,
+            shard_count: membership.get_all_shards().len(),
             is_closed: usage.is_closed,
             uptime_milliseconds: (now.monotonic - self.start_time).as_millis() as u64,
             file_count: counts.file_count,
@@ -39,7 +39,7 @@ impl Server {
             unreachable_peers: unreachable.iter().collect(),
             leased_key_count: leases.get_key_count() as u64,
             session_count: self.coordinator.sessions.get_count() as u64,
-            counters: ServerCounters {
+            counters: ShardCounters {
                 update_request_count: outbox.update_request_count,
                 shipped_record_count: outbox.shipped_record_count,
                 revocation_count: leases.get_revocation_count(),
@@ -71,7 +71,7 @@ impl Server {
         self.is_withholding_outcomes = is_withholding;
     }
 
-    /// Closes this server to new directories, or opens it. The driver stores the setting.
+    /// Closes this shard to new directories, or opens it. The driver stores the setting.
     pub fn set_closed(&mut self, is_closed: bool) {
         self.context.membership.set_closed(is_closed, &mut self.context.outbox);
     }
@@ -109,7 +109,7 @@ impl Server {
         self.context.outbox.get_durable_position() >= position
     }
 
-    /// Commits `action` on this server alone, as root. The caller waits for the log afterwards.
+    /// Commits `action` on this shard alone, as root. The caller waits for the log afterwards.
     pub fn attempt_repair(&mut self, action: &Action) -> RepairStatus {
         if !self.is_accepting_client_frames() {
             return RepairStatus::Pending;
@@ -119,31 +119,31 @@ impl Server {
         status
     }
 
-    pub fn get_lost_peer_status(&self, peer: ServerId) -> LostPeerStatus {
+    pub fn get_lost_peer_status(&self, peer: ShardId) -> LostPeerStatus {
         get_lost_peer_status(&self.context, peer)
     }
 
     /// Step 1 of a disk replacement: from now on, only a disk that records `replacement` is
     /// accepted as `peer`. Returns false, and changes nothing, if `peer` is connected.
-    pub fn fence_peer(&mut self, peer: ServerId, replacement: Replacement) -> bool {
+    pub fn fence_peer(&mut self, peer: ShardId, replacement: Replacement) -> bool {
         let Context { membership, outbox, .. } = &mut self.context;
         membership.fence_peer(peer, replacement.get_log_version(), outbox)
     }
 
     /// Step 2, once all survivors have durably fenced `peer`: recovery no longer waits for it.
-    pub fn settle_without_peer(&mut self, peer: ServerId) {
+    pub fn settle_without_peer(&mut self, peer: ShardId) {
         self.context.database.engine.mark_disk_lost(peer);
     }
 
     /// Step 3, once no survivor has an undecided transaction with `peer`.
-    pub fn forget_peer_transactions(&mut self, peer: ServerId, replacement: Replacement) {
+    pub fn forget_peer_transactions(&mut self, peer: ShardId, replacement: Replacement) {
         self.log_engine_record(replacement.create_settled_record(peer));
     }
 
     /// Continues from a copy that lacks durable records, after the other shards have taken those three
     /// steps for all of `fenced_shards`. This shard then never answers for an earlier transaction, and
     /// reuses no sequence number or session. Call it before any peer or client connects.
-    pub fn log_rollback(&mut self, replacement: Replacement, fenced_shards: ServerSet) {
+    pub fn log_rollback(&mut self, replacement: Replacement, fenced_shards: ShardSet) {
         assert!(!self.is_serving(), "shard {} is already serving", self.context.id);
         let prepared = self.context.database.engine.iterate_prepared();
         for id in Vec::from_iter(prepared.map(|prepared| prepared.record.header.id)) {

@@ -1,4 +1,4 @@
-//! A server whose log and store are in memory, and complete each request in one iteration.
+//! A shard whose log and store are in memory, and complete each request in one iteration.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use varve_core::{
-    Checkpoint, Config, ConnectionId, Destination, Now, Replay, ScanVisitor, Server, StoreReader,
-    StoreRequest, StoreResult, WriteBatch, create_initial_writes,
+    Checkpoint, Config, ConnectionId, Destination, Now, Replay, ScanVisitor, ShardStateMachine,
+    StoreReader, StoreRequest, StoreResult, WriteBatch, create_initial_writes,
 };
-use varve_proto::{LogPosition, ServerId, ServerSet};
+use varve_proto::{LogPosition, ShardId, ShardSet};
 
-use crate::SERVER_COUNT;
+use crate::SHARD_COUNT;
 
 #[derive(Default)]
 struct MemoryStore(BTreeMap<Box<[u8]>, Box<[u8]>>);
@@ -44,7 +44,7 @@ impl StoreReader for MemoryStore {
 pub(crate) struct Costs {
     pub(crate) state_machine_time: Duration,
     pub(crate) longest_iteration: Duration,
-    /// The state machine's code that a real server runs on other threads.
+    /// The state machine's code that a real shard runs on other threads.
     pub(crate) background_time: Duration,
     pub(crate) store_read_count: u64,
     pub(crate) log_bytes: u64,
@@ -55,8 +55,8 @@ fn get_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
-pub(crate) struct ServerNode {
-    server: Server,
+pub(crate) struct ShardNode {
+    shard: ShardStateMachine,
     store: MemoryStore,
     client_indexes: BTreeMap<ConnectionId, usize>,
     received_frames: Vec<(Destination, Vec<u8>)>,
@@ -70,20 +70,19 @@ pub(crate) struct ServerNode {
     costs: Costs,
 }
 
-impl ServerNode {
-    pub(crate) fn new(id: ServerId, now: Now) -> Self {
+impl ShardNode {
+    pub(crate) fn new(id: ShardId, now: Now) -> Self {
         let mut store = MemoryStore::default();
-        store.apply_writes(&create_initial_writes(id, SERVER_COUNT, now.wall));
-        let config =
-            Config { server: id, server_count: SERVER_COUNT, settings: Default::default() };
+        store.apply_writes(&create_initial_writes(id, SHARD_COUNT, now.wall));
+        let config = Config { shard: id, shard_count: SHARD_COUNT, settings: Default::default() };
         let replay = Replay::load_checkpoint(config, &store).unwrap();
-        let mut server = replay.start_server(now, u64::from(id.0) + 1, &store).unwrap();
-        server.set_disk_space(1 << 40, 1 << 40);
-        for peer in (ServerSet::from_count(SERVER_COUNT) - id.into()).iter() {
-            server.connect_peer(peer);
+        let mut shard = replay.start_shard(now, u64::from(id.0) + 1, &store).unwrap();
+        shard.set_disk_space(1 << 40, 1 << 40);
+        for peer in (ShardSet::from_count(SHARD_COUNT) - id.into()).iter() {
+            shard.connect_peer(peer);
         }
         Self {
-            server,
+            shard,
             store,
             client_indexes: BTreeMap::new(),
             received_frames: Vec::new(),
@@ -98,7 +97,7 @@ impl ServerNode {
     }
 
     pub(crate) fn connect_client(&mut self, client_index: usize) -> Destination {
-        let connection = self.server.connect_client();
+        let connection = self.shard.connect_client();
         self.client_indexes.insert(connection, client_index);
         Destination::Client(connection)
     }
@@ -111,7 +110,7 @@ impl ServerNode {
         self.received_frames.push((sender, frame));
     }
 
-    /// Adds this server's costs to `total`, and resets them.
+    /// Adds this shard's costs to `total`, and resets them.
     pub(crate) fn move_costs(&mut self, total: &mut Costs) {
         let costs = std::mem::take(&mut self.costs);
         total.state_machine_time += costs.state_machine_time;
@@ -122,9 +121,9 @@ impl ServerNode {
         total.frame_bytes += costs.frame_bytes;
     }
 
-    /// Returns the frames that the server sends.
+    /// Returns the frames that the shard sends.
     pub(crate) fn run_iteration(&mut self, now: Now) -> Vec<(Destination, Vec<u8>)> {
-        // A real server has just received its frames, so they are in the CPU's cache.
+        // A real shard has just received its frames, so they are in the CPU's cache.
         let frames = std::mem::take(&mut self.received_frames).clone();
         let start_time = get_cpu_time();
         let frame_ends = self.run_state_machine(now, &frames);
@@ -147,33 +146,33 @@ impl ServerNode {
         now: Now,
         frames: &[(Destination, Vec<u8>)],
     ) -> Vec<(Destination, usize)> {
-        let server = &mut self.server;
-        server.set_time(now);
+        let shard = &mut self.shard;
+        shard.set_time(now);
         if let Some(position) = self.written_position.take() {
-            server.handle_log_durable(position);
+            shard.handle_log_durable(position);
         }
         for result in self.store_results.drain(..) {
-            server.handle_store_result(result);
+            shard.handle_store_result(result);
         }
         for (sender, frame) in frames {
             match *sender {
-                Destination::Peer(peer) => server.handle_peer_frame(peer, frame).unwrap(),
-                Destination::Client(id) => server.handle_client_frame(id, frame).unwrap(),
+                Destination::Peer(peer) => shard.handle_peer_frame(peer, frame).unwrap(),
+                Destination::Client(id) => shard.handle_client_frame(id, frame).unwrap(),
             }
         }
-        if server.get_next_deadline() <= now.monotonic {
-            server.handle_tick();
+        if shard.get_next_deadline() <= now.monotonic {
+            shard.handle_tick();
         }
-        if server.is_log_flush_due() {
-            self.written_position = Some(server.take_log_batch(&mut self.log_batch));
+        if shard.is_log_flush_due() {
+            self.written_position = Some(shard.take_log_batch(&mut self.log_batch));
             self.costs.log_bytes += self.log_batch.len() as u64;
         }
         let mut destinations = Vec::new();
         let mut frame_ends = Vec::new();
-        server.take_ready_destinations(&mut destinations);
+        shard.take_ready_destinations(&mut destinations);
         self.output.clear();
         for destination in destinations {
-            while server.take_frame(destination, &mut self.output) {
+            while shard.take_frame(destination, &mut self.output) {
                 frame_ends.push((destination, self.output.len()));
             }
         }
@@ -181,7 +180,7 @@ impl ServerNode {
     }
 
     fn serve_store_requests(&mut self) {
-        while let Some(request) = self.server.pop_store_request() {
+        while let Some(request) = self.shard.pop_store_request() {
             match request {
                 StoreRequest::Read(read) => {
                     self.costs.store_read_count += 1;

@@ -8,9 +8,9 @@ use std::time::Duration;
 use varve_namespace::{LoadedValue, OpenFileLeases};
 use varve_proto::codec::{decode_next, decode_value, encode_value};
 use varve_proto::{
-    ChangeBody, ClientMessage, Credentials, Errno, HostId, LeaseRequest, LeaseScope, LogPosition,
-    MAX_RENEWAL_INODE_COUNT, MonotonicTime, Query, QueryOutput, RequestId, ServerId, ServerMessage,
-    ServerSet, TransactionId,
+    ChangeBody, ClientMessage, Credentials, Errno, LeaseRequest, LeaseScope, LogPosition,
+    MAX_RENEWAL_INODE_COUNT, MetadataServerId, MonotonicTime, Query, QueryOutput, RequestId,
+    ShardId, ShardIncarnation, ShardMessage, ShardSet, TransactionId,
 };
 use varve_txn::{Outcome, SendPolicy, Topology, WaiterId};
 
@@ -40,7 +40,7 @@ use crate::{
 
 /// Period of the sweeps for expired sessions, grants and listings.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
-/// Bytes of log that may await fsync before the server stops reading from clients.
+/// Bytes of log that may await fsync before the shard stops reading from clients.
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// It also stops when the changes that await a checkpoint reach this multiple of their limit.
 const CLIENT_BACKLOG_FACTOR: u64 = 2;
@@ -67,12 +67,12 @@ const CLIENT_BACKLOG_FACTOR: u64 = 2;
 ///      [`is_log_flush_due`](Self::is_log_flush_due). Batches become durable whole and in order;
 ///    - [`take_frame`](Self::take_frame) for each of
 ///      [`take_ready_destinations`](Self::take_ready_destinations). A frame may be sent at once,
-///      because the server withholds a message until the records that it depends on are durable;
+///      because the shard withholds a message until the records that it depends on are durable;
 ///    - [`pop_store_request`](Self::pop_store_request) until it returns `None`. Requests start in
 ///      that order.
 ///
-/// Once [`get_fatal_error`](Self::get_fatal_error) returns an error, the driver stops the server.
-pub struct Server {
+/// Once [`get_fatal_error`](Self::get_fatal_error) returns an error, the driver stops the shard.
+pub struct ShardStateMachine {
     context: Context,
     coordinator: Coordinator,
     lease_requests: ForwardedLeaseRequests,
@@ -91,7 +91,7 @@ pub struct Server {
     is_withholding_outcomes: bool,
 }
 
-impl Server {
+impl ShardStateMachine {
     /// Begins `incarnation` on replayed state, at the time `context.now`.
     pub(crate) fn start_incarnation(
         mut context: Context,
@@ -103,7 +103,7 @@ impl Server {
         context.database.namespace.holds = OpenFileLeases::new(context.settings.hold_term, now);
         context.database.engine.start_incarnation(incarnation);
         context.tasks.start_incarnation(incarnation);
-        context.leases.start_epoch(context.id, incarnation);
+        context.leases.start_incarnation(context.id, ShardIncarnation(incarnation));
         if context.membership.get_incarnations().has_history() {
             context.leases.wait_for_earlier_leases(now);
         }
@@ -178,7 +178,7 @@ impl Server {
         connection
     }
 
-    /// Exempts `connection` from root squash. It must have presented the server credentials.
+    /// Exempts `connection` from root squash. It must have presented the shard credentials.
     pub fn mark_administrator(&mut self, connection: ConnectionId) {
         self.callers.add_administrator(connection);
     }
@@ -195,9 +195,7 @@ impl Server {
         mut frame: &[u8],
     ) -> Result<(), ProtocolError> {
         if !self.is_serving() {
-            return Err(ProtocolError::Invalid(
-                "a request arrived while the server is not serving",
-            ));
+            return Err(ProtocolError::Invalid("a request arrived while the shard is not serving"));
         }
         while !frame.is_empty() {
             self.handle_client_message(connection, decode_next(&mut frame)?)?;
@@ -232,7 +230,7 @@ impl Server {
             }
             ClientMessage::OpenSession { tag } => {
                 let session = self.coordinator.sessions.open_session(context);
-                let reply = ServerMessage::SessionOpened { tag, session };
+                let reply = ShardMessage::SessionOpened { tag, session };
                 context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
             }
             ClientMessage::CloseSession { session } => {
@@ -240,7 +238,7 @@ impl Server {
             }
             ClientMessage::Acknowledge { tag, id } => {
                 self.coordinator.sessions.acknowledge_request(id, &mut context.outbox)?;
-                let reply = ServerMessage::Acknowledged { tag };
+                let reply = ShardMessage::Acknowledged { tag };
                 context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
             }
             ClientMessage::Attach { client, generation, previous } => {
@@ -296,7 +294,7 @@ impl Server {
         self.activity.count_change(&body.credentials, &body.change);
         self.callers.admit_caller(connection, &mut body.credentials)?;
         if body.change.get_coordinator() != self.context.id {
-            return Err(ProtocolError::WrongServer(self.context.id));
+            return Err(ProtocolError::WrongShard(self.context.id));
         }
         let digest = RequestRecord::compute_digest(encoded_body);
         let request = ChangeRequest { connection, tag, id, digest, body, lease };
@@ -315,8 +313,8 @@ impl Server {
     ) -> Result<(), ProtocolError> {
         self.activity.count_query(&caller, &query);
         self.callers.admit_caller(connection, &mut caller)?;
-        if !query.get_servers().contains(self.context.id) {
-            return Err(ProtocolError::WrongServer(self.context.id));
+        if !query.get_shards().contains(self.context.id) {
+            return Err(ProtocolError::WrongShard(self.context.id));
         }
         if let Query::RenewOpenLeases { inodes, .. } = &query
             && inodes.len() > MAX_RENEWAL_INODE_COUNT
@@ -349,30 +347,30 @@ impl Server {
         Ok(())
     }
 
-    /// Records that the cluster has at least `server_count` servers.
-    pub fn raise_server_count(&mut self, server_count: usize) {
-        self.context.membership.raise_server_count(server_count);
+    /// Records that the cluster has at least `shard_count` shards.
+    pub fn raise_shard_count(&mut self, shard_count: usize) {
+        self.context.membership.raise_shard_count(shard_count);
     }
 
-    /// Sets the leading host of each shard, by shard index. Witnesses and stripes prefer distinct hosts.
-    pub fn set_shard_hosts(&mut self, leaders: &[HostId]) {
+    /// Sets the leading server of each shard, by shard index. Witnesses and stripes prefer distinct servers.
+    pub fn set_shard_servers(&mut self, leaders: &[MetadataServerId]) {
         self.context.database.engine.set_topology(Topology::from_leaders(leaders));
     }
 
     /// Reports peers that were already unresponsive for the start timeout while the log was
     /// replayed. The start waits for such a peer only if it connects.
-    pub fn set_absent_peers(&mut self, peers: ServerSet) {
+    pub fn set_absent_peers(&mut self, peers: ShardSet) {
         self.context.membership.set_absent_peers(peers);
     }
 
     /// Reports a new connection to `peer`, which replaces any earlier one. `peer` may be new.
-    pub fn connect_peer(&mut self, peer: ServerId) {
+    pub fn connect_peer(&mut self, peer: ShardId) {
         self.disconnect_peer(peer);
         self.context.membership.connect_peer(peer, &mut self.context.outbox);
         self.cluster_snapshots.send_marker(peer.into(), &mut self.context.outbox);
     }
 
-    pub fn disconnect_peer(&mut self, peer: ServerId) {
+    pub fn disconnect_peer(&mut self, peer: ShardId) {
         if self.context.membership.is_connected(peer) {
             self.context.membership.disconnect_peer(peer, &mut self.context.outbox);
             self.update_reachability(peer.into());
@@ -381,7 +379,7 @@ impl Server {
 
     pub fn handle_peer_frame(
         &mut self,
-        peer: ServerId,
+        peer: ShardId,
         mut frame: &[u8],
     ) -> Result<(), ProtocolError> {
         self.context.membership.record_frame(peer, self.context.now.monotonic)?;
@@ -410,7 +408,7 @@ impl Server {
     #[inline]
     fn handle_peer_message(
         &mut self,
-        peer: ServerId,
+        peer: ShardId,
         message: PeerMessage,
         encoded_message: &[u8],
     ) -> Result<(), ProtocolError> {
@@ -464,7 +462,7 @@ impl Server {
                 grant_stripe(context, &directory, &clients)
             }
             PeerMessage::AttributesRequest { tag, node, lease_client } => {
-                let origin = Origin::Peer { server: peer, tag, lease_client };
+                let origin = Origin::Peer { shard: peer, tag, lease_client };
                 let query = Query::GetAttributes { node };
                 self.reads.start_query(context, origin, Credentials::default(), query);
             }
@@ -533,9 +531,9 @@ impl Server {
     fn handle_loopback(&mut self, mut frame: &[u8]) {
         while !frame.is_empty() {
             let start = frame;
-            let message = decode_next(&mut frame).expect("the server's own messages decode");
+            let message = decode_next(&mut frame).expect("the shard's own messages decode");
             self.handle_peer_message(self.context.id, message, &start[..start.len() - frame.len()])
-                .expect("the server's own messages are valid");
+                .expect("the shard's own messages are valid");
             self.apply_decisions();
         }
     }
@@ -570,7 +568,7 @@ impl Server {
         match context.tasks.remove_task(waiter, &mut context.database.locks) {
             Some(Task::Change(task)) => coordinator.fail_change(context, &task, Errno::EIO),
             Some(Task::Prepare(task)) => {
-                task.refuse_record(context, AbortReason::Busy { server: context.id });
+                task.refuse_record(context, AbortReason::Busy { shard: context.id });
             }
             Some(Task::Query(task)) => {
                 let failure = ReadFailure::Errno(Errno::EIO);
@@ -602,7 +600,7 @@ impl Server {
     }
 
     /// Tells the engine and the waiting tasks which of `peers` have come up or gone down.
-    fn update_reachability(&mut self, peers: ServerSet) {
+    fn update_reachability(&mut self, peers: ShardSet) {
         for peer in peers.iter() {
             let Context { membership, database, tasks, outbox, now, .. } = &mut self.context;
             if !membership.update_reachability(peer, now.monotonic) {
@@ -662,7 +660,7 @@ impl Server {
             }
             Completion::DamagedPage { connection, tag } => {
                 context.counters.damaged_read_count += 1;
-                let reply = encode_value(&ServerMessage::Answered { tag, result: Err(Errno::EIO) });
+                let reply = encode_value(&ShardMessage::Answered { tag, result: Err(Errno::EIO) });
                 context.outbox.send_reserved_to_client(connection, PAGE_RESERVATION_BYTES, &reply);
             }
             Completion::NameFilter(filter) => context.database.namespace.finish_filter_scan(filter),
@@ -695,7 +693,7 @@ impl Server {
         self.context.membership.set_disk_space(free_bytes, total_bytes, is_full);
     }
 
-    /// Returns whether the server has passed the old-disk check and has found no fault since.
+    /// Returns whether the shard has passed the old-disk check and has found no fault since.
     #[inline]
     pub fn is_serving(&self) -> bool {
         self.context.membership.is_serving()

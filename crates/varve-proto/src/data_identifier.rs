@@ -1,0 +1,62 @@
+//! Identifiers and counters of the data path. Each is encoded and printed as its integer.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_identifier {
+    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(&self.0, formatter)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Debug::fmt(&self.0, formatter)
+            }
+        }
+    };
+}
+
+define_identifier! {
+    /// The index of a data server in the cluster file.
+    DataServerId(u16)
+}
+
+define_identifier! {
+    /// A file's fencing token. A data server that has applied an epoch refuses earlier ones.
+    DataEpoch(u64)
+}
+
+define_identifier! {
+    /// Counts the changes of a file's epoch, sharing and barrier.
+    FileGeneration(u64)
+}
+
+impl DataServerId {
+    pub const fn to_index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl DataEpoch {
+    #[must_use]
+    pub const fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl FileGeneration {
+    #[must_use]
+    pub const fn get_next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
