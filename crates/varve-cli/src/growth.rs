@@ -20,11 +20,11 @@ pub(crate) struct GrowArgs {
     /// The cluster file to extend
     #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
     config: PathBuf,
-    /// Addresses of the new metadata servers
-    #[arg(long, group = "servers", num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT")]
+    /// Addresses of the new metadata servers. DOMAIN names a failure domain, such as a rack
+    #[arg(long, group = "servers", num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT[@DOMAIN]")]
     metadata_servers: Vec<String>,
     /// Addresses of the new data servers
-    #[arg(long, group = "servers", num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(long, group = "servers", num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT[@DOMAIN]")]
     data_servers: Vec<String>,
     /// Export each new server's Prometheus metrics on its host, at its port plus this offset
     #[arg(long, value_name = "OFFSET", value_parser = clap::value_parser!(u16).range(1..))]

@@ -13,11 +13,12 @@ pub(crate) struct InitArgs {
     /// The cluster file to create. The credentials are written beside it
     #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
     config: PathBuf,
-    /// Addresses of the metadata servers, in the order of their indexes
-    #[arg(long, required = true, num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT")]
+    /// Addresses of the metadata servers, in the order of their indexes. DOMAIN names a failure
+    /// domain, such as a rack; copies are spread over the domains
+    #[arg(long, required = true, num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT[@DOMAIN]")]
     metadata_servers: Vec<String>,
     /// Addresses of the data servers, in the order of their indexes
-    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT")]
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST:PORT[@DOMAIN]")]
     data_servers: Vec<String>,
     #[command(flatten)]
     replication: ReplicationOptions,
@@ -68,11 +69,17 @@ pub(crate) fn run_init(args: InitArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// `address` is `HOST:PORT`, optionally followed by `@DOMAIN`.
 pub(crate) fn create_entry(
     address: &str,
     metrics_port_offset: Option<u16>,
 ) -> anyhow::Result<ServerEntry> {
-    let mut entry = ServerEntry::new(address.trim());
+    let mut entry = match address.trim().split_once('@') {
+        Some((address, domain)) => {
+            ServerEntry { failure_domain: Some(domain.into()), ..ServerEntry::new(address) }
+        }
+        None => ServerEntry::new(address.trim()),
+    };
     if let Some(offset) = metrics_port_offset {
         let metrics_address = entry.address.rsplit_once(':').and_then(|(host, port)| {
             Some(format!("{host}:{}", port.parse::<u16>().ok()?.checked_add(offset)?))

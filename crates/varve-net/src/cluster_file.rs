@@ -21,6 +21,8 @@ pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 pub const MAX_CLUSTER_FILE_BYTES: u64 = 1 << 20;
 /// Data servers in one cluster.
 pub const MAX_DATA_SERVER_COUNT: usize = 4096;
+/// Bytes in the name of a failure domain.
+const MAX_FAILURE_DOMAIN_BYTES: usize = 64;
 
 /// A random number that distinguishes clusters. Its text form is 16 hexadecimal digits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,6 +70,10 @@ pub struct ServerEntry {
     /// Where the server exports Prometheus metrics, if it does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_address: Option<String>,
+    /// Servers with the same name may fail together, as those of one rack do. A server without a
+    /// name is a domain of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure_domain: Option<String>,
     /// The server holds nothing, and is not expected to run. Its index is never reused.
     #[serde(default, rename = "removed", skip_serializing_if = "std::ops::Not::not")]
     pub is_removed: bool,
@@ -75,7 +81,12 @@ pub struct ServerEntry {
 
 impl ServerEntry {
     pub fn new(address: impl Into<String>) -> Self {
-        Self { address: address.into(), metrics_address: None, is_removed: false }
+        Self {
+            address: address.into(),
+            metrics_address: None,
+            failure_domain: None,
+            is_removed: false,
+        }
     }
 }
 
@@ -313,19 +324,31 @@ impl ClusterConfig {
                 return Err(format!("two servers have the address {:?}", server.address));
             }
             server.metrics_address.as_deref().map_or(Ok(()), validate_address)?;
+            server.failure_domain.as_deref().map_or(Ok(()), validate_failure_domain)?;
         }
         Ok(())
     }
 }
 
+pub fn validate_failure_domain(name: &str) -> Result<(), String> {
+    if is_plain_name(name, MAX_FAILURE_DOMAIN_BYTES) {
+        return Ok(());
+    }
+    Err(format!(
+        "failure domain {name:?} is not 1 to {MAX_FAILURE_DOMAIN_BYTES} ASCII letters, digits, \
+         '.', '-' or '_'"
+    ))
+}
+
+fn is_plain_name(name: &str, max_bytes: usize) -> bool {
+    (1..=max_bytes).contains(&name.len())
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+}
+
 fn validate_address(address: &str) -> Result<(), String> {
-    let is_host_name = |host: &str| {
-        (1..=253).contains(&host.len())
-            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
-    };
     let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
         port.parse::<std::num::NonZeroU16>().is_ok()
-            && (is_host_name(host) || address.parse::<std::net::SocketAddr>().is_ok())
+            && (is_plain_name(host, 253) || address.parse::<std::net::SocketAddr>().is_ok())
     });
     if is_valid {
         Ok(())

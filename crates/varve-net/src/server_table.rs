@@ -36,8 +36,27 @@ const DATA_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
 struct ServerLists {
     /// Set by a server that connects. Its own address is authoritative.
     sender: Option<ServerAddress>,
-    metadata_addresses: Vec<String>,
-    data_addresses: Vec<String>,
+    metadata_servers: Vec<ListedServer>,
+    data_servers: Vec<ListedServer>,
+}
+
+/// The part of a [`ServerEntry`] that other processes need.
+#[derive(Debug, Serialize, Deserialize)]
+struct ListedServer {
+    address: String,
+    failure_domain: Option<String>,
+}
+
+impl From<&ServerEntry> for ListedServer {
+    fn from(entry: &ServerEntry) -> Self {
+        Self { address: entry.address.clone(), failure_domain: entry.failure_domain.clone() }
+    }
+}
+
+impl From<&ListedServer> for ServerEntry {
+    fn from(server: &ListedServer) -> Self {
+        Self { failure_domain: server.failure_domain.clone(), ..Self::new(&server.address) }
+    }
 }
 
 /// A cluster's configuration, extended at run time. Entries of the cluster file never change.
@@ -202,9 +221,9 @@ impl ServerTable {
 
     fn create_lists(&self, sender: Option<ServerAddress>) -> ServerLists {
         let config = self.get_config();
-        let [metadata_addresses, data_addresses] = [&config.metadata_servers, &config.data_servers]
-            .map(|entries| entries.iter().map(|entry| entry.address.clone()).collect());
-        ServerLists { sender, metadata_addresses, data_addresses }
+        let [metadata_servers, data_servers] = [&config.metadata_servers, &config.data_servers]
+            .map(|entries| entries.iter().map(ListedServer::from).collect());
+        ServerLists { sender, metadata_servers, data_servers }
     }
 
     /// Appends the servers that are new, and replaces the learned ones that `is_replaced` selects.
@@ -216,16 +235,16 @@ impl ServerTable {
         let mut result = Ok(());
         self.current.send_if_modified(|current| {
             let mut merged = ClusterConfig::clone(current);
-            for (kind, entries, addresses) in [
-                (ServerKind::Metadata, &mut merged.metadata_servers, &lists.metadata_addresses),
-                (ServerKind::Data, &mut merged.data_servers, &lists.data_addresses),
+            for (kind, entries, servers) in [
+                (ServerKind::Metadata, &mut merged.metadata_servers, &lists.metadata_servers),
+                (ServerKind::Data, &mut merged.data_servers, &lists.data_servers),
             ] {
                 let file_count = self.file.get_servers(kind).len();
-                for (index, address) in (0..=u16::MAX).zip(addresses).skip(file_count) {
+                for (index, server) in (0..=u16::MAX).zip(servers).skip(file_count) {
                     match entries.get_mut(usize::from(index)) {
-                        None => entries.push(ServerEntry::new(address)),
+                        None => entries.push(server.into()),
                         Some(entry) if is_replaced(ServerAddress { kind, index }) => {
-                            entry.address.clone_from(address);
+                            *entry = server.into();
                         }
                         Some(_) => {}
                     }

@@ -51,6 +51,7 @@ fn invalid_cluster_file_names_the_cause() {
         ("example:7000", "example:70000", "is not HOST:PORT"),
         ("127.0.0.1:7100", "[::1]:7001", "two servers have the address"),
         ("metrics_address", "metric_address", "unknown field `metric_address`"),
+        ("metrics_address", "failure_domain", "failure domain \"127.0.0.1:9000\" is not"),
         ("server.pem", "client.pem", "name the same file"),
         ("cluster_id", "#", "missing field `cluster_id`"),
     ] {

@@ -34,7 +34,11 @@ fn create_table(
     role: Role,
     added_address: Option<&str>,
 ) -> Arc<ServerTable> {
-    let data_servers = added_address.into_iter().map(ServerEntry::new).collect();
+    let create_entry = |address| ServerEntry {
+        failure_domain: Some("rack-2".into()),
+        ..ServerEntry::new(address)
+    };
+    let data_servers = added_address.into_iter().map(create_entry).collect();
     ServerTable::new(
         ClusterConfig { data_servers, ..config.clone() },
         config.load_credentials(role).unwrap(),
@@ -58,6 +62,7 @@ async fn client_learns_an_announced_address_and_its_correction() {
     }
     let new_table = create_table(&config, Role::Client, None);
     assert_eq!(new_table.find_address(ADDED_SERVER).await.unwrap(), "127.0.0.1:2");
+    assert_eq!(new_table.get_config().data_servers[0].failure_domain.as_deref(), Some("rack-2"));
 }
 
 #[tokio::test]
@@ -76,7 +81,7 @@ async fn client_credentials_and_invalid_addresses_add_no_server() {
             (&config.metadata_servers[0], config.load_credentials(role).unwrap());
         let mut connection =
             Connection::connect_server(&server.address, &credentials, hello).await.unwrap();
-        let lists = (Some(ADDED_SERVER), Vec::<String>::new(), vec![address]);
+        let lists = (Some(ADDED_SERVER), Vec::<String>::new(), vec![(address, None::<String>)]);
         connection.write_frame(&varve_proto::codec::encode_value(&lists)).await.unwrap();
         connection.read_frame().await.unwrap();
         assert_eq!(server_table.get_config().get_server(ADDED_SERVER).is_some(), is_added);
