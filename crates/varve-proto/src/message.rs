@@ -98,6 +98,9 @@ pub enum Refusal {
     Expired,
     /// The ID was already used with different arguments.
     ArgumentMismatch,
+    /// This transmission was not executed, which says nothing of earlier ones. Retry with the same
+    /// ID after the delay.
+    QueueFull { retry_delay_milliseconds: u16 },
 }
 
 /// From shard to client. Responses may come in any order.

@@ -149,6 +149,13 @@ impl Dispatcher {
         }
     }
 
+    /// Retries the waiting call `index`, which a full queue has refused, after at least `delay`.
+    pub(super) fn postpone_call(&mut self, index: usize, delay: Duration, now: MonotonicTime) {
+        // The random part spreads the retries of the calls that were refused together.
+        let retry_time = now + delay.mul_f64(1.0 + self.random.f64() / 2.0);
+        self.calls.set_retry_time(index, retry_time, &mut self.driver);
+    }
+
     /// Brings forward the retries of the calls that `blocker` has blocked.
     #[cold]
     pub(super) fn shorten_backoffs(&mut self, blocker: ShardId, now: MonotonicTime) {

@@ -1,5 +1,7 @@
 //! Handling the messages from a shard.
 
+use std::time::Duration;
+
 use varve_proto::codec::{DecodeError, decode_next};
 use varve_proto::{
     ClientMessage, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal, ShardId,
@@ -221,6 +223,10 @@ impl Receiver<'_> {
         let error = match refusal {
             _ if !call.is_waiting() => return dispatcher.remove_call_if_unreferenced(index),
             Refusal::Unavailable { shard } => return dispatcher.retry_call(index, shard, now),
+            Refusal::QueueFull { retry_delay_milliseconds } => {
+                let delay = Duration::from_millis(retry_delay_milliseconds.into());
+                return dispatcher.postpone_call(index, delay, now);
+            }
             Refusal::Expired => Error::Expired { shard },
             Refusal::ArgumentMismatch => {
                 let text =
