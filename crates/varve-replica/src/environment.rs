@@ -11,6 +11,7 @@ use crate::disk_monitor::{DiskMonitor, WriteNumber};
 use crate::effect::StateKey;
 use crate::health::Health;
 use crate::message::Body;
+use crate::storage::StorageReports;
 use crate::{Effect, Message, Settings, Write};
 
 pub(crate) struct Environment {
@@ -20,6 +21,7 @@ pub(crate) struct Environment {
     pub(crate) random: fastrand::Rng,
     pub(crate) health: Health,
     pub(crate) disk: DiskMonitor,
+    pub(crate) storage: StorageReports,
     pub(crate) effects: VecDeque<Effect>,
     /// Messages from this server to itself.
     pub(crate) loopback: VecDeque<Body>,

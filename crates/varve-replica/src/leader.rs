@@ -235,7 +235,9 @@ impl Leader {
     ) -> Option<MetadataServerId> {
         entry
             .iterate_servers()
-            .find(|server| self.in_sync_set.get_membership_time(*server, environment).is_some())
+            .filter(|server| self.in_sync_set.get_membership_time(*server, environment).is_some())
+            .filter(|server| !environment.storage.is_suspended(*server, self.group))
+            .min_by_key(|server| environment.storage.get_leader_penalty(*server, self.group))
     }
 
     /// Starts, continues or cancels a handover. Returns the successor once the leader should stop.
@@ -247,8 +249,13 @@ impl Leader {
         let successor = self.find_successor(entry, environment).filter(|&successor| {
             let is_stable = self.in_sync_set.get_membership_time(successor, environment)
                 >= Some(environment.settings.stabilization_delay);
+            let [penalty, own_penalty] = [successor, environment.server]
+                .map(|server| environment.storage.get_leader_penalty(server, self.group));
             !environment.health.is_usable(environment.server)
-                || (is_stable && entry.targets.first() == Some(&successor))
+                || penalty < own_penalty
+                || (is_stable
+                    && penalty == own_penalty
+                    && entry.targets.first() == Some(&successor))
                 || (entry.targets.contains(&successor)
                     && !entry.targets.contains(&environment.server))
         });

@@ -22,6 +22,7 @@ mod register;
 mod replica;
 mod replicator;
 mod settings;
+mod storage;
 mod takeover;
 
 pub use admin::*;
@@ -31,3 +32,4 @@ pub use map::{ClusterMap, GroupEntry, GroupId, Member, ServerState};
 pub use message::Message;
 pub use replicator::Replicator;
 pub use settings::*;
+pub use storage::{StorageReport, StorageReports, StoreCondition};

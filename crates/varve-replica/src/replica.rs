@@ -11,6 +11,7 @@ use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::{LogSummary, ReplicaLog};
 use crate::message::{FollowerMessage, LeaderMessage};
+use crate::storage::StoreCondition;
 use crate::takeover::{Candidate, LogReport, Takeover};
 use crate::{
     Batch, Effect, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
@@ -243,7 +244,7 @@ impl Replica {
         }
         self.stop_leading(environment);
         self.takeover.record_leader_contact(environment.now);
-        if self.copy.is_some() {
+        if self.copy.is_some() || environment.storage.is_stalled(self.member.server, self.group) {
             return;
         }
         match message {
@@ -359,6 +360,10 @@ impl Replica {
 
     /// `retained_bytes` is this replica's share of the memory for absent replicas' logs.
     pub(crate) fn handle_tick(&mut self, retained_bytes: u64, environment: &mut Environment) {
+        if environment.storage.is_suspended(self.member.server, self.group) {
+            self.resign_leadership(environment);
+            self.stop_leading(environment);
+        }
         if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) {
             leader.check_followers(log, environment);
             if let Some(successor) = leader.advance_handover(&self.entry, environment) {
@@ -394,8 +399,12 @@ impl Replica {
             && self.entry.targets.iter().all(|&server| {
                 self.entry.has_member(server) && environment.health.is_reachable(server)
             });
+        let has_intact_target = self.entry.targets.iter().any(|&server| {
+            environment.storage.get_condition(server, self.group) == StoreCondition::Intact
+        });
         if self.log.is_some()
             && is_replaced
+            && has_intact_target
             && environment.measure_wait(self.entry_time) >= environment.settings.stabilization_delay
         {
             self.renew_incarnation(environment);
@@ -422,7 +431,8 @@ impl Replica {
             let is_listed = environment.disk.is_durable(self.disk_state_write);
             return leader.create_proposal(&self.entry, is_listed, environment);
         }
-        let candidate = self.create_candidate().filter(|_| self.copy.is_none())?;
+        let is_suspended = environment.storage.is_suspended(self.member.server, self.group);
+        let candidate = self.create_candidate().filter(|_| self.copy.is_none() && !is_suspended)?;
         self.takeover.create_proposal(&self.entry, &candidate, environment)
     }
 

@@ -17,6 +17,7 @@ use crate::map::MapChange;
 use crate::message::{Body, LeaderMessage};
 use crate::register::{Acceptor, Proposals, Proposer, RegisterMessage};
 use crate::replica::{DiskState, Replica};
+use crate::storage::{StorageReport, StorageReports};
 use crate::{
     BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, GroupId, LogPoint, Member, Message,
     ReplicationRequest, ReplicationStatus, placement,
@@ -69,6 +70,7 @@ impl Replicator {
                 random: fastrand::Rng::with_seed(incarnation),
                 health: Health::new(server, now),
                 disk: DiskMonitor::default(),
+                storage: StorageReports::default(),
                 effects: VecDeque::new(),
                 loopback: VecDeque::new(),
             },
@@ -418,6 +420,15 @@ impl Replicator {
     /// Reports that the group's store is damaged or old. It counts as empty until it is replaced.
     pub fn invalidate_replica(&mut self, group: GroupId) {
         self.update_replica(group, Replica::invalidate_store);
+    }
+
+    /// Replaces the report of `server`, which may be this one.
+    pub fn set_storage_report(&mut self, server: MetadataServerId, report: StorageReport) {
+        self.environment.storage.set_report(server, report);
+    }
+
+    pub fn get_storage_reports(&self) -> &StorageReports {
+        &self.environment.storage
     }
 
     /// Hands the group over at once if a member can take it, because its state machine is stalled.
