@@ -209,7 +209,7 @@ impl Client {
     #[inline]
     pub fn query_cache(&self, query: &Query) -> Option<Result<QueryOutput, Errno>> {
         let caller = self.get_effective_credentials();
-        self.get_engine().read_cache(|cache| cache.answer_query(caller, query))
+        self.get_engine().read_cache(|cache| cache.answer_query(&caller, query))
     }
 
     /// Sets the function that is called when a server revokes a cached entry or stripe.

@@ -1,5 +1,7 @@
 //! Calls by handle, like the `*at` and `f*` system calls.
 
+use std::borrow::Cow;
+
 use varve_proto::{
     ACCESS_EXECUTE, AttributeChanges, Attributes, Change, Credentials, DirectoryHandle, Errno,
     FileHandle, InodeId, LayoutRequest, MonotonicTime, Name, NewFile, Node, Permissions, Query,
@@ -7,8 +9,6 @@ use varve_proto::{
 };
 
 use crate::{Changed, Client, Created, Error, InodeLease};
-
-static NOBODY: Credentials = Credentials::NOBODY;
 
 #[inline]
 pub(crate) fn extract_attributes(output: QueryOutput) -> Result<Attributes, Error> {
@@ -221,13 +221,14 @@ impl Client {
 
     /// Returns the identity that servers check permissions against.
     #[inline]
-    pub fn get_effective_credentials(&self) -> &Credentials {
-        let is_squashed = self.credentials.is_root() && self.get_engine().get_config().root_squash;
-        if is_squashed { &NOBODY } else { &self.credentials }
+    pub fn get_effective_credentials(&self) -> Cow<'_, Credentials> {
+        let root_squash = self.get_engine().get_config().root_squash;
+        let squashed_credentials = root_squash.then(|| self.credentials.squash_root()).flatten();
+        squashed_credentials.map_or(Cow::Borrowed(&self.credentials), Cow::Owned)
     }
 
     #[inline]
     pub(crate) fn check_search_permission(&self, directory: Permissions) -> Result<(), Errno> {
-        directory.check_access(self.get_effective_credentials(), ACCESS_EXECUTE)
+        directory.check_access(&self.get_effective_credentials(), ACCESS_EXECUTE)
     }
 }

@@ -6,7 +6,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use varve_proto::limits::{MAX_PATH_BYTES, MAX_SYMLINK_DEPTH};
 use varve_proto::{
-    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, MonotonicTime, Name, Node, Query,
+    Attributes, CapabilitySet, DirectoryHandle, Errno, FileHandle, FileKind, MonotonicTime, Name,
+    Node, Query,
 };
 
 use crate::handle::{extract_attributes, extract_bytes, extract_permissions};
@@ -251,7 +252,11 @@ impl<'a> Walk<'a> {
 
     /// `.` and `..` involve no lookup, so no server checks this for them.
     async fn check_search_permission(&mut self) -> Result<(), Error> {
-        if self.client.get_effective_credentials().is_root() {
+        if self
+            .client
+            .get_effective_credentials()
+            .has_global_capability(CapabilitySet::DAC_OVERRIDE)
+        {
             return Ok(());
         }
         let query = Query::GetPermissions { node: Node::Directory(self.directory) };

@@ -1,8 +1,8 @@
 //! The identity under which a client's request runs.
 
 use rustc_hash::FxHashSet;
-use varve_proto::Credentials;
 use varve_proto::limits::MAX_GROUP_COUNT;
+use varve_proto::{Credentials, MAX_ID_RANGE_COUNT};
 
 use crate::{ConnectionId, ProtocolError};
 
@@ -38,8 +38,18 @@ impl CallerPolicy {
             let name = "the count of supplementary groups";
             return Err(ProtocolError::LimitExceeded { name, value, limit: MAX_GROUP_COUNT });
         }
-        if self.root_squash && caller.is_root() && !self.administrators.contains(&connection) {
-            *caller = Credentials { job_id: caller.job_id, ..Credentials::NOBODY };
+        if let Some(namespace) = caller.capabilities.as_ref().and_then(|it| it.namespace.as_ref())
+            && let value = namespace.users.len().max(namespace.groups.len())
+            && value > MAX_ID_RANGE_COUNT
+        {
+            let name = "the count of a user namespace's ID ranges";
+            return Err(ProtocolError::LimitExceeded { name, value, limit: MAX_ID_RANGE_COUNT });
+        }
+        if self.root_squash
+            && let Some(squashed_caller) = caller.squash_root()
+            && !self.administrators.contains(&connection)
+        {
+            *caller = squashed_caller;
         }
         Ok(())
     }

@@ -127,7 +127,7 @@ impl OpenDirectories {
         match client.get_permissions_of(Node::Directory(directory)).await {
             // As on a local file system, a removed directory opens, and reading it gives `ENOENT`.
             Err(error) if error == Errno::ENOENT => {}
-            result => result?.check_access(client.get_effective_credentials(), ACCESS_READ)?,
+            result => result?.check_access(&client.get_effective_credentials(), ACCESS_READ)?,
         }
         let directory = OpenDirectory {
             client,

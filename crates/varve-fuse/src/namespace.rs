@@ -438,7 +438,7 @@ impl Namespace {
         if access & ACCESS_EXECUTE != 0 && !is_executable {
             return Err(Errno::EACCES.into());
         }
-        Ok(permissions.check_access(client.get_effective_credentials(), access)?)
+        Ok(permissions.check_access(&client.get_effective_credentials(), access)?)
     }
 
     pub async fn read_link(&self, caller: Caller, number: INodeNo) -> Result<Bytes, Error> {

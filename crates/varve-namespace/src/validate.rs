@@ -153,7 +153,9 @@ impl Namespace {
                 }
             }
             Action::Repair(repair) => self.validate_repair(repair)?,
-            Action::RequireOwner { node } => self.get_permissions(node)?.check_owner(caller)?,
+            Action::RequireOwner { node } => {
+                self.get_permissions(node)?.check_sticky_removal(caller)?
+            }
             // The coordinator has checked these against its own stripe, under the same lock.
             // Another stripe is missing only in a damaged cluster.
             Action::SetDirectoryAttributes { directory, .. }

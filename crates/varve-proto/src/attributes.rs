@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Errno, FileGeneration, Node, Timestamp};
+use crate::{CapabilitySet, Credentials, Errno, FileGeneration, Node, Timestamp};
 
 pub const ACCESS_READ: u16 = 0o4;
 pub const ACCESS_WRITE: u16 = 0o2;
@@ -15,36 +15,6 @@ pub const MODE_STICKY: u16 = 0o1000;
 /// All bits of a mode. The file type is not part of it.
 pub const MODE_MASK: u16 = 0o7777;
 
-/// The identity that a client node asserts for a caller. The default is root.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Credentials {
-    pub uid: u32,
-    pub gid: u32,
-    /// Supplementary groups, at most `MAX_GROUP_COUNT`.
-    pub groups: Vec<u32>,
-    /// The caller's `SLURM_JOB_ID`, or 0. It attributes load in `varve top` and grants nothing.
-    pub job_id: u32,
-}
-
-impl Credentials {
-    /// The identity of a client's root user under root squash.
-    pub const NOBODY: Self = Self { uid: 65534, gid: 65534, groups: Vec::new(), job_id: 0 };
-
-    pub fn new(uid: u32, gid: u32, groups: Vec<u32>) -> Self {
-        Self { uid, gid, groups, job_id: 0 }
-    }
-
-    #[inline]
-    pub fn is_root(&self) -> bool {
-        self.uid == 0
-    }
-
-    #[inline]
-    pub fn is_in_group(&self, gid: u32) -> bool {
-        self.gid == gid || self.groups.contains(&gid)
-    }
-}
-
 /// Owner and mode of an inode.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Permissions {
@@ -54,26 +24,47 @@ pub struct Permissions {
 }
 
 impl Permissions {
-    /// Fails with `EACCES` unless `caller` has every `ACCESS_*` bit of `access`. Root always
-    /// passes; executing a file without any execute bit is for the mount to refuse.
+    /// Fails with `EACCES` unless the mode or a capability gives `caller` every `ACCESS_*` bit of
+    /// `access`. Executing a file without any execute bit is for the mount to refuse.
     #[inline]
     pub fn check_access(&self, caller: &Credentials, access: u16) -> Result<(), Errno> {
-        let granted = if caller.is_root() {
-            0o7
-        } else if caller.uid == self.uid {
+        let granted = if caller.uid == self.uid {
             self.mode >> 6
         } else if caller.is_in_group(self.gid) {
             self.mode >> 3
         } else {
             self.mode
         };
-        if granted & access == access { Ok(()) } else { Err(Errno::EACCES) }
+        let capabilities = match access & ACCESS_WRITE {
+            0 => CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH,
+            _ => CapabilitySet::DAC_OVERRIDE,
+        };
+        let is_granted =
+            granted & access == access || caller.has_capability_over(capabilities, self);
+        if is_granted { Ok(()) } else { Err(Errno::EACCES) }
     }
 
-    /// Fails with `EPERM` unless `caller` is the owner or root.
+    /// Fails with `EPERM` unless `caller` is the owner or has `CAP_FOWNER` over that user.
     #[inline]
     pub fn check_owner(&self, caller: &Credentials) -> Result<(), Errno> {
-        if caller.is_root() || caller.uid == self.uid { Ok(()) } else { Err(Errno::EPERM) }
+        let is_owner = caller.uid == self.uid
+            || caller.has_capability_for_ids(CapabilitySet::FOWNER, Some(self.uid), None);
+        if is_owner { Ok(()) } else { Err(Errno::EPERM) }
+    }
+
+    /// Returns whether a removal from this directory needs [`Self::check_sticky_removal`].
+    #[inline]
+    pub fn restricts_removal(&self, caller: &Credentials) -> bool {
+        self.mode & MODE_STICKY != 0
+            && caller.uid != self.uid
+            && !caller.has_global_capability(CapabilitySet::FOWNER)
+    }
+
+    /// Fails with `EPERM` unless `caller` may remove this inode from another user's sticky directory.
+    pub fn check_sticky_removal(&self, caller: &Credentials) -> Result<(), Errno> {
+        let is_allowed =
+            caller.uid == self.uid || caller.has_capability_over(CapabilitySet::FOWNER, self);
+        if is_allowed { Ok(()) } else { Err(Errno::EPERM) }
     }
 }
 

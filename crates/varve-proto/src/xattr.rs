@@ -2,8 +2,8 @@
 
 use crate::limits::{MAX_NAME_BYTES, MAX_XATTR_TOTAL_BYTES, MAX_XATTR_VALUE_BYTES};
 use crate::{
-    ACCESS_READ, ACCESS_WRITE, Credentials, Errno, FileKind, MODE_STICKY, Node, Permissions,
-    XattrChange,
+    ACCESS_READ, ACCESS_WRITE, CapabilitySet, Credentials, Errno, FileKind, MODE_STICKY, Node,
+    Permissions, XattrChange,
 };
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -43,7 +43,7 @@ impl Xattrs {
     pub fn list_names(&self, caller: &Credentials) -> Vec<u8> {
         let names = self.0.iter().map(|(name, _)| name);
         let visible_names =
-            names.filter(|name| caller.is_root() || !name.starts_with(TRUSTED_PREFIX));
+            names.filter(|name| is_administrator(caller) || !name.starts_with(TRUSTED_PREFIX));
         visible_names.flat_map(|name| name.iter().copied().chain([0])).collect()
     }
 
@@ -67,6 +67,10 @@ impl Xattrs {
     }
 }
 
+fn is_administrator(caller: &Credentials) -> bool {
+    caller.has_global_capability(CapabilitySet::SYS_ADMIN)
+}
+
 /// `access` is `ACCESS_READ` or `ACCESS_WRITE`.
 pub fn check_xattr_access(
     caller: &Credentials,
@@ -84,9 +88,13 @@ pub fn check_xattr_access(
         prefixes.into_iter().find(|prefix| name.starts_with(prefix)).ok_or(Errno::EOPNOTSUPP)?;
     let is_allowed = match (prefix, node) {
         (USER_PREFIX, Node::File(file)) => file.kind == FileKind::Regular,
-        (USER_PREFIX, Node::Directory(_)) => !is_write || !permissions.restricts_removal(caller),
-        (SECURITY_PREFIX, _) => !is_write || caller.is_root(),
-        _ => caller.is_root(),
+        (USER_PREFIX, Node::Directory(_)) => {
+            !is_write
+                || permissions.mode & MODE_STICKY == 0
+                || permissions.check_owner(caller).is_ok()
+        }
+        (SECURITY_PREFIX, _) => !is_write || is_administrator(caller),
+        _ => is_administrator(caller),
     };
     if !is_allowed {
         return Err(if is_write { Errno::EPERM } else { Errno::ENODATA });
@@ -95,12 +103,4 @@ pub fn check_xattr_access(
         permissions.check_access(caller, access)?;
     }
     if name == prefix || name.contains(&0) { Err(Errno::EINVAL) } else { Ok(()) }
-}
-
-impl Permissions {
-    /// Returns whether `caller` may remove only their own entries from this directory.
-    #[inline]
-    pub fn restricts_removal(&self, caller: &Credentials) -> bool {
-        self.mode & MODE_STICKY != 0 && self.check_owner(caller).is_err()
-    }
 }

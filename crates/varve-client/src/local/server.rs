@@ -173,6 +173,7 @@ impl LocalServer {
             gid: peer.gid(),
             groups: read_peer_groups(stream)?,
             job_id: hello.job_id,
+            capabilities: None,
         })
     }
 

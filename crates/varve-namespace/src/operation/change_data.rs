@@ -400,10 +400,10 @@ impl FileUpdate<'_> {
         Ok(())
     }
 
-    /// As in Linux, a change of contents by anyone but root clears setuid and setgid.
+    /// As in Linux, a change of contents without `CAP_FSETID` clears setuid and setgid.
     fn clear_privilege_bits(&mut self) {
         let permissions = &mut self.inode.permissions;
-        if !self.caller.is_root() {
+        if !self.caller.keeps_privilege_bits() {
             let clears_setgid = permissions.mode & MODE_GROUP_EXECUTE != 0
                 || !self.caller.is_in_group(permissions.gid);
             permissions.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });

@@ -1,8 +1,8 @@
 //! create, mknod and symlink. The inode is made on the shard of its entry.
 
 use varve_proto::{
-    ChangeOutput, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK, MODE_SETGID, Name,
-    NewFile, Node, Permissions, check_symlink_target,
+    CapabilitySet, ChangeOutput, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK,
+    MODE_SETGID, Name, NewFile, Node, Permissions, check_symlink_target,
 };
 
 use super::PlanResult;
@@ -21,10 +21,7 @@ impl Planner<'_> {
         let parent_permissions = self.require_absent(parent, name)?;
         let caller = self.context.validation.caller;
         let mut permissions = self.get_new_permissions(&parent_permissions, mode & MODE_MASK);
-        if mode & MODE_GROUP_EXECUTE != 0
-            && !caller.is_root()
-            && !caller.is_in_group(permissions.gid)
-        {
+        if mode & MODE_GROUP_EXECUTE != 0 && !caller.may_set_setgid(&permissions) {
             permissions.mode &= !MODE_SETGID;
         }
         let extension = match file {
@@ -47,7 +44,7 @@ impl Planner<'_> {
                 }))
             }
             NewFile::CharacterDevice { device } | NewFile::BlockDevice { device }
-                if caller.is_root() =>
+                if caller.has_global_capability(CapabilitySet::MKNOD) =>
             {
                 Some(Box::new(InodeExtension { device: *device, ..Default::default() }))
             }

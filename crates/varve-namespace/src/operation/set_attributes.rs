@@ -1,8 +1,8 @@
 //! chmod, chown and utimens. For a directory, they change every stripe.
 
 use varve_proto::{
-    ACCESS_WRITE, AttributeChanges, ChangeOutput, Credentials, Errno, FileKind, MODE_MASK,
-    MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange,
+    ACCESS_WRITE, AttributeChanges, CapabilitySet, ChangeOutput, Credentials, Errno, FileKind,
+    MODE_MASK, MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange,
 };
 
 use super::PlanResult;
@@ -82,15 +82,17 @@ fn compute_permissions(
         uid: changes.uid.unwrap_or(old.uid),
         gid: changes.gid.unwrap_or(old.gid),
     };
-    let is_member = |gid| caller.is_root() || caller.is_in_group(gid);
     if changes.uid.is_some() || changes.gid.is_some() {
-        old.check_owner(caller)?;
-        if (new.uid != old.uid && !caller.is_root()) || (new.gid != old.gid && !is_member(new.gid))
-        {
+        let is_owners_change = caller.uid == old.uid
+            && new.uid == old.uid
+            && (new.gid == old.gid || caller.is_in_group(new.gid));
+        let is_capable =
+            |permissions| caller.has_capability_over(CapabilitySet::CHOWN, permissions);
+        if !(is_owners_change || is_capable(&old) && is_capable(&new)) {
             return Err(Errno::EPERM);
         }
         if !node.is_directory() {
-            let clears_setgid = old.mode & MODE_GROUP_EXECUTE != 0 || !is_member(old.gid);
+            let clears_setgid = old.mode & MODE_GROUP_EXECUTE != 0 || !caller.may_set_setgid(&old);
             new.mode &= !(MODE_SETUID | if clears_setgid { MODE_SETGID } else { 0 });
         }
     }
@@ -99,7 +101,7 @@ fn compute_permissions(
             return Err(Errno::EOPNOTSUPP);
         }
         old.check_owner(caller)?;
-        new.mode = mode & MODE_MASK & !if is_member(new.gid) { 0 } else { MODE_SETGID };
+        new.mode = mode & MODE_MASK & !if caller.may_set_setgid(&new) { 0 } else { MODE_SETGID };
     }
     Ok(new)
 }
