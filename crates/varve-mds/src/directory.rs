@@ -253,16 +253,19 @@ impl ServerDirectory {
         })
     }
 
-    /// Converts a directory of disk version 1, whose log has no start file. Until the identity file
-    /// is replaced, which is atomic, the directory remains a valid one of that version.
+    /// Converts a directory of an earlier disk version. Until the identity file is replaced, which
+    /// is atomic, the directory remains a valid one of that version.
     pub(crate) fn migrate_format(&mut self, database: &Arc<Database>) -> Result<()> {
         if self.identity.disk_version == DISK_VERSION {
             return Ok(());
         }
-        let store =
-            StoreId { shard: ShardId(self.identity.server), generation: StoreGeneration(0) };
-        let position = ShardState::read_from_store(&database.get_store(store))?.position;
-        LogStart::create_file(&DirectoryStorage::new(&self.log_directory), position)?;
+        // The log of version 1 has no start file.
+        if self.identity.disk_version == 1 {
+            let store =
+                StoreId { shard: ShardId(self.identity.server), generation: StoreGeneration(0) };
+            let position = ShardState::read_from_store(&database.get_store(store))?.position;
+            LogStart::create_file(&DirectoryStorage::new(&self.log_directory), position)?;
+        }
         self.identity.disk_version = DISK_VERSION;
         let contents = toml::to_string(&self.identity)?;
         Ok(replace_file(&self.directory, IDENTITY_FILE_NAME, contents.as_bytes())?)

@@ -50,7 +50,7 @@ pub use time::*;
 pub use xattr::*;
 
 /// Version of all messages. Both ends of a connection must have the same one.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 3;
 
 /// Version of a metadata server's directory.
-pub const DISK_VERSION: u32 = 2;
+pub const DISK_VERSION: u32 = 3;

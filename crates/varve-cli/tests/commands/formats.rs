@@ -148,12 +148,9 @@ fn create_image(image_path: &Path) {
 }
 
 /// Unpacks an image, and gives it this test's ports and new credentials.
-fn unpack_image(image_path: &Path) -> TestCluster {
-    let specification = ClusterSpecification {
-        metadata_server_count: 3,
-        data_server_count: 2,
-        ..Default::default()
-    };
+fn unpack_image(image_path: &Path, metadata_server_count: usize) -> TestCluster {
+    let specification =
+        ClusterSpecification { metadata_server_count, data_server_count: 2, ..Default::default() };
     let cluster = TestCluster::reserve(PROGRAM, specification);
     let mut tar = Command::new("tar");
     tar.args(["--extract", "--file"]).arg(image_path).current_dir(cluster.get_directory());
@@ -172,10 +169,13 @@ fn unpack_image(image_path: &Path) -> TestCluster {
 }
 
 fn check_image(image_path: &Path) {
-    let cluster = unpack_image(image_path);
+    let cluster = unpack_image(image_path, 3);
     cluster.start_all().unwrap();
     assert_eq!(sum_status_field(&cluster, "/counters/in_doubt_at_start_count"), 2);
+    check_contents(cluster);
+}
 
+fn check_contents(cluster: TestCluster) {
     // The image's files belong to whoever generated it, so they are read as root.
     let run_as_root = |line: &str| {
         let output = create_root_command(&cluster, line).output().unwrap();
@@ -213,7 +213,7 @@ fn an_image_of_this_version_opens() {
     }
 }
 
-const LAST_RELEASED_DISK_VERSION: u32 = 1;
+const LAST_RELEASED_DISK_VERSION: u32 = 2;
 
 fn get_fixture_path(disk_version: u32) -> PathBuf {
     format!("{FIXTURE_DIRECTORY}/disk-version-{disk_version}.tar.gz").into()
@@ -223,4 +223,15 @@ fn get_fixture_path(disk_version: u32) -> PathBuf {
 fn the_image_of_every_released_version_opens() {
     (1..=LAST_RELEASED_DISK_VERSION)
         .for_each(|disk_version| check_image(&get_fixture_path(disk_version)));
+}
+
+#[test]
+fn replicated_image_with_an_outdated_server_opens() {
+    let image_path = Path::new(FIXTURE_DIRECTORY).join("disk-version-2-replicated.tar.gz");
+    let cluster = unpack_image(&image_path, 5);
+    cluster.start_all().unwrap();
+    wait_until("all copies are in sync", || {
+        cluster.fetch_redundancy().unwrap().is_some_and(|redundancy| redundancy.has_all_copies())
+    });
+    check_contents(cluster);
 }
