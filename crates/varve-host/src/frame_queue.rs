@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use varve_proto::MetadataServerId;
+use varve_proto::{MetadataServerId, PeerTraffic};
 
 /// An empty queue keeps at most this much memory. A server has thousands of clients.
 const PEER_RETAINED_BYTES: usize = 1 << 20;
@@ -16,7 +16,7 @@ pub struct SocketId(pub u64);
 /// The other end of a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Endpoint {
-    Peer(MetadataServerId),
+    Peer(MetadataServerId, PeerTraffic),
     Client(SocketId),
 }
 
@@ -38,6 +38,10 @@ pub(crate) struct FrameQueues {
 impl FrameQueues {
     pub(crate) fn open_queue(&mut self, endpoint: Endpoint) {
         self.queues.insert(endpoint, FrameQueue::default());
+    }
+
+    pub(crate) fn is_open(&self, endpoint: Endpoint) -> bool {
+        self.queues.contains_key(&endpoint)
     }
 
     pub(crate) fn close_queue(&mut self, endpoint: Endpoint) {
@@ -74,7 +78,7 @@ impl FrameQueues {
             queue.start = 0;
             queue.bytes.clear();
             queue.bytes.shrink_to(match endpoint {
-                Endpoint::Peer(_) => PEER_RETAINED_BYTES,
+                Endpoint::Peer(..) => PEER_RETAINED_BYTES,
                 Endpoint::Client(_) => CLIENT_RETAINED_BYTES,
             });
         } else if queue.start > PEER_RETAINED_BYTES.max(queue.bytes.len() / 2) {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime, SectionKind, ShardId, ShardSet,
-    ShardStatus,
+    LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime, PeerTraffic, SectionKind, ShardId,
+    ShardSet, ShardStatus,
 };
 use varve_replica::{Effect, Replicator};
 
@@ -302,14 +302,22 @@ impl Host {
         socket
     }
 
-    /// Reports a connection to `peer`, which has no other.
-    pub fn connect_peer(&mut self, peer: MetadataServerId) {
+    /// Reports a connection to `peer`, which has no other for `traffic`.
+    pub fn connect_peer(&mut self, peer: MetadataServerId, traffic: PeerTraffic) {
+        let endpoint = Endpoint::Peer(peer, traffic);
         assert!(
-            peer != self.context.config.server && !self.peers.is_connected(peer),
-            "server {peer} is this one, or is connected"
+            peer != self.context.config.server && !self.context.queues.is_open(endpoint),
+            "{endpoint:?} is this server, or is connected"
         );
-        self.context.queues.open_queue(Endpoint::Peer(peer));
-        self.peers.add_server(peer, &mut self.shards, &mut self.context.queues);
+        self.context.queues.open_queue(endpoint);
+        match traffic {
+            PeerTraffic::Control => {}
+            PeerTraffic::Commit => {
+                self.peers.add_server(peer, &mut self.shards, &mut self.context.queues)
+            }
+            // What was sent without a connection is lost.
+            PeerTraffic::Bulk => return self.stores.handle_disconnection(peer, &mut self.context),
+        }
         self.update_replicator(|replicator| replicator.connect_peer(peer));
     }
 
@@ -318,11 +326,19 @@ impl Host {
         self.protocol_errors.retain(|(sender, _)| *sender != endpoint);
         match endpoint {
             Endpoint::Client(socket) => self.clients.remove_socket(socket, &mut self.shards),
-            Endpoint::Peer(peer) => {
-                self.peers.remove_server(peer, &mut self.shards);
-                self.stores.handle_disconnection(peer, &mut self.context);
-                self.update_replicator(|replicator| replicator.disconnect_peer(peer));
+            Endpoint::Peer(_, PeerTraffic::Control) => {}
+            Endpoint::Peer(peer, PeerTraffic::Commit) => {
+                self.peers.remove_server(peer, &mut self.shards)
             }
+            Endpoint::Peer(peer, PeerTraffic::Bulk) => {
+                self.stores.handle_disconnection(peer, &mut self.context)
+            }
+        }
+        if let Endpoint::Peer(peer, _) = endpoint
+            && !self.context.queues.is_open(Endpoint::Peer(peer, PeerTraffic::Control))
+            && !self.context.queues.is_open(Endpoint::Peer(peer, PeerTraffic::Commit))
+        {
+            self.update_replicator(|replicator| replicator.disconnect_peer(peer));
         }
     }
 
@@ -338,7 +354,7 @@ impl Host {
             Endpoint::Client(socket) => {
                 self.clients.handle_frame(socket, frame, &mut self.shards, &mut self.context)
             }
-            Endpoint::Peer(peer) => {
+            Endpoint::Peer(peer, _) => {
                 self.handle_peer_message(peer, decode_value(frame)?);
                 Ok(())
             }
@@ -477,7 +493,7 @@ impl Host {
                         peer, self.context.config.server,
                         "shard {shard} rejected a local frame: {error}"
                     );
-                    self.protocol_errors.push((Endpoint::Peer(peer), error));
+                    self.protocol_errors.push((Endpoint::Peer(peer, PeerTraffic::Commit), error));
                 }
             }
             Output::LogBatch => {

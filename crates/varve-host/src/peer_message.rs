@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::append_encoded;
-use varve_proto::{LeaderEpoch, MetadataServerId, ShardId};
+use varve_proto::{LeaderEpoch, MetadataServerId, PeerTraffic, ShardId};
 use varve_replica::LogPoint;
 
 use crate::frame_queue::FrameQueues;
@@ -70,6 +70,13 @@ pub enum TransferMessage {
 impl HostMessage<'_> {
     #[inline]
     pub(crate) fn send_to(&self, server: MetadataServerId, queues: &mut FrameQueues) {
-        queues.push_frame(Endpoint::Peer(server), |output| append_encoded(self, output));
+        let traffic = match self {
+            Self::ShardFrame { .. } | Self::ShardStarted { .. } | Self::ShardStopped { .. } => {
+                PeerTraffic::Commit
+            }
+            Self::Replication(message) => message.get_traffic(),
+            Self::Transfer(_) => PeerTraffic::Bulk,
+        };
+        queues.push_frame(Endpoint::Peer(server, traffic), |output| append_encoded(self, output));
     }
 }

@@ -38,10 +38,6 @@ impl PeerRouter {
         }
     }
 
-    pub(crate) fn is_connected(&self, server: MetadataServerId) -> bool {
-        self.connected_servers.contains(&server)
-    }
-
     pub(crate) fn add_server(
         &mut self,
         server: MetadataServerId,

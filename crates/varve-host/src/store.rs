@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_core::{Checkpoint, Config};
 use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId};
-use varve_replica::{LEADER_LEASE_TERM, LEASE_MARGIN, LogPoint};
+use varve_replica::LogPoint;
 use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
@@ -239,7 +239,7 @@ impl Store {
         let mut settings = context.config.shard_settings.clone();
         if context.logs.replicator.is_active() {
             // The previous leader may renew leases on open files for this long after the start.
-            settings.hold_term += LEADER_LEASE_TERM + LEASE_MARGIN;
+            settings.hold_term += context.config.settings.replication.get_lease_wait();
         }
         let config =
             Config { shard: self.shard, shard_count: context.conditions.shard_count, settings };

@@ -190,7 +190,7 @@ impl Control {
                 result => result?,
             };
         match purpose {
-            Purpose::Peer(peer) => self.accept_peer(peer, connection).await?,
+            Purpose::Peer(peer, traffic) => self.accept_peer(peer, traffic, connection).await?,
             Purpose::ServerList => self.servers.answer_exchange(connection).await?,
             Purpose::Admin => self.serve_administrator(connection).await,
             _ => {

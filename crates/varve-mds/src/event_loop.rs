@@ -282,8 +282,8 @@ impl EventLoop {
                 }
             }
             Event::ClientConnected(socket) => self.connections.add_client(&mut self.host, socket),
-            Event::PeerConnected { peer, socket, lifetime } => {
-                self.connections.add_peer(&mut self.host, peer, socket, lifetime);
+            Event::PeerConnected { peer, traffic, socket, lifetime } => {
+                self.connections.add_peer(&mut self.host, (peer, traffic), socket, lifetime);
             }
             Event::DiskSpace { free_bytes, total_bytes } => {
                 self.disk_space = (free_bytes, total_bytes);

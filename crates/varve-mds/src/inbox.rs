@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use varve_host::{Host, JobResult, Leadership, ServerCall, Shard};
 use varve_net::Faults;
-use varve_proto::{LogPosition, MetadataServerId};
+use varve_proto::{LogPosition, MetadataServerId, PeerTraffic};
 
 use crate::event_loop::{SocketWrite, TlsSocket};
 use crate::report::Report;
@@ -33,6 +33,7 @@ pub(crate) enum Event {
     /// The event loop drops `lifetime` when the connection ends.
     PeerConnected {
         peer: MetadataServerId,
+        traffic: PeerTraffic,
         socket: Box<TlsSocket>,
         lifetime: oneshot::Sender<()>,
     },

@@ -8,7 +8,7 @@ use std::fmt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::{append_encoded, decode_value};
-use varve_proto::{MetadataServerId, WIRE_VERSION};
+use varve_proto::{MetadataServerId, PeerTraffic, WIRE_VERSION};
 
 use crate::{ClusterConfig, ClusterId, Role, append_frame_with};
 
@@ -52,7 +52,7 @@ pub enum Purpose {
     /// The client protocol of a metadata server.
     Client,
     /// From this metadata server, to a server of either kind. Requires server credentials.
-    Peer(MetadataServerId),
+    Peer(MetadataServerId, PeerTraffic),
     /// Administration of a server of either kind. Requires server credentials.
     Admin,
     /// The client protocol of a data server.
@@ -147,10 +147,10 @@ impl ServerIdentity {
             return Err(HandshakeError::WrongServer { actual: server, expected: expected.server });
         }
         let is_supported = match purpose {
-            Purpose::Peer(_) | Purpose::Admin if role != Role::Server => {
+            Purpose::Peer(..) | Purpose::Admin if role != Role::Server => {
                 return Err(HandshakeError::ServerCredentialsRequired(purpose));
             }
-            Purpose::Peer(peer) => {
+            Purpose::Peer(peer, _) => {
                 peer.to_index() < varve_proto::limits::MAX_METADATA_SERVER_COUNT
                     && server != peer.into()
             }

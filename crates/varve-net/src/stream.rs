@@ -96,7 +96,7 @@ impl Connection {
     ) -> Result<Self, ConnectError> {
         configure_socket(&socket)?;
         let connector = TlsConnector::from(credentials.get_client_config());
-        let protocols = matches!(hello.purpose, Purpose::Peer(_)).then(|| PEER_PROTOCOL.to_vec());
+        let protocols = matches!(hello.purpose, Purpose::Peer(..)).then(|| PEER_PROTOCOL.to_vec());
         let connector = connector.with_alpn(Vec::from_iter(protocols));
         let stream = connector.connect(get_tls_server_name(), socket).await?.into();
         let mut connection = Self { stream, decoder: FrameDecoder::default() };

@@ -73,7 +73,9 @@ async fn client_exchanges_frames_without_the_server_key() {
 #[tokio::test]
 async fn peer_and_admin_purposes_require_server_credentials() {
     let (_directory, config) = create_cluster();
-    for purpose in [Purpose::Peer(MetadataServerId(1)), Purpose::Admin] {
+    for purpose in
+        [Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit), Purpose::Admin]
+    {
         let hello = create_hello(&config, purpose);
         let credentials = config.load_credentials(Role::Client).unwrap();
         let results = run_handshake((&config, Role::Server), &credentials, hello).await;
@@ -132,7 +134,8 @@ async fn credentials_of_another_cluster_are_refused_by_the_server() {
     std::fs::write(other.get_credentials_path(Role::Server), blocks.concat()).unwrap();
 
     let credentials = other.load_credentials(Role::Server).unwrap();
-    let hello = create_hello(&config, Purpose::Peer(MetadataServerId(1)));
+    let hello =
+        create_hello(&config, Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit));
     let (client, server) = run_handshake((&config, Role::Server), &credentials, hello).await;
     assert!(client.is_err());
     assert!(server.unwrap_err().to_string().contains("not valid in this cluster"));

@@ -127,7 +127,7 @@ proptest! {
     fn mutated_hello_never_admits_a_client_as_a_peer(mutations in vec(any::<(prop::sample::Index, u8)>(), 0..4)) {
         let expected = ServerIdentity::new(&parse_example(), MetadataServerId(0));
         let (mut frame, mut reply) = (Vec::new(), Vec::new());
-        Hello { expected, purpose: Purpose::Peer(MetadataServerId(1)) }.append_frame(&mut frame);
+        Hello { expected, purpose: Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit) }.append_frame(&mut frame);
         let payload = &mut frame[FRAME_HEADER_BYTES..];
         mutate_bytes(payload, &mutations);
         let result = expected.answer_hello(payload, Role::Client, &mut reply);

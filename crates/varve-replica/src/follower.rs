@@ -1,11 +1,13 @@
 //! Receives a leader's log, and remembers how long the leases that it has acknowledged can last.
 
+use std::time::Duration;
+
 use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{Append, Body, FollowerMessage};
-use crate::{Batch, GroupId, LEADER_LEASE_TERM, LEASE_MARGIN, Member, Write};
+use crate::{Batch, GroupId, Member, Write};
 
 /// What the latest `Append` of the current leader established.
 #[derive(Clone, Copy)]
@@ -25,11 +27,19 @@ pub(crate) struct Follower {
     progress: Option<Progress>,
     /// When every lease has ended that this replica or an earlier incarnation acknowledged or held.
     lease_wait_end: MonotonicTime,
+    lease_wait: Duration,
 }
 
 impl Follower {
-    pub(crate) fn new(group: GroupId, epoch: LeaderEpoch, now: MonotonicTime) -> Self {
-        Self { group, epoch, leader: None, progress: None, lease_wait_end: now }
+    pub(crate) fn new(group: GroupId, epoch: LeaderEpoch, environment: &Environment) -> Self {
+        Self {
+            group,
+            epoch,
+            leader: None,
+            progress: None,
+            lease_wait_end: environment.now,
+            lease_wait: environment.settings.get_lease_wait(),
+        }
     }
 
     pub(crate) fn get_epoch(&self) -> LeaderEpoch {
@@ -68,7 +78,7 @@ impl Follower {
 
     /// Allows for a lease that started at `now`.
     pub(crate) fn extend_lease_wait(&mut self, now: MonotonicTime) {
-        self.lease_wait_end = now + LEADER_LEASE_TERM + LEASE_MARGIN;
+        self.lease_wait_end = now + self.lease_wait;
     }
 
     /// `log` is `None` if the replica needs a full copy.

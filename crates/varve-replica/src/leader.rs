@@ -13,7 +13,7 @@ use self::stream::Stream;
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
-use crate::{Effect, GroupEntry, GroupId, LEADER_LEASE_TERM, LEASE_MARGIN, Member};
+use crate::{Effect, GroupEntry, GroupId, Member, Settings};
 
 /// A suspect disk alone never shortens clients' leases below this.
 const MIN_GRANT_TERM: Duration = Duration::from_millis(400);
@@ -46,6 +46,7 @@ impl Leader {
         entry: &GroupEntry,
         serve_time: MonotonicTime,
         log: &ReplicaLog,
+        settings: &Settings,
     ) -> Self {
         Self {
             group,
@@ -54,7 +55,7 @@ impl Leader {
             start_record_end: None,
             is_confirmed: entry.members.len() > 1,
             streams: BTreeMap::new(),
-            in_sync_set: InSyncSet::new(),
+            in_sync_set: InSyncSet::new(settings.lease_term),
             join_position: log.get_end().position,
             tick_end_position: log.get_end().position,
             grant_limit: None,
@@ -126,12 +127,13 @@ impl Leader {
         self.grant_limit.unwrap_or(MonotonicTime::NEVER)
     }
 
-    /// Returns when all leases up to this epoch have ended, if the leader stops at `now`.
-    pub(crate) fn get_successor_serve_time(&self, now: MonotonicTime) -> MonotonicTime {
+    /// Returns when all leases up to this epoch have ended, if the leader stops now.
+    pub(crate) fn get_successor_serve_time(&self, environment: &Environment) -> MonotonicTime {
+        let Environment { now, ref settings, .. } = *environment;
         if now < self.serve_time {
             return self.serve_time;
         }
-        self.grant_limit.unwrap_or(now + LEADER_LEASE_TERM) + LEASE_MARGIN
+        self.grant_limit.unwrap_or(now + settings.lease_term) + settings.get_lease_margin()
     }
 
     pub(crate) fn handle_connection(
@@ -262,7 +264,7 @@ impl Leader {
         let now = environment.now;
         // Leases start to run out while it is still open whether the disk recovers.
         self.grant_limit = (successor.is_some() || environment.health.is_disk_suspect())
-            .then(|| self.grant_limit.unwrap_or(now + LEADER_LEASE_TERM))
+            .then(|| self.grant_limit.unwrap_or(now + environment.settings.lease_term))
             .filter(|limit| successor.is_some() || *limit - now > MIN_GRANT_TERM);
         if successor.is_some() && !self.is_handing_over {
             environment.effects.push_back(Effect::PrepareHandover { group: self.group });
@@ -270,12 +272,12 @@ impl Leader {
         self.is_handing_over = successor.is_some();
         let lead_time =
             if environment.health.is_disk_hung() { TAKEOVER_TIME } else { Duration::ZERO };
-        successor.filter(|_| now + lead_time >= self.get_successor_serve_time(now))
+        successor.filter(|_| now + lead_time >= self.get_successor_serve_time(environment))
     }
 
     /// Tells `successor` to take over. The caller must discard this leader.
     pub(crate) fn send_handover(&self, successor: MetadataServerId, environment: &mut Environment) {
-        let remaining_time = self.get_successor_serve_time(environment.now) - environment.now;
+        let remaining_time = self.get_successor_serve_time(environment) - environment.now;
         let message = LeaderMessage::Handover { remaining_time };
         self.streams[&successor].send_message(message, environment);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::{LeaderEpoch, LogPosition};
+use varve_proto::{LeaderEpoch, LogPosition, PeerTraffic};
 
 use crate::health::HealthReport;
 use crate::log::LogSummary;
@@ -17,6 +17,16 @@ use crate::{ClusterMap, GroupId, LogPoint};
 /// A message between two servers. The driver only encodes and delivers it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message(pub(crate) Body);
+
+impl Message {
+    /// Returns the connection that carries it. Only messages on the same connection keep their order.
+    pub fn get_traffic(&self) -> PeerTraffic {
+        match self.0 {
+            Body::FromLeader { .. } | Body::FromFollower { .. } => PeerTraffic::Commit,
+            _ => PeerTraffic::Control,
+        }
+    }
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Body {

@@ -67,7 +67,7 @@ impl Replica {
         Self {
             group,
             member: Member { server: environment.server, incarnation: environment.random.u64(1..) },
-            follower: Follower::new(group, entry.epoch, environment.now),
+            follower: Follower::new(group, entry.epoch, environment),
             entry,
             entry_time: environment.now,
             log: None,
@@ -151,14 +151,15 @@ impl Replica {
         let has_never_served = epoch == LeaderEpoch(1) && log.get_end() == LogPoint::default();
         let serve_time =
             if has_never_served { environment.now } else { self.follower.get_lease_wait_end() };
-        self.leader = Some(Leader::new(self.group, &self.entry, serve_time, log));
+        self.leader =
+            Some(Leader::new(self.group, &self.entry, serve_time, log, &environment.settings));
         self.is_unreplicated = false;
         environment.effects.push_back(Effect::StartLeading { group: self.group, epoch });
     }
 
     fn stop_leading(&mut self, environment: &mut Environment) {
         if let Some(leader) = self.leader.take() {
-            self.follower.set_lease_wait_end(leader.get_successor_serve_time(environment.now));
+            self.follower.set_lease_wait_end(leader.get_successor_serve_time(environment));
             self.takeover.record_leader_contact(environment.now);
             environment.effects.push_back(Effect::StopLeading { group: self.group });
         }

@@ -3,11 +3,8 @@
 use std::time::Duration;
 
 use varve_proto::MetadataServerId;
+use varve_proto::limits::{LEASE_TERM, add_drift_margin};
 
-/// A leader lease ends this long after the send time of the message that was acknowledged.
-pub const LEADER_LEASE_TERM: Duration = Duration::from_secs(1);
-/// Added to every wait for a lease's end. It allows clock rates to differ by 10%.
-pub const LEASE_MARGIN: Duration = Duration::from_millis(100);
 /// A proposer abandons a ballot of this age, so that the replies of a lost disk stop counting.
 pub(crate) const BALLOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Uptime at which a server rewrites the register. No ballot from before its start is active then.
@@ -30,9 +27,12 @@ pub struct Config {
     pub settings: Settings,
 }
 
-/// Policy. These values affect speed and progress, never correctness.
+/// Policy. Except for `lease_term`, these values affect speed and progress, never correctness.
 #[derive(Debug, Clone)]
 pub struct Settings {
+    /// A leader lease ends this long after the send time of the message that was acknowledged. All
+    /// servers must have the same value.
+    pub lease_term: Duration,
     /// Period of the checks for timeouts. Heartbeats are sent at every second check.
     pub tick_interval: Duration,
     /// Silence after which a server or a leader counts as failed.
@@ -59,15 +59,33 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
+        Self::from_lease_term(LEASE_TERM)
+    }
+}
+
+impl Settings {
+    /// Returns how long to wait for a whole lease to end on another machine's clock.
+    pub fn get_lease_wait(&self) -> Duration {
+        add_drift_margin(self.lease_term)
+    }
+
+    /// Returns what is added to every wait for a lease's end.
+    pub fn get_lease_margin(&self) -> Duration {
+        self.get_lease_wait() - self.lease_term
+    }
+
+    /// Returns the defaults, with every failure timeout in proportion to `lease_term`.
+    pub fn from_lease_term(lease_term: Duration) -> Self {
         Self {
-            tick_interval: Duration::from_millis(50),
-            failure_timeout: Duration::from_millis(500),
-            hung_follower_timeout: Duration::from_millis(1200),
-            slow_disk_latency: Duration::from_millis(100),
-            hung_disk_latency: Duration::from_millis(500),
-            stabilization_delay: Duration::from_secs(3),
+            lease_term,
+            tick_interval: lease_term / 20,
+            failure_timeout: lease_term / 2,
+            hung_follower_timeout: lease_term * 6 / 5,
+            slow_disk_latency: lease_term / 10,
+            hung_disk_latency: lease_term / 2,
+            stabilization_delay: lease_term * 3,
             rebuild_delay: Duration::from_secs(600),
-            voter_replacement_delay: Duration::from_secs(5),
+            voter_replacement_delay: lease_term * 5,
             window_bytes: 8 << 20,
             retained_bytes: 1 << 30,
             copy_count: 4,

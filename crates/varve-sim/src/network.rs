@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use varve_proto::{MetadataServerId, PeerTraffic};
+
 use crate::config::ClusterConfig;
 use crate::random::RandomExt;
 use crate::scheduler::{Event, Machine, Scheduler};
@@ -32,6 +34,8 @@ pub(crate) enum Packet {
 struct Socket {
     machine: Machine,
     is_open: bool,
+    /// `Some` between two metadata servers.
+    traffic: Option<PeerTraffic>,
     /// Packets for this socket, with their arrival times, which never decrease.
     inbound: VecDeque<(SimulatedTime, Packet)>,
 }
@@ -117,10 +121,34 @@ impl Network {
         for machine in [source, destination] {
             let machine_index = self.get_machine_index(machine);
             self.open_sockets[machine_index].push(SocketId(self.sockets.len()));
-            self.sockets.push(Socket { machine, is_open: true, inbound: VecDeque::new() });
+            self.sockets.push(Socket {
+                machine,
+                is_open: true,
+                traffic: None,
+                inbound: VecDeque::new(),
+            });
         }
         self.send_packet(socket, Packet::Connect, scheduler);
         socket
+    }
+
+    /// As [`Self::connect`], between two metadata servers.
+    pub(crate) fn connect_peer(
+        &mut self,
+        source: MetadataServerId,
+        destination: MetadataServerId,
+        traffic: PeerTraffic,
+        scheduler: &mut Scheduler,
+    ) -> SocketId {
+        let socket = self.connect(Machine::Server(source), Machine::Server(destination), scheduler);
+        for end in [socket, socket.get_remote()] {
+            self.sockets[end.0].traffic = Some(traffic);
+        }
+        socket
+    }
+
+    pub(crate) fn get_peer_traffic(&self, socket: SocketId) -> PeerTraffic {
+        self.sockets[socket.0].traffic.expect("the socket connects two metadata servers")
     }
 
     pub(crate) fn send_packet(

@@ -1,4 +1,4 @@
-//! Keeps one connection to each peer.
+//! Keeps one connection to each peer for each [`PeerTraffic`].
 //!
 //! Only the server with the higher index dials, so two connections never compete. While the other
 //! one has no connection, it sends a *connection request*: a handshake that it closes at once,
@@ -18,7 +18,7 @@ use varve_net::{
     ConnectError, Connection, HANDSHAKE_TIMEOUT, Hello, Purpose, ServerIdentity,
     set_connection_timeout,
 };
-use varve_proto::{MetadataServerId, MetadataServerSet};
+use varve_proto::{MetadataServerId, MetadataServerSet, PeerTraffic};
 
 use super::Control;
 use crate::event_loop::TlsSocket;
@@ -34,11 +34,16 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_OVERLAP: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
-pub(super) struct PeerLink {
+struct ConnectionState {
     /// Signalled by a connection request from a peer with a lower index.
     request: Notify,
     /// Count of open connections from a peer with a higher index.
     connection_count: watch::Sender<usize>,
+}
+
+#[derive(Default)]
+pub(super) struct PeerLink {
+    connections: [ConnectionState; PeerTraffic::ALL.len()],
     /// When the first TCP connection to the peer was attempted.
     first_attempt_time: OnceLock<Instant>,
     /// Whether there has been a TCP connection in either direction.
@@ -65,10 +70,12 @@ impl Control {
                 first_leaders: latest.list_first_leaders(),
             });
             for peer in (started_count..server_count).map(|index| MetadataServerId(index as u8)) {
-                if peer < self.server {
-                    tokio::spawn(self.clone().maintain_connection(peer));
-                } else if peer > self.server {
-                    tokio::spawn(self.clone().request_connections(peer));
+                for traffic in PeerTraffic::ALL {
+                    if peer < self.server {
+                        tokio::spawn(self.clone().maintain_connection(peer, traffic));
+                    } else if peer > self.server {
+                        tokio::spawn(self.clone().request_connections(peer, traffic));
+                    }
                 }
             }
             started_count = server_count;
@@ -85,17 +92,19 @@ impl Control {
     pub(super) async fn accept_peer(
         &self,
         peer: MetadataServerId,
+        traffic: PeerTraffic,
         connection: Connection,
     ) -> Result<()> {
         let link = &self.links[peer.to_index()];
         link.has_answered.store(true, Relaxed);
+        let state = &link.connections[traffic as usize];
         if peer < self.server {
-            link.request.notify_one();
+            state.request.notify_one();
         } else {
-            let lifetime = self.transfer_connection(peer, connection)?;
-            link.connection_count.send_modify(|count| *count += 1);
+            let lifetime = self.transfer_connection(peer, traffic, connection)?;
+            state.connection_count.send_modify(|count| *count += 1);
             let _ = lifetime.await;
-            link.connection_count.send_modify(|count| *count -= 1);
+            state.connection_count.send_modify(|count| *count -= 1);
         }
         Ok(())
     }
@@ -104,17 +113,18 @@ impl Control {
     fn transfer_connection(
         &self,
         peer: MetadataServerId,
+        traffic: PeerTraffic,
         connection: Connection,
     ) -> io::Result<oneshot::Receiver<()>> {
         set_connection_timeout(connection.stream.get_ref().0, PEER_TIMEOUT)?;
         let socket = TlsSocket::from_connection(connection)?;
         let (lifetime, receiver) = oneshot::channel();
-        self.inbox.push_event(Event::PeerConnected { peer, socket, lifetime });
+        self.inbox.push_event(Event::PeerConnected { peer, traffic, socket, lifetime });
         Ok(receiver)
     }
 
-    async fn maintain_connection(self: Arc<Self>, peer: MetadataServerId) {
-        let request = &self.links[peer.to_index()].request;
+    async fn maintain_connection(self: Arc<Self>, peer: MetadataServerId, traffic: PeerTraffic) {
+        let request = &self.links[peer.to_index()].connections[traffic as usize].request;
         let mut last_cause = String::new();
         loop {
             let retry_timer = sleep(DIAL_INTERVAL);
@@ -123,8 +133,9 @@ impl Control {
                 // The peer is up now, but the pending SYN may have been lost.
                 () = request.notified() => self.connect_socket(peer).await,
             };
-            let connection = self.perform_handshake(peer, socket).await;
-            match connection.and_then(|connection| Ok(self.transfer_connection(peer, connection)?))
+            let connection = self.perform_handshake(peer, traffic, socket).await;
+            match connection
+                .and_then(|connection| Ok(self.transfer_connection(peer, traffic, connection)?))
             {
                 Ok(lifetime) => {
                     last_cause.clear();
@@ -143,12 +154,14 @@ impl Control {
         }
     }
 
-    async fn request_connections(self: Arc<Self>, peer: MetadataServerId) {
-        let mut connection_count = self.links[peer.to_index()].connection_count.subscribe();
+    async fn request_connections(self: Arc<Self>, peer: MetadataServerId, traffic: PeerTraffic) {
+        let mut connection_count =
+            self.links[peer.to_index()].connections[traffic as usize].connection_count.subscribe();
         let mut last_cause = String::new();
         loop {
-            let send_request =
-                async { self.perform_handshake(peer, self.connect_socket(peer).await).await };
+            let send_request = async {
+                self.perform_handshake(peer, traffic, self.connect_socket(peer).await).await
+            };
             tokio::select! {
                 biased;
                 _ = connection_count.wait_for(|&count| count > 0) => last_cause.clear(),
@@ -175,10 +188,11 @@ impl Control {
     async fn perform_handshake(
         &self,
         peer: MetadataServerId,
+        traffic: PeerTraffic,
         socket: io::Result<TcpStream>,
     ) -> Result<Connection, ConnectError> {
         let expected = ServerIdentity::new(self.servers.get_file_config(), peer);
-        let hello = Hello { expected, purpose: Purpose::Peer(self.server) };
+        let hello = Hello { expected, purpose: Purpose::Peer(self.server, traffic) };
         let handshake =
             Connection::start_connection(socket?, self.servers.get_credentials(), hello);
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?

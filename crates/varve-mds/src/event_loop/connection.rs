@@ -68,7 +68,7 @@ impl Connection {
     }
 
     pub(super) fn is_peer(&self) -> bool {
-        matches!(self.endpoint, Endpoint::Peer(_))
+        matches!(self.endpoint, Endpoint::Peer(..))
     }
 
     /// Hands the complete frames to the host, for as long as it accepts them.
@@ -83,7 +83,7 @@ impl Connection {
                     host.handle_frame(self.endpoint, frame).map_err(convert_error)?;
                 }
             }
-            Endpoint::Peer(_) => {
+            Endpoint::Peer(..) => {
                 while let Some(frame) = socket.decoder.pop_frame()? {
                     if incoming_frames.is_active() {
                         incoming_frames.push_frame(now, frame);

@@ -13,7 +13,7 @@ use slab::Slab;
 use tokio::sync::oneshot;
 use varve_host::{Endpoint, Host};
 use varve_net::Faults;
-use varve_proto::{MetadataServerId, MonotonicTime};
+use varve_proto::{MetadataServerId, MonotonicTime, PeerTraffic};
 
 use super::TlsSocket;
 use super::connection::{Connection, take_frames};
@@ -33,6 +33,7 @@ pub(super) struct Connections {
     slots: Slab<Connection>,
     keys: FxHashMap<Endpoint, usize>,
     peer_count: usize,
+    client_count: usize,
     peer_input_queue: VecDeque<usize>,
     client_input_queue: VecDeque<usize>,
     output_queue: Vec<usize>,
@@ -53,6 +54,7 @@ impl Connections {
             slots: Slab::new(),
             keys: FxHashMap::default(),
             peer_count: 0,
+            client_count: 0,
             peer_input_queue: VecDeque::new(),
             client_input_queue: VecDeque::new(),
             output_queue: Vec::new(),
@@ -73,14 +75,15 @@ impl Connections {
     pub(super) fn add_peer(
         &mut self,
         host: &mut Host,
-        peer: MetadataServerId,
+        (peer, traffic): (MetadataServerId, PeerTraffic),
         socket: Box<TlsSocket>,
         lifetime: oneshot::Sender<()>,
     ) {
         if !self.faults.disconnected_peers.contains(peer) {
-            self.close_peer(host, peer, "a new connection replaces it");
-            host.connect_peer(peer);
-            self.add_connection(host, Endpoint::Peer(peer), socket, Some(lifetime));
+            let endpoint = Endpoint::Peer(peer, traffic);
+            self.close_peer(host, endpoint, "a new connection replaces it");
+            host.connect_peer(peer, traffic);
+            self.add_connection(host, endpoint, socket, Some(lifetime));
             self.apply_link_delays();
         }
     }
@@ -94,7 +97,8 @@ impl Connections {
     ) {
         let key = self.slots.insert(Connection::new(endpoint, socket, lifetime));
         self.keys.insert(endpoint, key);
-        self.peer_count += usize::from(matches!(endpoint, Endpoint::Peer(_)));
+        self.peer_count += usize::from(is_commit_connection(endpoint));
+        self.client_count += usize::from(matches!(endpoint, Endpoint::Client(_)));
         self.queue_input(key);
         let stream = &mut self.slots[key].get_socket().stream;
         let interests = Interest::READABLE | Interest::WRITABLE;
@@ -103,8 +107,8 @@ impl Connections {
         }
     }
 
-    fn close_peer(&mut self, host: &mut Host, peer: MetadataServerId, cause: &str) {
-        if let Some(&key) = self.keys.get(&Endpoint::Peer(peer)) {
+    fn close_peer(&mut self, host: &mut Host, endpoint: Endpoint, cause: &str) {
+        if let Some(&key) = self.keys.get(&endpoint) {
             self.close_connection(host, key, &io::Error::other(cause));
         }
     }
@@ -112,10 +116,11 @@ impl Connections {
     fn close_connection(&mut self, host: &mut Host, key: usize, cause: &io::Error) {
         let Connection { endpoint, socket, .. } = self.slots.remove(key);
         self.keys.remove(&endpoint);
-        self.peer_count -= usize::from(matches!(endpoint, Endpoint::Peer(_)));
+        self.peer_count -= usize::from(is_commit_connection(endpoint));
+        self.client_count -= usize::from(matches!(endpoint, Endpoint::Client(_)));
         match endpoint {
-            Endpoint::Peer(peer) => {
-                tracing::warn!(%peer, %cause, "peer connection closed");
+            Endpoint::Peer(peer, traffic) => {
+                tracing::warn!(%peer, ?traffic, %cause, "peer connection closed");
                 self.peer_input_queue.retain(|&queued| queued != key);
             }
             Endpoint::Client(_) => {
@@ -145,7 +150,9 @@ impl Connections {
     pub(super) fn set_faults(&mut self, host: &mut Host, faults: Faults) {
         self.faults = faults;
         for peer in faults.disconnected_peers.iter() {
-            self.close_peer(host, peer, "injected fault");
+            for traffic in PeerTraffic::ALL {
+                self.close_peer(host, Endpoint::Peer(peer, traffic), "injected fault");
+            }
         }
         self.apply_link_delays();
     }
@@ -161,7 +168,7 @@ impl Connections {
     }
 
     pub(super) fn get_client_count(&self) -> usize {
-        self.slots.len() - self.peer_count
+        self.client_count
     }
 
     pub(super) fn get_peer_count(&self) -> usize {
@@ -169,7 +176,7 @@ impl Connections {
     }
 
     pub(super) fn read_median_round_trip(&self) -> Duration {
-        let peers = self.keys.iter().filter(|(endpoint, _)| matches!(endpoint, Endpoint::Peer(_)));
+        let peers = self.keys.iter().filter(|(endpoint, _)| is_commit_connection(**endpoint));
         let sockets = peers.filter_map(|(_, &key)| self.slots[key].socket.as_deref());
         let mut round_trips = Vec::from_iter(sockets.map(TlsSocket::read_round_trip));
         round_trips.sort_unstable();
@@ -295,9 +302,12 @@ impl Connections {
     pub(super) fn write_sockets(&mut self, host: &mut Host, now: MonotonicTime) {
         loop {
             host.take_ready_endpoints(&mut self.endpoints);
-            self.endpoints.sort_by_key(|endpoint| matches!(endpoint, Endpoint::Client(_)));
+            self.endpoints.sort_by_key(|endpoint| match *endpoint {
+                Endpoint::Peer(_, traffic) => traffic as usize,
+                Endpoint::Client(_) => usize::MAX,
+            });
             let peer_count =
-                self.endpoints.partition_point(|ready| matches!(ready, Endpoint::Peer(_)));
+                self.endpoints.partition_point(|ready| matches!(ready, Endpoint::Peer(..)));
             let ready_keys = self.endpoints.drain(..).filter_map(|ready| self.keys.get(&ready));
             // A blocked socket is queued when it becomes writable.
             self.output_queue.extend(ready_keys.filter(|&&key| !self.slots[key].is_output_blocked));
@@ -362,4 +372,8 @@ impl Connections {
         }
         Ok(())
     }
+}
+
+fn is_commit_connection(endpoint: Endpoint) -> bool {
+    matches!(endpoint, Endpoint::Peer(_, PeerTraffic::Commit))
 }

@@ -16,7 +16,7 @@ pub(super) struct DelayQueue {
 
 impl DelayQueue {
     pub(super) fn set_delay(&mut self, link: LinkDelay, endpoint: Endpoint) {
-        let is_affected = matches!(endpoint, Endpoint::Peer(peer) if link.peers.contains(peer));
+        let is_affected = matches!(endpoint, Endpoint::Peer(peer, _) if link.peers.contains(peer));
         self.delay = if is_affected { link.delay } else { Duration::ZERO };
     }
 

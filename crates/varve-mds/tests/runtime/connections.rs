@@ -31,7 +31,9 @@ async fn malformed_frames_close_only_their_connection() {
 #[tokio::test]
 async fn client_credentials_open_neither_peer_nor_admin_connections() {
     let cluster = Cluster::start(2).await;
-    for purpose in [Purpose::Peer(MetadataServerId(1)), Purpose::Admin] {
+    for purpose in
+        [Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit), Purpose::Admin]
+    {
         let error = cluster.connect(0, Role::Client, purpose).await.unwrap_err();
         assert!(matches!(
             error,
@@ -159,9 +161,10 @@ async fn peer_handshake_is_recognized_from_its_first_packet() {
     let (config, credentials) =
         (&cluster.config, cluster.config.load_credentials(Role::Server).unwrap());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    for (purpose, expected) in
-        [(Purpose::Peer(MetadataServerId(1)), true), (Purpose::Client, false)]
-    {
+    for (purpose, expected) in [
+        (Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Commit), true),
+        (Purpose::Client, false),
+    ] {
         let hello = Hello { expected: ServerIdentity::new(config, MetadataServerId(0)), purpose };
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (accepted, _) = listener.accept().await.unwrap();

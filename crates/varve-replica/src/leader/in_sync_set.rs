@@ -10,7 +10,7 @@ use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
-use crate::{GroupEntry, LEADER_LEASE_TERM, Member};
+use crate::{GroupEntry, Member};
 
 /// A position of the leader's log, and a time at which the log had reached it.
 #[derive(Clone, Copy)]
@@ -98,6 +98,7 @@ impl Follower {
 }
 
 pub(super) struct InSyncSet {
+    lease_term: Duration,
     followers: Vec<Follower>,
     /// When the leader appended the first record of its epoch.
     start_record_time: MonotonicTime,
@@ -106,8 +107,9 @@ pub(super) struct InSyncSet {
 }
 
 impl InSyncSet {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(lease_term: Duration) -> Self {
         Self {
+            lease_term,
             followers: Vec::new(),
             start_record_time: MonotonicTime::NEVER,
             rejoin_times: BTreeMap::new(),
@@ -148,7 +150,7 @@ impl InSyncSet {
 
     pub(super) fn get_lease_deadline(&self, now: MonotonicTime) -> MonotonicTime {
         let deadlines = self.followers.iter().map(|follower| follower.lease_deadline);
-        deadlines.min().unwrap_or(now + LEADER_LEASE_TERM)
+        deadlines.min().unwrap_or(now + self.lease_term)
     }
 
     pub(super) fn record_incarnation(&mut self, sender: Member) {
@@ -171,7 +173,7 @@ impl InSyncSet {
             return false;
         };
         follower.acknowledged_position = follower.acknowledged_position.max(position);
-        follower.lease_deadline = follower.lease_deadline.max(send_time + LEADER_LEASE_TERM);
+        follower.lease_deadline = follower.lease_deadline.max(send_time + self.lease_term);
         follower.response_time = now;
         follower.lag.take_if(|lag| position >= lag.position);
         let is_ready = matches!(follower.stage, Stage::Joining(required)
@@ -201,7 +203,7 @@ impl InSyncSet {
         self.followers.push(Follower {
             acknowledged_position: position,
             // It becomes a member only after it has acknowledged a lease that ends no earlier.
-            lease_deadline: now + LEADER_LEASE_TERM,
+            lease_deadline: now + self.lease_term,
             ..Follower::new(member, Stage::Joining(required), now)
         });
         true

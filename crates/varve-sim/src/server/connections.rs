@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use varve_host::{Endpoint, Host as Server};
-use varve_proto::MetadataServerId;
+use varve_proto::{MetadataServerId, PeerTraffic};
 
 use super::{Host, ServerEvent};
 use crate::environment::Environment;
@@ -24,7 +24,7 @@ struct Peer {
 }
 
 pub(super) struct Connections {
-    peers: Vec<Peer>,
+    peers: Vec<[Peer; PeerTraffic::ALL.len()]>,
     clients: BTreeMap<SocketId, varve_host::SocketId>,
     client_sockets: BTreeMap<varve_host::SocketId, SocketId>,
     ready_endpoints: Vec<Endpoint>,
@@ -35,14 +35,16 @@ pub(super) struct Connections {
 impl Connections {
     pub(super) fn start_connections(host: &Host, environment: &mut Environment) -> Self {
         let mut connections = Self {
-            peers: vec![Peer::default(); environment.config.server_count],
+            peers: vec![Default::default(); environment.config.server_count],
             clients: BTreeMap::new(),
             client_sockets: BTreeMap::new(),
             ready_endpoints: Vec::new(),
             has_unread_frames: false,
         };
         for index in 0..environment.config.server_count {
-            connections.connect_peer(MetadataServerId(index as u8), host, environment);
+            for traffic in PeerTraffic::ALL {
+                connections.connect_peer(MetadataServerId(index as u8), traffic, host, environment);
+            }
         }
         connections
     }
@@ -50,14 +52,14 @@ impl Connections {
     pub(super) fn connect_peer(
         &mut self,
         peer: MetadataServerId,
+        traffic: PeerTraffic,
         host: &Host,
         environment: &mut Environment,
     ) {
         let Environment { scheduler, network, .. } = environment;
-        let state = &mut self.peers[peer.to_index()];
+        let state = &mut self.peers[peer.to_index()][traffic as usize];
         if peer < host.id && state.socket.is_none() {
-            state.socket =
-                Some(network.connect(Machine::Server(host.id), Machine::Server(peer), scheduler));
+            state.socket = Some(network.connect_peer(host.id, peer, traffic, scheduler));
         }
     }
 
@@ -100,27 +102,30 @@ impl Connections {
         host: &Host,
         environment: &mut Environment,
     ) {
+        let traffic = environment.network.get_peer_traffic(socket);
         match packet {
             Packet::Connect | Packet::Accept => {
                 if matches!(packet, Packet::Connect) {
-                    self.disconnect_peer(peer, server, host, environment);
+                    self.disconnect_peer(peer, traffic, server, host, environment);
                     environment.network.send_packet(
                         socket,
                         Packet::Accept,
                         &mut environment.scheduler,
                     );
                 }
-                self.peers[peer.to_index()] =
+                self.peers[peer.to_index()][traffic as usize] =
                     Peer { socket: Some(socket), is_connected: true, failure_count: 0 };
-                server.connect_peer(peer);
+                server.connect_peer(peer, traffic);
             }
             Packet::Frame(frame) => {
-                if let Err(error) = server.handle_frame(Endpoint::Peer(peer), &frame) {
+                if let Err(error) = server.handle_frame(Endpoint::Peer(peer, traffic), &frame) {
                     panic!("server {} rejected a frame of server {peer}: {error}", host.id);
                 }
             }
-            Packet::Close if self.peers[peer.to_index()].socket == Some(socket) => {
-                self.disconnect_peer(peer, server, host, environment);
+            Packet::Close
+                if self.peers[peer.to_index()][traffic as usize].socket == Some(socket) =>
+            {
+                self.disconnect_peer(peer, traffic, server, host, environment);
             }
             Packet::Close => environment.network.close_socket(socket, &mut environment.scheduler),
         }
@@ -129,16 +134,17 @@ impl Connections {
     fn disconnect_peer(
         &mut self,
         peer: MetadataServerId,
+        traffic: PeerTraffic,
         server: &mut Server,
         host: &Host,
         environment: &mut Environment,
     ) {
-        let state = &mut self.peers[peer.to_index()];
+        let state = &mut self.peers[peer.to_index()][traffic as usize];
         let Some(socket) = state.socket.take() else { return };
         environment.network.close_socket(socket, &mut environment.scheduler);
         if std::mem::take(&mut state.is_connected) {
             trace!(environment.scheduler, "server {} disconnects server {peer}", host.id);
-            let endpoint = Endpoint::Peer(peer);
+            let endpoint = Endpoint::Peer(peer, traffic);
             self.ready_endpoints.retain(|&ready| ready != endpoint);
             server.disconnect_endpoint(endpoint);
         }
@@ -147,7 +153,7 @@ impl Connections {
                 MAX_RECONNECT_DELAY.min(MIN_RECONNECT_DELAY * (1 << state.failure_count.min(8)));
             state.failure_count += 1;
             let delay = environment.scheduler.random.add_jitter(delay / 2);
-            host.schedule_event(delay, ServerEvent::ConnectPeer(peer), environment);
+            host.schedule_event(delay, ServerEvent::ConnectPeer(peer, traffic), environment);
         }
     }
 
@@ -209,9 +215,11 @@ impl Connections {
         self.collect_endpoints(server);
         for endpoint in self.ready_endpoints.drain(..) {
             let socket = match endpoint {
-                Endpoint::Peer(peer) => Some(self.peers[peer.to_index()])
-                    .filter(|peer| peer.is_connected)
-                    .and_then(|peer| peer.socket),
+                Endpoint::Peer(peer, traffic) => {
+                    Some(self.peers[peer.to_index()][traffic as usize])
+                        .filter(|peer| peer.is_connected)
+                        .and_then(|peer| peer.socket)
+                }
                 Endpoint::Client(connection) => self.client_sockets.get(&connection).copied(),
             };
             let Some(socket) = socket else { continue };

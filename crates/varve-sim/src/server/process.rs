@@ -11,7 +11,9 @@ use varve_host::{
 };
 use varve_log::{LogError, LogStart, LogWriter, SimulatedStorage};
 use varve_proto::codec::encode_value;
-use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime, ShardId};
+use varve_proto::{
+    LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime, PeerTraffic, ShardId,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::connections::Connections;
@@ -31,7 +33,7 @@ pub(crate) enum ServerEvent {
     Tick,
     /// The end of a pacing delay.
     SendOutput,
-    ConnectPeer(MetadataServerId),
+    ConnectPeer(MetadataServerId, PeerTraffic),
     LogWritten,
     /// A job takes effect.
     ExecuteJob(Box<PendingJob>),
@@ -203,8 +205,8 @@ impl Process {
                 self.is_output_scheduled = false;
                 self.send_output(host, environment)?;
             }
-            ServerEvent::ConnectPeer(peer) => {
-                self.connections.connect_peer(peer, host, environment)
+            ServerEvent::ConnectPeer(peer, traffic) => {
+                self.connections.connect_peer(peer, traffic, host, environment)
             }
             ServerEvent::LogWritten => self.finish_log_write(host, environment)?,
             ServerEvent::ExecuteJob(job) => {
