@@ -94,6 +94,10 @@ impl DataDriver for TokioDriver {
         self.servers.get_config().data_servers.len() as u16
     }
 
+    fn get_default_copy_count(&self) -> u8 {
+        self.servers.get_config().data_replica_count as u8
+    }
+
     fn connect(&self, id: DataConnectionId) {
         let (frames, frame_receiver) = mpsc::unbounded_channel();
         let engine = self.get_engine();

@@ -10,8 +10,8 @@ use varve_namespace::{
 };
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    ChangeOutput, Credentials, DataEpoch, DataLayout, DataServerId, DataState, DataStripe,
-    DirectoryEntry, DirectoryHandle, DiskId, DiskVersion, Errno, FileHandle, FileKind, InodeId,
+    ChangeOutput, Credentials, DataCopy, DataEpoch, DataLayout, DataServerId, DataState,
+    DataStripe, DirectoryEntry, DirectoryHandle, DiskVersion, Errno, FileHandle, FileKind, InodeId,
     LogPosition, Name, Node, Permissions, QueueReason, RequestId, SessionId, ShardId, ShardSet,
     Timestamp, TransactionId, Truncation,
 };
@@ -33,11 +33,11 @@ fn create_xattrs() -> Xattrs {
 }
 
 fn create_data_state() -> DataState {
+    let copy =
+        DataCopy { server: DataServerId(300), object_index: 0, incarnation: 0, is_joining: false };
+    let stripes = vec![DataStripe { copies: vec![copy].into() }];
     let mut data = DataState {
-        layout: DataLayout::new(vec![DataStripe {
-            server: DataServerId(300),
-            disk: DiskId(0xabcd),
-        }]),
+        layout: DataLayout { stripes, default_copy_count: 1, ..DataLayout::default() },
         epoch: DataEpoch(9),
         confirmed_epoch: DataEpoch(8),
         forgotten_epoch: DataEpoch(2),
@@ -46,7 +46,8 @@ fn create_data_state() -> DataState {
         is_reclaiming: true,
         ..DataState::default()
     };
-    data.written_stripes.raise_version(0, DiskVersion { position: 777, incarnation: 888 });
+    data.copy_versions
+        .raise_version(copy.get_id(), DiskVersion { position: 777, incarnation: 888 });
     data
 }
 

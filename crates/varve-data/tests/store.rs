@@ -14,7 +14,7 @@ use varve_objects::{Scrubber, Session, Store, StoreSettings};
 use varve_proto::codec::encode_value;
 use varve_proto::{
     ClientId, DataEpoch, DataError, DataOutput, DataRequest, DataServerId, DataServerStatus,
-    DiskId, DiskVersion, InodeId, LogPosition, OBJECT_BUCKET_COUNT, ObjectRange, ObjectReference,
+    DiskVersion, InodeId, LogPosition, OBJECT_BUCKET_COUNT, ObjectRange, ObjectReference,
     Timestamp, Truncation, compute_payload_checksum,
 };
 
@@ -66,7 +66,6 @@ impl Fixture {
         let truncations =
             truncations.iter().map(|&(epoch, size)| Truncation { epoch, size }).collect();
         ObjectReference {
-            disk: self.store.get_status(Duration::ZERO).disk,
             inode: INODE,
             epoch,
             truncations,
@@ -172,19 +171,16 @@ fn deleted_object_stays_deleted_after_replay() {
 #[test]
 fn replaced_disk_refuses_only_the_objects_that_it_lost() {
     let fixture = Fixture::new();
-    let unwritten = ObjectReference { disk: DiskId(0), ..fixture.get_object(DataEpoch(0), &[]) };
+    let unwritten = fixture.get_object(DataEpoch(0), &[]);
     assert_eq!(fixture.read_bytes(unwritten.clone()).unwrap(), b"");
     let version = Some(DiskVersion { position: 1, incarnation: 1 });
     let result = fixture.read_bytes(ObjectReference { version, ..unwritten.clone() });
-    assert!(matches!(result, Err(DataError::WrongDisk { .. })), "{result:?}");
+    assert!(matches!(result, Err(DataError::OutdatedObject)), "{result:?}");
     let fixture = fixture.restart_store();
     assert_eq!(fixture.read_bytes(unwritten), Err(DataError::MissingObject));
     assert_eq!(fixture.run_scrub().damaged_object_count, 1);
 
-    let emptied = ObjectReference {
-        disk: DiskId(0),
-        ..fixture.get_object(DataEpoch(1), &[(DataEpoch(1), 0)])
-    };
+    let emptied = ObjectReference { ..fixture.get_object(DataEpoch(1), &[(DataEpoch(1), 0)]) };
     fixture.write_bytes(emptied.clone(), 0, b"new");
     assert_eq!(fixture.read_bytes(emptied).unwrap(), b"new");
     assert_eq!(fixture.store.get_status(Duration::ZERO).damaged_object_count, 0);

@@ -10,8 +10,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use varve_client::Client;
 use varve_proto::{
-    DataServerId, DataState, DataStripe, DiskVersion, Errno, InodeId, OBJECT_BUCKET_COUNT,
-    ObjectSummary,
+    DataServerId, DataState, DiskVersion, Errno, InodeId, OBJECT_BUCKET_COUNT, ObjectSummary,
 };
 use varve_scan::{Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, get_bucket};
 
@@ -37,24 +36,23 @@ pub(crate) async fn find_damaged_objects(
     client: &Client,
     server: DataServerId,
     objects: &[(InodeId, Option<DiskVersion>)],
-) -> Result<Vec<(InodeId, DataStripe)>> {
+) -> Result<Vec<InodeId>> {
     let confirm_damage = async |inode| {
         let Some(data) = read_data_state(client, inode).await?.filter(|data| !data.is_reclaiming)
         else {
             return Ok(None);
         };
-        let Some(index) = data.layout.stripes.iter().position(|stripe| stripe.server == server)
+        let Some(index) = data.layout.stripes.iter().position(|stripe| stripe.has_server(server))
         else {
             return Ok(None);
         };
         let is_damaged = client.is_object_damaged(inode, &data, index).await?
             && read_data_state(client, inode).await?.is_some_and(|data| !data.is_reclaiming);
-        anyhow::Ok(is_damaged.then_some((inode, data.layout.stripes[index])))
+        anyhow::Ok(is_damaged.then_some(inode))
     };
     let mut damaged_objects = Vec::new();
     for objects in objects.chunks(QUERY_COUNT) {
-        let stripe = DataStripe { server, disk: Default::default() };
-        let summaries = client.inspect_objects(stripe, objects.into()).await?;
+        let summaries = client.inspect_objects(server, objects.into()).await?;
         let intact_inodes: BTreeSet<_> = summaries
             .iter()
             .filter(|object| !object.is_damaged)
@@ -168,8 +166,8 @@ impl Checker<'_> {
             };
             next_inode = page.next_inode;
             for (server, objects) in page.group_by_server() {
-                for (inode, stripe) in find_damaged_objects(self.client, server, &objects).await? {
-                    self.add_fault(&mut results, Fault::LostData { inode, stripe, entry: None });
+                for inode in find_damaged_objects(self.client, server, &objects).await? {
+                    self.add_fault(&mut results, Fault::LostData { inode, server, entry: None });
                 }
             }
         }
@@ -182,13 +180,12 @@ impl Checker<'_> {
         for bucket_index in 0..OBJECT_BUCKET_COUNT {
             let mut after = None;
             loop {
-                let (stripe, objects) =
-                    self.client.list_objects(server, bucket_index, after).await?;
+                let objects = self.client.list_objects(server, bucket_index, after).await?;
                 let Some(last) = objects.last() else { break };
                 after = Some(last.inode);
                 results.counts.object_count += objects.len() as u64;
                 for objects in objects.chunks(MAX_BATCH_LENGTH) {
-                    self.check_listed_objects(stripe, objects, &mut results).await?;
+                    self.check_listed_objects(server, objects, &mut results).await?;
                 }
             }
         }
@@ -197,18 +194,17 @@ impl Checker<'_> {
 
     async fn check_listed_objects(
         &self,
-        stripe: DataStripe,
+        server: DataServerId,
         objects: &[ObjectSummary],
         results: &mut Results,
     ) -> Result<()> {
         let inodes = Vec::from_iter(objects.iter().map(|object| object.inode));
         let mut suspects = BTreeMap::new();
         for (object, state) in objects.iter().zip(self.read_data_states(&inodes).await?) {
-            match state
-                .filter(|data| data.layout.stripes.iter().any(|own| own.server == stripe.server))
+            match state.filter(|data| data.layout.stripes.iter().any(|own| own.has_server(server)))
             {
                 Some(data) if object.epoch > data.epoch => {
-                    self.add_fault(results, Fault::WrongObjectEpoch { stripe, object: *object });
+                    self.add_fault(results, Fault::WrongObjectEpoch { server, object: *object });
                 }
                 Some(data) if object.epoch >= data.confirmed_epoch || data.is_reclaiming => {}
                 state => drop(suspects.insert(object.inode, state)),
@@ -220,20 +216,20 @@ impl Checker<'_> {
         let mut orphans = Vec::new();
         for object in self
             .client
-            .inspect_objects(stripe, suspects.keys().map(|it| (*it, None)).collect())
+            .inspect_objects(server, suspects.keys().map(|it| (*it, None)).collect())
             .await?
         {
             match suspects.get(&object.inode) {
                 Some(None) if self.deletes_orphans => orphans.push(object.inode),
-                Some(None) => self.add_fault(results, Fault::OrphanObject { stripe, object }),
+                Some(None) => self.add_fault(results, Fault::OrphanObject { server, object }),
                 Some(Some(data)) if object.epoch < data.confirmed_epoch => {
-                    self.add_fault(results, Fault::WrongObjectEpoch { stripe, object });
+                    self.add_fault(results, Fault::WrongObjectEpoch { server, object });
                 }
                 _ => {}
             }
         }
         results.counts.deleted_count += orphans.len() as u64;
-        Ok(self.client.delete_objects(stripe, orphans).await?)
+        Ok(self.client.delete_objects(server, orphans).await?)
     }
 }
 
@@ -275,9 +271,9 @@ async fn locate_files(
         }
     }
     let repeat_fault = |fault: Fault| match fault {
-        Fault::LostData { inode, stripe, .. } if entries.contains_key(&inode) => {
+        Fault::LostData { inode, server, .. } if entries.contains_key(&inode) => {
             let entries = entries[&inode].values().cloned().map(Some);
-            entries.map(|entry| Fault::LostData { inode, stripe, entry }).collect()
+            entries.map(|entry| Fault::LostData { inode, server, entry }).collect()
         }
         fault => vec![fault],
     };

@@ -1,5 +1,6 @@
 //! One module for each change.
 
+mod change_copies;
 mod change_data;
 mod change_xattr;
 mod create;

@@ -1,7 +1,8 @@
 //! The values in the store.
 
+mod data_encoding;
 mod encoding;
-mod format1;
+mod migration;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
@@ -79,12 +80,7 @@ impl Inode {
     /// Returns the value that the inode's `StoreKey::Queue` must have.
     pub fn get_queue_reason(&self) -> Option<QueueReason> {
         let data = self.get_data()?;
-        if self.link_count == 0 {
-            return Some(QueueReason::Unlinked);
-        } else if data.sharing.is_shared() {
-            return Some(QueueReason::WriteShared);
-        }
-        (data.confirmed_epoch < data.epoch).then_some(QueueReason::Truncation)
+        if self.link_count == 0 { Some(QueueReason::Unlinked) } else { data.get_queue_reason() }
     }
 
     pub fn get_attributes(&self, inode: InodeId) -> Attributes {

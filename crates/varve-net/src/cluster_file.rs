@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use varve_proto::limits::{MAX_METADATA_SERVER_COUNT, MAX_SHARD_COUNT};
 use varve_proto::{
-    DirectoryHandle, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, MetadataServerId, ShardId,
+    DirectoryHandle, MAX_DATA_COPY_COUNT, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT,
+    MetadataServerId, ShardId,
 };
 
 use crate::{CredentialError, Role, ServerAddress, ServerKind, TlsCredentials};
@@ -103,6 +104,9 @@ pub struct ClusterConfig {
     /// Copies of each shard. Once the servers have replicated, they keep the count themselves.
     #[serde(default = "get_single_replica_count", skip_serializing_if = "is_single_replica")]
     pub replica_count: usize,
+    /// Copies of the contents of a new file, unless its directory sets a count.
+    #[serde(default = "get_single_replica_count", skip_serializing_if = "is_single_replica")]
+    pub data_replica_count: usize,
     /// Whether servers treat a client's root user as `nobody`.
     #[serde(default)]
     pub root_squash: bool,
@@ -149,6 +153,7 @@ impl ClusterConfig {
             initial_server_count: metadata_servers.len(),
             initial_shard_count: None,
             replica_count: 1,
+            data_replica_count: 1,
             root_squash: false,
             hold_term_seconds: None,
             server_credentials: "server.pem".into(),
@@ -314,6 +319,14 @@ impl ClusterConfig {
             ));
         }
         self.validate_replication()?;
+        let max_copy_count = self.data_servers.len().clamp(1, MAX_DATA_COPY_COUNT.into());
+        if !(1..=max_copy_count).contains(&self.data_replica_count) {
+            return Err(format!(
+                "data_replica_count is {}; expected 1 to {max_copy_count} with {} data servers",
+                self.data_replica_count,
+                self.data_servers.len()
+            ));
+        }
         if self.server_credentials == self.client_credentials {
             return Err("server_credentials and client_credentials name the same file".into());
         }

@@ -72,10 +72,6 @@ impl<'a, D: Disk> LockedObject<'a, D> {
             self.state.epoch < reference.confirmed_epoch && self.state.get_end_offset() > 0;
         if !self.contains_version(reference.version) || (lacks_truncation && !is_emptied) {
             self.set_damage(Some(Damage::LostChange))?;
-            let actual = self.database.disk.get_id();
-            if actual != reference.disk {
-                return Err(DataError::WrongDisk { expected: reference.disk, actual }.into());
-            }
             return Err(DataError::OutdatedObject.into());
         }
         // A missing row is not recorded as damage, because the file may have been reclaimed.

@@ -177,6 +177,8 @@ impl<D: Disk> Store<D> {
             scrubbed_bytes: scrub.scrubbed_bytes,
             scrub_pass_count: scrub.pass_count,
             is_scrub_requested: scrub.is_requested(),
+            is_draining: false,
+            failure_domain: None,
         }
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use varve_objects::{Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::{
-    ClientId, DataEpoch, DataError, DataOutput, DataReply, DataRequest, DiskId, InodeId,
-    ObjectRange, ObjectReference, Timestamp, Truncation, WriteId, compute_payload_checksum,
+    ClientId, DataEpoch, DataError, DataOutput, DataReply, DataRequest, InodeId, ObjectRange,
+    ObjectReference, Timestamp, Truncation, WriteId, compute_payload_checksum,
 };
 
 const MAX_SIZE: usize = 40_000;
@@ -56,7 +56,6 @@ impl Server {
 
 fn create_reference() -> ObjectReference {
     ObjectReference {
-        disk: DiskId(0),
         inode: InodeId(7),
         epoch: DataEpoch(0),
         truncations: Vec::new(),

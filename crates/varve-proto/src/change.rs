@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttributeChanges, ClientId, DataChange, DataLayout, DataState, DirectoryHandle, Errno,
-    FileGeneration, FileHandle, FileKind, InodeId, Name, Node, Permissions, ShardId, ShardSet,
-    Sharing, Timestamp,
+    AttributeChanges, ClientId, DataChange, DataLayout, DataPolicy, DataState, DirectoryHandle,
+    Errno, FileGeneration, FileHandle, FileKind, InodeId, LayoutProposal, Name, Node, Permissions,
+    ShardId, ShardSet, Sharing, Timestamp,
 };
 
 /// The layout of a new directory.
@@ -37,30 +37,33 @@ pub enum NewFile {
     },
     /// A regular file that has a data state from the start, because its creator opens it.
     OpenRegular {
-        layout: DataLayout,
+        layout: LayoutProposal,
     },
     /// Like `OpenRegular`, with an exclusive lease of generation 0 for `holder`. With `is_mappable`,
     /// that client is also the `DataState::mapping_holder`.
     LeasedRegular {
-        layout: DataLayout,
+        layout: LayoutProposal,
         holder: ClientId,
         is_mappable: bool,
     },
 }
 
 impl NewFile {
-    /// Returns the data state that the file starts with.
-    pub fn create_data_state(&self) -> Option<DataState> {
+    /// Returns the data state that the file starts with in a directory that has `policy`.
+    pub fn create_data_state(&self, policy: DataPolicy) -> Option<DataState> {
         match *self {
             Self::OpenRegular { ref layout } => {
-                Some(DataState { layout: layout.clone(), ..DataState::default() })
+                Some(DataState { layout: DataLayout::new(layout, policy), ..DataState::default() })
             }
             Self::LeasedRegular { ref layout, holder, is_mappable } => Some(DataState {
-                layout: layout.clone(),
+                layout: DataLayout::new(layout, policy),
                 sharing: Sharing::Exclusive(holder),
                 mapping_holder: is_mappable.then_some(holder),
                 ..DataState::default()
             }),
+            Self::Regular if policy != DataPolicy::default() => {
+                Self::OpenRegular { layout: LayoutProposal::default() }.create_data_state(policy)
+            }
             _ => None,
         }
     }
@@ -218,6 +221,8 @@ pub enum ChangeOutput {
     },
     /// The file is write-shared, and the change takes effect with its [`crate::Barrier`].
     BarrierRaised,
+    /// A commit was refused, because its writes may have missed a copy. The sender repeats them.
+    StaleEpoch,
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

@@ -4,14 +4,16 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DataServerId, DataServerStatus};
+use crate::{CopyId, DataCopy, DataPolicy, DataServerId, DataStripe, LayoutProposal};
 
 /// Consecutive bytes of a file that one data server holds. Part of the disk format.
 pub const STRIPE_UNIT_BYTES: u64 = 1 << 20;
 /// Data servers that one segment of a file is striped over.
 pub const MAX_DATA_STRIPE_COUNT: usize = 8;
-/// Segments in a layout. All stripe indexes must fit in a `u8`.
+/// Segments in a layout.
 pub const MAX_SEGMENT_COUNT: usize = 16;
+/// Stripes in a layout. Each object index must fit in a `u8`.
+const MAX_TOTAL_STRIPE_COUNT: usize = u8::MAX as usize;
 /// Bytes in a file. An object can be as large as its file, and ext4 stops short of 16 TiB.
 pub const MAX_FILE_BYTES: u64 = 15 << 40;
 
@@ -35,48 +37,18 @@ pub struct DiskVersion {
     pub incarnation: u32,
 }
 
-/// For each written stripe of a file, its index and the disk version of its latest write.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StripeVersions(Vec<(u8, DiskVersion)>);
-
-impl StripeVersions {
-    pub fn get_version(&self, stripe_index: usize) -> Option<DiskVersion> {
-        self.0.iter().find(|(index, _)| usize::from(*index) == stripe_index).map(|entry| entry.1)
-    }
-
-    /// Keeps the later of `version` and the stripe's present version.
-    pub fn raise_version(&mut self, stripe_index: usize, version: DiskVersion) {
-        match self.0.iter_mut().find(|(index, _)| usize::from(*index) == stripe_index) {
-            Some((_, known)) => *known = version.max(*known),
-            None => self.0.push((stripe_index as u8, version)),
-        }
-    }
-
-    pub fn remove_version(&mut self, stripe_index: usize) {
-        self.0.retain(|(index, _)| usize::from(*index) != stripe_index);
-    }
-
-    pub fn merge_versions(&mut self, other: &Self) {
-        other.0.iter().for_each(|&(index, version)| self.raise_version(index.into(), version));
-    }
-}
-
-/// A data server, and the disk that it had when the layout was chosen.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct DataStripe {
-    pub server: DataServerId,
-    pub disk: DiskId,
-}
-
-/// A file's objects, one per stripe, and which units each holds. A layout is empty until a client
-/// finds a data server for the file. It then changes only beyond the end of the file.
+/// A file's stripes, and which units each holds. A layout is empty until a client finds a data server
+/// for the file. The units then move between stripes only beyond the end of the file.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataLayout {
     pub stripes: Vec<DataStripe>,
     /// In file order, from unit 0. An empty list stands for one segment over all stripes.
     pub segments: Vec<LayoutSegment>,
-    /// Counts the calls of [`Self::add_segment`].
+    /// Counts the changes of a layout that is not empty.
     pub revision: u64,
+    pub policy: DataPolicy,
+    /// The cluster's copy count when it was last applied to the file. `policy` overrides it.
+    pub default_copy_count: u8,
 }
 
 /// The file's units from `file_unit` up to the next segment. With `n` stripes, the `i`th of them is
@@ -101,47 +73,36 @@ impl LayoutSegment {
 }
 
 impl DataLayout {
-    pub fn new(stripes: Vec<DataStripe>) -> Self {
-        Self { stripes, ..Self::default() }
-    }
-
-    /// Chooses among `servers`, from the one that `random` selects. Servers that are nearly full
-    /// are used only if all are, and then those with at least half of the most free space. The
-    /// result is empty if all are full.
-    pub fn select_stripes(servers: &[(DataServerId, DataServerStatus)], random: u64) -> Self {
-        let mut candidates: Vec<_> =
-            servers.iter().filter(|(_, status)| !status.is_full()).collect();
-        let Some(max_free_bytes) = candidates.iter().map(|(_, status)| status.free_bytes).max()
-        else {
-            return Self::default();
-        };
-        if candidates.iter().all(|(_, status)| status.is_nearly_full()) {
-            candidates.retain(|(_, status)| status.free_bytes >= max_free_bytes / 2);
-        } else {
-            candidates.retain(|(_, status)| !status.is_nearly_full());
-        }
-        let first_index = (random % candidates.len() as u64) as usize;
-        candidates.rotate_left(first_index);
-        candidates.truncate(MAX_DATA_STRIPE_COUNT);
-        let stripes = candidates
-            .iter()
-            .map(|(server, status)| DataStripe { server: *server, disk: status.disk });
-        Self::new(stripes.collect())
+    pub fn new(proposal: &LayoutProposal, policy: DataPolicy) -> Self {
+        let default_copy_count = proposal.default_copy_count;
+        let mut layout = Self { policy, default_copy_count, ..Self::default() };
+        let create_stripe = |index| proposal.create_stripe(index, index, layout.get_copy_count());
+        layout.stripes = (0..proposal.get_stripe_count(policy)).map(create_stripe).collect();
+        layout
     }
 
     pub fn is_empty(&self) -> bool {
         self.stripes.is_empty()
     }
 
-    /// Returns whether this is one segment whose stripes are few enough and on distinct servers.
-    pub fn is_valid(&self) -> bool {
-        let is_repeated = |(index, stripe): (usize, &DataStripe)| {
-            self.stripes[..index].iter().any(|earlier| earlier.server == stripe.server)
-        };
-        self.segments.is_empty()
-            && self.revision == 0
-            && self.stripes.len() <= MAX_DATA_STRIPE_COUNT
-            && !self.stripes.iter().enumerate().any(is_repeated)
+    /// Returns the count of in-sync copies that each stripe should have.
+    pub fn get_copy_count(&self) -> u8 {
+        if self.policy.copy_count == 0 { self.default_copy_count } else { self.policy.copy_count }
+    }
+
+    /// Returns whether a stripe has or should have several copies.
+    pub fn is_mirrored(&self) -> bool {
+        self.get_copy_count() > 1 || self.stripes.iter().any(|stripe| stripe.copies.len() > 1)
+    }
+
+    /// Returns each copy with the index of its stripe.
+    pub fn list_copies(&self) -> impl Iterator<Item = (usize, &DataCopy)> {
+        let stripes = self.stripes.iter().enumerate();
+        stripes.flat_map(|(index, stripe)| stripe.copies.iter().map(move |copy| (index, copy)))
+    }
+
+    pub fn find_copy(&self, id: CopyId) -> Option<(usize, &DataCopy)> {
+        self.list_copies().find(|(_, copy)| copy.get_id() == id)
     }
 
     fn get_segments(&self) -> Cow<'_, [LayoutSegment]> {
@@ -158,36 +119,49 @@ impl DataLayout {
         let has_later_unit = |index: &usize| {
             self.get_object_size(*index, start) < self.get_object_size(*index, MAX_FILE_BYTES)
         };
-        (0..self.stripes.len()).filter(has_later_unit).map(|it| self.stripes[it].server).collect()
+        let stripes = (0..self.stripes.len()).filter(has_later_unit).map(|it| &self.stripes[it]);
+        stripes.flat_map(|stripe| &stripe.copies).map(|copy| copy.server).collect()
     }
 
-    /// Moves the units that start at `file_size` or later to `stripes`. Uncommitted bytes below
-    /// `written_end` that those units have at their old location become unreachable. Returns false,
-    /// and changes nothing, if that would exceed `MAX_SEGMENT_COUNT`.
+    /// Moves the units that start at `file_size` or later to the servers of `proposal`. Uncommitted
+    /// bytes below `written_end` that those units have at their old location become unreachable.
+    /// Returns false, and changes nothing, if there would be too many segments or stripes.
     pub fn add_segment(
         &mut self,
-        stripes: &[DataStripe],
+        proposal: &LayoutProposal,
         file_size: u64,
         written_end: u64,
     ) -> bool {
-        assert!(!self.is_empty() && !stripes.is_empty(), "a segment needs a stripe");
+        assert!(!self.is_empty() && !proposal.is_empty(), "a segment needs a stripe");
         let file_unit = file_size.div_ceil(STRIPE_UNIT_BYTES);
         let mut segments = self.get_segments().into_owned();
         segments.retain(|segment| segment.file_unit < file_unit);
-        if segments.len() >= MAX_SEGMENT_COUNT {
+        let is_proposed =
+            |copy: &DataCopy| proposal.servers.iter().any(|it| it.server == copy.server);
+        let is_reusable =
+            |index: &u8| self.stripes[usize::from(*index)].copies.iter().all(is_proposed);
+        let stripe_count = proposal.get_stripe_count(self.policy);
+        let mut stripe_indexes: Vec<_> =
+            (0..self.stripes.len() as u8).filter(is_reusable).take(stripe_count).collect();
+        let new_stripe_count = stripe_count - stripe_indexes.len();
+        if segments.len() >= MAX_SEGMENT_COUNT
+            || self.stripes.len() + new_stripe_count > MAX_TOTAL_STRIPE_COUNT
+        {
             return false;
         }
         let object_sizes = (0..self.stripes.len())
             .map(|index| self.get_object_size(index, written_end.max(file_size)));
         let object_unit = object_sizes.fold(0, u64::max).div_ceil(STRIPE_UNIT_BYTES);
-        let find_or_add_stripe = |stripe: &DataStripe| {
-            let index = self.stripes.iter().position(|known| known.server == stripe.server);
-            index.unwrap_or_else(|| {
-                self.stripes.push(*stripe);
-                self.stripes.len() - 1
-            }) as u8
+        let is_unused = |index: &usize| {
+            let mut stripes = stripe_indexes.iter().map(|it| &self.stripes[usize::from(*it)]);
+            stripes.all(|stripe| stripe.get_primary().server != proposal.servers[*index].server)
         };
-        let stripe_indexes = stripes.iter().map(find_or_add_stripe).collect();
+        let primary_indexes = (0..proposal.servers.len()).filter(is_unused).take(new_stripe_count);
+        for primary_index in Vec::from_iter(primary_indexes) {
+            let index = self.stripes.len();
+            self.stripes.push(proposal.create_stripe(primary_index, index, self.get_copy_count()));
+            stripe_indexes.push(index as u8);
+        }
         segments.push(LayoutSegment { file_unit, object_unit, stripe_indexes });
         self.segments = segments;
         self.revision += 1;
@@ -253,9 +227,18 @@ impl DataLayout {
 mod tests {
     use super::*;
 
+    fn create_proposal(servers: &[u16]) -> LayoutProposal {
+        let propose_server = |&index| crate::ProposedServer {
+            server: DataServerId(index),
+            incarnation: 1,
+            domain_index: 0,
+        };
+        let servers = servers.iter().map(propose_server).collect();
+        LayoutProposal { servers, default_copy_count: 1 }
+    }
+
     fn create_layout(servers: &[u16]) -> DataLayout {
-        let create_stripe = |&server| DataStripe { server: DataServerId(server), disk: DiskId(1) };
-        DataLayout::new(servers.iter().map(create_stripe).collect())
+        DataLayout::new(&create_proposal(servers), DataPolicy::default())
     }
 
     #[test]
@@ -272,31 +255,6 @@ mod tests {
     }
 
     #[test]
-    fn placement_avoids_servers_that_lack_bytes_or_inodes() {
-        let select_servers = |free_space: &[(u64, u64)]| {
-            let statuses =
-                free_space.iter().map(|&(free_mib, free_inode_count)| DataServerStatus {
-                    free_bytes: free_mib << 20,
-                    total_bytes: 1 << 40,
-                    free_inode_count,
-                    total_inode_count: 1000,
-                    ..Default::default()
-                });
-            let layout = DataLayout::select_stripes(
-                &Vec::from_iter((0..).map(DataServerId).zip(statuses)),
-                1,
-            );
-            Vec::from_iter(layout.stripes.iter().map(|stripe| stripe.server.0))
-        };
-        assert_eq!(
-            select_servers(&[(20_000, 900), (30_000, 900), (900_000, 19), (900_000, 20)]),
-            [3, 1]
-        );
-        assert_eq!(select_servers(&[(2, 900), (600, 900), (1000, 900)]), [2, 1]);
-        assert_eq!(select_servers(&[(0, 900), (900_000, 0)]), [0; 0]);
-    }
-
-    #[test]
     fn segments_keep_existing_bytes_and_avoid_uncommitted_ones() {
         const UNIT: u64 = STRIPE_UNIT_BYTES;
         let locate_units = |layout: &DataLayout, count| {
@@ -307,15 +265,15 @@ mod tests {
         for (servers, unit_count) in changes {
             let written = locate_units(&layout, unit_count + 5);
             let file_size = (unit_count * UNIT).saturating_sub(1);
-            let stripes = create_layout(servers).stripes;
-            assert!(layout.add_segment(&stripes, file_size, (unit_count + 5) * UNIT));
+            let proposal = create_proposal(servers);
+            assert!(layout.add_segment(&proposal, file_size, (unit_count + 5) * UNIT));
             assert_eq!(layout.list_servers_from(file_size).len(), servers.len());
             for (unit, location @ (index, offset)) in (0..).zip(locate_units(&layout, 30)) {
                 if unit < unit_count {
                     assert_eq!(location, written[unit as usize]);
                 } else {
                     assert!(!written.contains(&location));
-                    assert!(servers.contains(&layout.stripes[index].server.0));
+                    assert!(servers.contains(&layout.stripes[index].get_primary().server.0));
                 }
                 assert_eq!(layout.get_object_size(index, unit * UNIT + 7), offset);
                 assert_eq!(layout.get_file_size(index, offset), unit * UNIT + 7);
@@ -328,7 +286,7 @@ mod tests {
 
     #[test]
     fn repeated_server_is_invalid() {
-        assert!(create_layout(&[4, 0, 2]).is_valid());
-        assert!(!create_layout(&[4, 0, 4]).is_valid());
+        assert!(create_proposal(&[4, 0, 2]).is_valid());
+        assert!(!create_proposal(&[4, 0, 4]).is_valid());
     }
 }

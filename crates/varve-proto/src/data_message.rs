@@ -45,8 +45,6 @@ pub fn compute_payload_checksum(parts: &[impl AsRef<[u8]>]) -> u32 {
 /// One file's bytes on one data server, as of one data epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectReference {
-    /// Only explains an error: a stripe without a `version` works on any disk.
-    pub disk: DiskId,
     pub inode: InodeId,
     pub epoch: DataEpoch,
     /// The truncations that the server may not have applied yet, in object offsets.
@@ -123,13 +121,11 @@ pub enum DataOutput {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum DataError {
-    #[error("the file's data is on disk {expected}, but the server now has disk {actual}")]
-    WrongDisk { expected: DiskId, actual: DiskId },
     #[error("the object has data epoch {current}, which is newer than the request's")]
     StaleEpoch { current: DataEpoch },
     #[error("the file's object is missing from the disk")]
     MissingObject,
-    #[error("the disk is an old copy that lacks a committed change to the file")]
+    #[error("the disk is new or an old copy, and lacks a committed change to the file")]
     OutdatedObject,
     #[error("the file's object is truncated or has a wrong checksum at offset {offset}")]
     DamagedObject { offset: u64 },
@@ -142,13 +138,7 @@ pub enum DataError {
 impl DataError {
     /// Returns whether the server has lost committed bytes of the object.
     pub fn is_data_loss(&self) -> bool {
-        matches!(
-            self,
-            Self::WrongDisk { .. }
-                | Self::MissingObject
-                | Self::OutdatedObject
-                | Self::DamagedObject { .. }
-        )
+        matches!(self, Self::MissingObject | Self::OutdatedObject | Self::DamagedObject { .. })
     }
 }
 
@@ -196,9 +186,18 @@ pub struct DataServerStatus {
     pub scrub_pass_count: u64,
     /// The pass of the latest `StartScrub` has not ended.
     pub is_scrub_requested: bool,
+    /// The server takes no new copies, and its copies move to other servers.
+    pub is_draining: bool,
+    /// A hash of the name in the server's cluster file.
+    pub failure_domain: Option<u32>,
 }
 
 impl DataServerStatus {
+    /// A server without a named failure domain shares it with no other.
+    pub fn shares_failure_domain(&self, other: &Self) -> bool {
+        self.failure_domain.is_some() && self.failure_domain == other.failure_domain
+    }
+
     /// Returns whether the server refuses a new object of one stripe unit.
     pub fn is_full(&self) -> bool {
         self.free_bytes < STRIPE_UNIT_BYTES

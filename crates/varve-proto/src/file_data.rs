@@ -4,8 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, DataEpoch, DataLayout, FileGeneration, InodeId, LockRequest, StripeVersions,
-    Timestamp, Truncation, get_size_after_truncations,
+    ClientId, CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataLayout, DataStripe,
+    FileGeneration, InodeId, LayoutProposal, LockRequest, ObjectReference, RemovedCopy, Timestamp,
+    Truncation, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -50,11 +51,14 @@ pub enum Barrier {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataState {
     pub layout: DataLayout,
-    /// The stripes that hold committed bytes.
-    pub written_stripes: StripeVersions,
+    /// The copies that hold committed bytes.
+    pub copy_versions: CopyVersions,
+    pub removed_copies: Vec<RemovedCopy>,
+    /// A write may have reached only some in-sync copies, so a read must make them equal.
+    pub may_differ: bool,
     /// A data server that has applied an epoch refuses the requests of earlier ones.
     pub epoch: DataEpoch,
-    /// Every data server of the layout has durably applied this epoch and its truncations.
+    /// Every in-sync copy has durably applied this epoch and its truncations.
     pub confirmed_epoch: DataEpoch,
     /// Confirmed truncations up to this epoch may be missing from `truncations`.
     pub forgotten_epoch: DataEpoch,
@@ -68,8 +72,8 @@ pub struct DataState {
     pub is_reclaiming: bool,
     pub sharing: Sharing,
     pub barrier: Option<Barrier>,
-    /// Raised with each change of `epoch`, `sharing` or `barrier`. It identifies an exclusive
-    /// lease and, with `Sharing::None`, the file's contents.
+    /// Raised with each change of `epoch`, `sharing` or `barrier`, except by `ChangeCopies`. It
+    /// identifies an exclusive lease and, with `Sharing::None`, the file's contents.
     pub generation: FileGeneration,
     /// Writes up to this time do not change the modification time, which was set later.
     pub time_floor: Option<Timestamp>,
@@ -90,6 +94,55 @@ pub struct PendingAppend {
 }
 
 impl DataState {
+    /// Returns the most urgent background work that the file needs while it has links.
+    pub fn get_queue_reason(&self) -> Option<QueueReason> {
+        let stripes = &self.layout.stripes;
+        let copy_count = usize::from(self.layout.get_copy_count());
+        let lacks_copy = |stripe: &DataStripe| stripe.list_in_sync_copies().count() < copy_count;
+        if stripes.iter().any(lacks_copy) {
+            Some(QueueReason::MissingCopy)
+        } else if stripes.iter().any(|stripe| stripe.copies.len() > copy_count) {
+            Some(QueueReason::ExtraCopy)
+        } else if self.sharing.is_shared() {
+            Some(QueueReason::WriteShared)
+        } else if self.may_differ {
+            Some(QueueReason::Comparison)
+        } else if self.get_unconfirmed_truncations().next().is_some() {
+            Some(QueueReason::Truncation)
+        } else {
+            (!self.removed_copies.is_empty()).then_some(QueueReason::RemovedCopy)
+        }
+    }
+
+    /// Returns the reference of the object of `copy`, which belongs to stripe `stripe_index`.
+    pub fn locate_copy(
+        &self,
+        inode: InodeId,
+        stripe_index: usize,
+        copy: &DataCopy,
+    ) -> ObjectReference {
+        let convert_truncation = |truncation: &Truncation| Truncation {
+            size: self.layout.get_object_size(stripe_index, truncation.size),
+            ..*truncation
+        };
+        ObjectReference {
+            inode,
+            epoch: self.epoch,
+            truncations: self.get_unconfirmed_truncations().map(convert_truncation).collect(),
+            confirmed_epoch: if copy.is_joining { DataEpoch(0) } else { self.confirmed_epoch },
+            version: self.copy_versions.get_version(copy.get_id()),
+        }
+    }
+
+    /// Raises the disk versions of the listed copies to those in `versions`.
+    pub fn commit_versions(&mut self, versions: &CopyVersions) {
+        for &(copy, version) in versions.list_versions() {
+            if self.layout.find_copy(copy).is_some() {
+                self.copy_versions.raise_version(copy, version);
+            }
+        }
+    }
+
     /// Returns the truncations that a data server may not have applied yet.
     pub fn get_unconfirmed_truncations(&self) -> impl Iterator<Item = &Truncation> {
         self.truncations.iter().filter(|truncation| truncation.epoch > self.confirmed_epoch)
@@ -104,6 +157,7 @@ impl DataState {
 
     pub fn set_sharing(&mut self, sharing: Sharing) {
         self.sharing = sharing;
+        self.may_differ |= sharing.is_shared() && self.layout.is_mirrored();
         self.generation = self.generation.get_next();
     }
 
@@ -134,9 +188,9 @@ impl DataState {
         self.truncations.push(Truncation { epoch: self.epoch, size });
         self.reserved_size = self.reserved_size.min(size);
         self.pending_appends.retain(|append| append.start < size);
-        for stripe_index in 0..self.layout.stripes.len() {
+        for (stripe_index, copy) in self.layout.list_copies() {
             if self.layout.get_object_size(stripe_index, size) == 0 {
-                self.written_stripes.remove_version(stripe_index);
+                self.copy_versions.remove_version(copy.get_id());
             }
         }
     }
@@ -145,6 +199,7 @@ impl DataState {
     /// beyond `committed_size` are discarded.
     pub fn abort_lease(&mut self, committed_size: u64) {
         self.aborted_generation = Some(self.generation);
+        self.may_differ |= self.layout.is_mirrored();
         self.truncate_objects(committed_size);
         self.set_sharing(Sharing::None);
     }
@@ -185,14 +240,14 @@ pub struct WriteSummary {
     pub size: u64,
     /// That of the latest write, on the writer's clock.
     pub time: Timestamp,
-    pub written_stripes: StripeVersions,
+    pub copy_versions: CopyVersions,
 }
 
 impl WriteSummary {
     pub fn merge_summary(&mut self, other: &Self) {
         self.size = self.size.max(other.size);
         self.time = self.time.max(other.time);
-        self.written_stripes.merge_versions(&other.written_stripes);
+        self.copy_versions.merge_versions(&other.copy_versions);
     }
 }
 
@@ -202,28 +257,31 @@ impl WriteSummary {
 pub enum DataChange {
     /// Creates the data state if there is none, and sets its layout if that is empty.
     Initialize {
-        layout: DataLayout,
+        layout: LayoutProposal,
     },
-    /// Moves the units beyond the end of the file to the stripes of `segment`, if the layout still
+    /// Moves the units beyond the end of the file to the servers of `segment`, if the layout still
     /// has `revision`. The file of `generation` has no writer, or the sender is its writer. See
     /// [`DataLayout::add_segment`]. Gives `ENOSPC` if there are too many segments.
     AddSegment {
         generation: FileGeneration,
         revision: u64,
-        segment: DataLayout,
+        segment: LayoutProposal,
         written_end: u64,
     },
     /// Makes a file of `generation` writable. Returns `Leased` with an exclusive lease, or `Done`
-    /// if another client has just used the file, which is then write-shared.
+    /// with `requires_sharing` or if another client has just used the file. It is then write-shared.
     AcquireLease {
         holder: ClientId,
         generation: FileGeneration,
         is_append: bool,
+        requires_sharing: bool,
     },
-    /// Commits durable writes under the exclusive lease of `generation`.
+    /// Commits durable writes under the exclusive lease of `generation`. If there are writes and
+    /// their `epoch` is old, it changes nothing and returns `StaleEpoch`.
     CommitExclusive {
         holder: ClientId,
         generation: FileGeneration,
+        epoch: DataEpoch,
         writes: Option<WriteSummary>,
         releases_lease: bool,
         releases_mapping: bool,
@@ -234,7 +292,8 @@ pub enum DataChange {
         generation: FileGeneration,
     },
     /// Commits acknowledged writes of `epoch`, unless a later change supersedes them, and ends the
-    /// pending append of `holder` if its sequence is at most `append_sequence`.
+    /// pending append of `holder` if its sequence is at most `append_sequence`. If the file is mirrored,
+    /// there are writes and `epoch` is old, it changes nothing and returns `StaleEpoch`.
     CommitShared {
         holder: ClientId,
         epoch: DataEpoch,
@@ -289,6 +348,29 @@ pub enum DataChange {
     BeginReclaim,
     /// Removes the inode of a file whose objects are deleted.
     FinishReclaim,
+    /// Applies all `changes` and raises the epoch, if that is still `epoch`. The generation stays.
+    ChangeCopies {
+        epoch: DataEpoch,
+        changes: Vec<CopyChange>,
+    },
+    /// States that in `epoch`, which must be current, each copy came to cover its primary, with at
+    /// most `versions`. Makes joining copies in sync, and clears `may_differ` unless the file is
+    /// write-shared.
+    FinishRepair {
+        epoch: DataEpoch,
+        versions: CopyVersions,
+    },
+    /// States that the objects of removed `copies` were deleted in `epoch`, which must be current.
+    ForgetCopies {
+        epoch: DataEpoch,
+        copies: Vec<CopyId>,
+    },
+    /// Sets the file's own copy count, which requires its owner, or with `is_default` the cluster's,
+    /// which requires root.
+    SetCopyCount {
+        copy_count: u8,
+        is_default: bool,
+    },
 }
 
 /// What a client is about to do with a file that has a writer.
@@ -324,10 +406,18 @@ pub struct WriteReport {
 pub enum QueueReason {
     /// It has no links, so its objects are to be deleted.
     Unlinked,
-    /// Its epoch is unconfirmed.
+    /// A truncation is unconfirmed.
     Truncation,
     /// It is write-shared, which ends when the writes have stopped.
     WriteShared,
+    /// A stripe has too few in-sync copies.
+    MissingCopy,
+    /// A stripe has too many copies, as during a move.
+    ExtraCopy,
+    /// It has `DataState::may_differ`.
+    Comparison,
+    /// The object of a removed copy is to be deleted.
+    RemovedCopy,
 }
 
 /// From a file's home to one client. It is lost if the client is not connected.

@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use varve_namespace::{ParentLink, StripeCounts};
-use varve_proto::{DataStripe, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ShardId};
+use varve_proto::{
+    DataServerId, DirectoryHandle, FileHandle, InodeId, Name, ObjectSummary, ShardId,
+};
 
 use crate::fact::{SharedAttributes, StoredEntry};
 
@@ -94,17 +96,17 @@ pub enum Fault {
     /// A file's written object is gone, alone or with its disk. `entry` is one of its names.
     LostData {
         inode: InodeId,
-        stripe: DataStripe,
+        server: DataServerId,
         entry: Option<StoredEntry>,
     },
     /// An object that no inode's layout includes.
     OrphanObject {
-        stripe: DataStripe,
+        server: DataServerId,
         object: ObjectSummary,
     },
     /// An object that is ahead of its inode, or lacks a cut that its data server confirmed.
     WrongObjectEpoch {
-        stripe: DataStripe,
+        server: DataServerId,
         object: ObjectSummary,
     },
 }
@@ -215,16 +217,16 @@ impl fmt::Display for Fault {
             Self::WrongQueueEntry { inode } => {
                 format!("the reclaim queue does not match inode {inode}")
             }
-            Self::LostData { inode, stripe: DataStripe { server, disk }, .. } => {
-                format!("data server {server} lacks the bytes of inode {inode} that were on disk {disk}")
+            Self::LostData { inode, server, .. } => {
+                format!("data server {server} lacks the bytes of inode {inode}")
             }
-            Self::OrphanObject { stripe, object } => format!(
+            Self::OrphanObject { server, object } => format!(
                 "no inode uses object {} of {} bytes on data server {}",
-                object.inode, object.size, stripe.server,
+                object.inode, object.size, server,
             ),
-            Self::WrongObjectEpoch { stripe, object } => format!(
+            Self::WrongObjectEpoch { server, object } => format!(
                 "object {} on data server {} has data epoch {}, which its inode excludes",
-                object.inode, stripe.server, object.epoch,
+                object.inode, server, object.epoch,
             ),
             Self::Cycle { directories, .. } => {
                 let numbers: Vec<_> = directories.iter().map(InodeId::to_string).collect();

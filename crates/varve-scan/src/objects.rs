@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Inode, StoreKey, StoreReader};
 use varve_proto::codec::decode_value;
-use varve_proto::{DataServerId, DataStripe, DiskVersion, InodeId};
+use varve_proto::{CopyId, DataServerId, DiskVersion, InodeId};
 
 /// Inodes that one request reads from a snapshot.
 pub(crate) const PAGE_INODE_COUNT: usize = 1 << 16;
@@ -15,15 +15,15 @@ pub(crate) const PAGE_INODE_COUNT: usize = 1 << 16;
 /// The objects that committed writes have created for a range of linked inodes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WrittenObjects {
-    pub objects: Vec<(DataStripe, InodeId, DiskVersion)>,
+    pub objects: Vec<(CopyId, InodeId, DiskVersion)>,
     pub next_inode: Option<InodeId>,
 }
 
 impl WrittenObjects {
     pub fn group_by_server(&self) -> BTreeMap<DataServerId, Vec<(InodeId, Option<DiskVersion>)>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for &(stripe, inode, version) in &self.objects {
-            groups.entry(stripe.server).or_default().push((inode, Some(version)));
+        for &(copy, inode, version) in &self.objects {
+            groups.entry(copy.server).or_default().push((inode, Some(version)));
         }
         groups
     }
@@ -49,10 +49,8 @@ pub fn read_written_objects(
         if let Ok(inode @ Inode { link_count: 1.., .. }) = decode_value(value)
             && let Some(data) = inode.get_data()
         {
-            let stripes = data.layout.stripes.iter().enumerate();
-            page.objects.extend(stripes.filter_map(|(index, stripe)| {
-                Some((*stripe, id, data.written_stripes.get_version(index)?))
-            }));
+            let versions = data.copy_versions.list_versions().iter();
+            page.objects.extend(versions.map(|&(copy, version)| (copy, id, version)));
         }
         ControlFlow::Continue(())
     })?;

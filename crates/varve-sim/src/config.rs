@@ -18,6 +18,7 @@ pub struct ClusterConfig {
     pub shards_per_server: usize,
     pub replica_count: usize,
     pub data_server_count: u16,
+    pub data_replica_count: u8,
     pub settings: Settings,
     pub host_settings: HostSettings,
     /// One for each client.
@@ -44,6 +45,7 @@ impl ClusterConfig {
             shards_per_server: 1,
             replica_count: 1,
             data_server_count: 0,
+            data_replica_count: 1,
             settings: Settings::default(),
             host_settings: HostSettings::default(),
             client_options: vec![ClientOptions::default(); 2],

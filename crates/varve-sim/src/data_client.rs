@@ -32,6 +32,7 @@ struct Driver {
     /// The wall time at monotonic time 0.
     boot_time: Timestamp,
     server_count: u16,
+    default_copy_count: u8,
     outputs: mpsc::Sender<Output>,
 }
 
@@ -53,6 +54,10 @@ impl DataDriver for Driver {
 
     fn get_server_count(&self) -> u16 {
         self.server_count
+    }
+
+    fn get_default_copy_count(&self) -> u8 {
+        self.default_copy_count
     }
 
     fn connect(&self, connection: DataConnectionId) {
@@ -107,6 +112,7 @@ impl DataClient {
             monotonic_time,
             boot_time,
             server_count: config.data_server_count,
+            default_copy_count: config.data_replica_count,
             outputs: sender,
         };
         let config = DataEngineConfig {

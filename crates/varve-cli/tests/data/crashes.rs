@@ -162,7 +162,10 @@ async fn emptied_data_server_gives_an_error_and_never_zeros() {
     cluster.start_all().unwrap();
 
     let error = read_file(&client, "/old").await.unwrap_err();
-    assert!(!error.is_retryable() && error.to_string().contains("now has disk"), "{error}");
+    assert!(
+        !error.is_retryable() && error.to_string().contains("the disk is new or an old copy"),
+        "{error}"
+    );
     write_file(&client, "/new", b"contents").await.unwrap();
     assert_eq!(read_file(&client, "/new").await.unwrap(), b"contents");
 

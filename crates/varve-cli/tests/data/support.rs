@@ -65,7 +65,7 @@ pub(crate) async fn get_stripe_servers(client: &Client, file: &File) -> Vec<Serv
         .layout
         .stripes
         .iter()
-        .map(|stripe| get_data_server(stripe.server.0))
+        .map(|stripe| get_data_server(stripe.get_primary().server.0))
         .collect()
 }
 

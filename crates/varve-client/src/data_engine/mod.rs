@@ -38,6 +38,8 @@ pub trait DataDriver: Send + Sync + 'static {
     fn get_time(&self) -> MonotonicTime;
     fn get_wall_time(&self) -> Timestamp;
     fn get_server_count(&self) -> u16;
+    /// Returns the cluster's `data_replica_count`.
+    fn get_default_copy_count(&self) -> u8;
     /// Starts an attempt that ends with `handle_connected` or `handle_disconnected`.
     fn connect(&self, connection: DataConnectionId);
     /// Closes the connection. The engine needs no confirmation.

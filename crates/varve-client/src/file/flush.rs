@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use varve_proto::{
-    DataChange, DataError, DataRequest, DataState, DiskVersion, Errno, MonotonicTime, ObjectRange,
-    ObjectReference, STRIPE_UNIT_BYTES, Sharing, StripeVersions, Timestamp, WriteSummary,
+    CopyVersions, DataChange, DataError, DataRequest, DataState, DiskVersion, Errno, MonotonicTime,
+    ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing, Timestamp, WriteSummary,
 };
 
 use super::buffer::{ObjectWrite, WriteBuffer};
@@ -50,7 +50,7 @@ struct Batch {
     write_time: Timestamp,
     shared_commit: Option<SharedCommit>,
     /// The stripes that hold their part of the batch durably.
-    written_stripes: StripeVersions,
+    copy_versions: CopyVersions,
     /// An `AddSegment` whose outcome must be known before any further write.
     layout_change: Option<DataChange>,
     /// An earlier attempt to commit the batch and release the lease may have succeeded.
@@ -71,8 +71,8 @@ impl OpenFile {
     /// Returns the error for a server that a flush of the file would wait for.
     fn find_unreachable_server(&self, data: &DataState) -> Option<Error> {
         let server = self.inode.get_home();
-        let mut stripes = data.layout.stripes.iter();
-        stripes.find_map(|stripe| self.service.engine.get_status(stripe.server).err()).or_else(
+        let mut copies = data.layout.list_copies();
+        copies.find_map(|(_, copy)| self.service.engine.get_status(copy.server).err()).or_else(
             || {
                 let is_unreachable = self.client.get_unreachable_shards().contains(server);
                 is_unreachable.then_some(Error::NotApplied { shard: server, cause: Cause::Timeout })
@@ -222,7 +222,7 @@ impl OpenFile {
             writer: self.client.with_credentials(state.writer.take().unwrap_or_default()),
             write_time: state.lease.as_ref().and_then(|lease| lease.write_time).unwrap_or_default(),
             shared_commit: state.shared_commit.take(),
-            written_stripes: StripeVersions::default(),
+            copy_versions: CopyVersions::default(),
             layout_change: None,
             may_have_released: false,
         })
@@ -289,6 +289,7 @@ impl OpenFile {
                 DataChange::CommitExclusive {
                     holder,
                     generation,
+                    epoch: state.data.epoch,
                     writes,
                     releases_lease,
                     releases_mapping,
@@ -342,7 +343,7 @@ impl OpenFile {
             if let Some(change) = batch.layout_change.clone() {
                 self.change_layout(&batch.writer, change).await?;
                 batch.layout_change = None;
-                batch.written_stripes = StripeVersions::default();
+                batch.copy_versions = CopyVersions::default();
             }
             let (buffer, data, committed_size) = {
                 let mut state = self.state.lock();
@@ -361,8 +362,8 @@ impl OpenFile {
             {
                 continue;
             }
-            let written_stripes = batch.written_stripes.clone();
-            return Ok(Some(WriteSummary { size, time: batch.write_time, written_stripes }));
+            let copy_versions = batch.copy_versions.clone();
+            return Ok(Some(WriteSummary { size, time: batch.write_time, copy_versions }));
         }
     }
 
@@ -398,11 +399,14 @@ impl OpenFile {
         buffer: &WriteBuffer,
         data: &DataState,
     ) -> Result<bool, Error> {
-        let Batch { writer, written_stripes, .. } = batch;
+        let Batch { writer, copy_versions, .. } = batch;
         let writer = &*writer;
         let stripes = buffer.plan_writes(&data.layout).into_iter().enumerate();
         let stripes = stripes.filter(|(index, writes)| {
-            !writes.is_empty() && written_stripes.get_version(*index).is_none()
+            !writes.is_empty()
+                && copy_versions
+                    .get_version(data.layout.stripes[*index].get_primary().get_id())
+                    .is_none()
         });
         let write_stripe = |(index, writes): (usize, Vec<ObjectWrite>)| async move {
             let exchange = |connection, object| write_object(connection, object, &writes);
@@ -413,11 +417,11 @@ impl OpenFile {
         let results = join_all(stripes.map(write_stripe).collect::<Vec<_>>()).await;
         let mut outcome = Ok(true);
         for (index, result) in results {
-            let server = data.layout.stripes[index].server;
+            let copy = data.layout.stripes[index].get_primary().get_id();
             match result {
-                Ok(Ok(version)) => written_stripes.raise_version(index, version),
+                Ok(Ok(version)) => copy_versions.raise_version(copy, version),
                 Ok(Err(DataError::StaleEpoch { .. })) => outcome = outcome.map(|_| false),
-                Ok(Err(error)) => outcome = Err(convert_data_error(server, error)),
+                Ok(Err(error)) => outcome = Err(convert_data_error(copy.server, error)),
                 Err(error) => outcome = outcome.and(Err(error)),
             }
         }

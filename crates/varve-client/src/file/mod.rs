@@ -16,6 +16,7 @@ mod read;
 mod read_ahead;
 mod recall;
 mod reclaim;
+mod server_choice;
 mod service;
 mod sharing;
 mod state;

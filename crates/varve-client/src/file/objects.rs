@@ -1,8 +1,8 @@
 //! Direct access to data servers' objects, for checking and repair.
 
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataServerId, DataState, DataStripe, DiskVersion, InodeId,
-    ObjectRange, ObjectSummary,
+    DataError, DataOutput, DataRequest, DataServerId, DataState, DiskVersion, InodeId, ObjectRange,
+    ObjectSummary,
 };
 
 use super::open_file::locate_object;
@@ -10,15 +10,15 @@ use crate::data_engine::convert_data_error;
 use crate::{Client, Error};
 
 impl Client {
-    /// Returns a data server's disk, and the next objects of one bucket, or none at the end.
+    /// Returns the next objects of one bucket, or none at the end.
     pub async fn list_objects(
         &self,
         server: DataServerId,
         bucket_index: u16,
         after: Option<InodeId>,
-    ) -> Result<(DataStripe, Vec<ObjectSummary>), Error> {
+    ) -> Result<Vec<ObjectSummary>, Error> {
         match self.send_object_request(server, DataRequest::List { bucket_index, after }).await? {
-            DataOutput::Objects { disk, objects } => Ok((DataStripe { server, disk }, objects)),
+            DataOutput::Objects { objects, .. } => Ok(objects),
             output => Err(Error::from_unexpected_reply(output)),
         }
     }
@@ -26,11 +26,11 @@ impl Client {
     /// Returns those of `objects` that exist with at least their version. A replaced disk has none.
     pub async fn inspect_objects(
         &self,
-        stripe: DataStripe,
+        server: DataServerId,
         objects: Vec<(InodeId, Option<DiskVersion>)>,
     ) -> Result<Vec<ObjectSummary>, Error> {
         let request = DataRequest::Inspect { objects };
-        match self.send_object_request(stripe.server, request).await? {
+        match self.send_object_request(server, request).await? {
             DataOutput::Objects { objects, .. } => Ok(objects),
             output => Err(Error::from_unexpected_reply(output)),
         }
@@ -39,11 +39,11 @@ impl Client {
     /// Deletes objects durably, whether or not an inode uses them.
     pub async fn delete_objects(
         &self,
-        stripe: DataStripe,
+        server: DataServerId,
         inodes: Vec<InodeId>,
     ) -> Result<(), Error> {
         let request = DataRequest::Delete { inodes };
-        self.send_object_request(stripe.server, request).await.map(drop)
+        self.send_object_request(server, request).await.map(drop)
     }
 
     /// Returns whether the object of `stripe_index` lacks bytes that were committed to `data`. The
@@ -62,7 +62,7 @@ impl Client {
             Err(error) if error.is_data_loss() => return Ok(true),
             Err(error) => return Err(convert_data_error(server, error)),
         }
-        let objects = self.inspect_objects(data.layout.stripes[stripe_index], vec![(inode, None)]);
+        let objects = self.inspect_objects(server, vec![(inode, None)]);
         Ok(objects.await?.iter().any(|object| object.is_damaged))
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
-    DataChange, DataLayout, DataServerStatus, DirectoryHandle, Errno, FileGeneration, FileHandle,
-    FileKind, FileState, InodeId, MonotonicTime, Name, NewFile, Node, Query, QueryOutput,
+    DataChange, DataServerStatus, DirectoryHandle, Errno, FileGeneration, FileHandle, FileKind,
+    FileState, InodeId, MonotonicTime, Name, NewFile, Node, Query, QueryOutput,
 };
 
 use super::open_file::OpenFile;
@@ -148,7 +148,7 @@ impl Client {
         }
         let service = self.get_data_service()?;
         // Without a usable data server, the layout is left to the first flush.
-        let layout: DataLayout = choose_layout(&service.engine).await.unwrap_or_default();
+        let layout = choose_layout(&service.engine).await.unwrap_or_default();
         let send_time = self.get_engine().get_time();
         let home = parent.get_entry_shard(&name);
         let _pending = service.pending_creates.start_create(home, service.allocate_sequence());
@@ -158,7 +158,7 @@ impl Client {
             }
             false => NewFile::OpenRegular { layout },
         };
-        let data = new_file.create_data_state().expect("the file is regular");
+        let data = new_file.create_data_state(Default::default()).expect("the file is regular");
         let created = self.create_at(parent, name, new_file, mode).await?;
         let time = created.time;
         let contents = ContentState::Stable(data.generation);

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
     ChangeOutput, DataChange, DataEpoch, DataError, DataServerId, DataState, Errno, FileIntent,
-    FileState, InodeId, MonotonicTime, ObjectReference, Sharing, Truncation,
+    FileState, InodeId, MonotonicTime, ObjectReference, Sharing,
 };
 
 use super::lock::LockOwners;
@@ -160,7 +160,8 @@ impl OpenFile {
                 _ => return Ok(()),
             }
         };
-        let change = DataChange::AcquireLease { holder, generation, is_append };
+        let change =
+            DataChange::AcquireLease { holder, generation, is_append, requires_sharing: false };
         match self.change_data(client, change).await {
             Ok(ChangeOutput::Leased { generation: granted_generation }) => {
                 let mut state = self.state.lock();
@@ -279,7 +280,7 @@ impl OpenFile {
             is_sent.store(true, Relaxed);
             exchange(connection, locate_object(self.inode, data, stripe_index).1).await.map(Ok)
         };
-        let server = data.layout.stripes[stripe_index].server;
+        let server = data.layout.stripes[stripe_index].get_primary().server;
         match self.service.engine.run_exchange(server, deadline, refresh_and_exchange).await? {
             Ok(output) => output.map(Ok),
             Err(DataError::MissingObject) => {
@@ -333,18 +334,6 @@ pub(super) fn locate_object(
     data: &DataState,
     stripe_index: usize,
 ) -> (DataServerId, ObjectReference) {
-    let stripe = data.layout.stripes[stripe_index];
-    let convert_truncation = |truncation: &Truncation| Truncation {
-        size: data.layout.get_object_size(stripe_index, truncation.size),
-        ..*truncation
-    };
-    let object = ObjectReference {
-        disk: stripe.disk,
-        inode,
-        epoch: data.epoch,
-        truncations: data.get_unconfirmed_truncations().map(convert_truncation).collect(),
-        confirmed_epoch: data.confirmed_epoch,
-        version: data.written_stripes.get_version(stripe_index),
-    };
-    (stripe.server, object)
+    let primary = data.layout.stripes[stripe_index].get_primary();
+    (primary.server, data.locate_copy(inode, stripe_index, primary))
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 use futures::future::{join_all, select_ok};
 use varve_proto::{
     DataChange, DataLayout, DataRequest, DataServerId, DataServerStatus, DataState, Errno,
-    MonotonicTime,
+    LayoutProposal, MonotonicTime,
 };
 
+use super::server_choice::propose_layout;
 use crate::data_engine::DataEngine;
 use crate::{Cause, Error};
 
@@ -29,7 +30,7 @@ async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error
 
 /// Returns whether all servers of `layout` are connected.
 pub(super) async fn is_connected(engine: &DataEngine, layout: &DataLayout) -> bool {
-    let statuses = layout.stripes.iter().map(|stripe| get_status(engine, stripe.server));
+    let statuses = layout.list_copies().map(|(_, copy)| get_status(engine, copy.server));
     join_all(statuses.collect::<Vec<_>>()).await.iter().all(Result::is_ok)
 }
 
@@ -52,12 +53,12 @@ async fn refresh_statuses(engine: &DataEngine, timeout: Duration) -> Option<Data
 }
 
 /// Chooses among the connected servers that have space. Gives `ENOSPC` only from current statuses.
-pub(super) async fn choose_layout(engine: &DataEngine) -> Result<DataLayout, Error> {
-    if let Ok(layout) = select_stripes(engine).await {
+pub(super) async fn choose_layout(engine: &DataEngine) -> Result<LayoutProposal, Error> {
+    if let Ok(layout) = select_servers(engine).await {
         return Ok(layout);
     }
     let silent_server = refresh_statuses(engine, PROBE_TIMEOUT).await;
-    select_stripes(engine).await.map_err(|error| match silent_server {
+    select_servers(engine).await.map_err(|error| match silent_server {
         Some(server) => Error::DataUnavailable { server, cause: Cause::Timeout },
         None => error,
     })
@@ -67,7 +68,7 @@ pub(super) async fn choose_layout(engine: &DataEngine) -> Result<DataLayout, Err
 pub(super) async fn wait_for_layout(
     engine: &DataEngine,
     deadline: MonotonicTime,
-) -> Result<DataLayout, Error> {
+) -> Result<LayoutProposal, Error> {
     loop {
         // Listed first, so that a server that connects during the choice ends the wait.
         let disconnected_servers: Vec<_> = (0..engine.get_driver().get_server_count())
@@ -101,14 +102,14 @@ pub(super) async fn plan_segment(
     let fullest = statuses
         .filter(DataServerStatus::is_nearly_full)
         .min_by_key(|status| (!status.is_full(), status.free_bytes))?;
-    let segment = select_stripes(engine).await.ok()?;
+    let segment = select_servers(engine).await.ok()?;
     // A clear improvement is required, or a cluster of nearly full servers would never settle.
     let is_better = |status: DataServerStatus| {
         fullest.is_full() || !status.is_nearly_full() || status.free_bytes / 2 > fullest.free_bytes
     };
     let is_useful =
-        segment.stripes.iter().all(|it| get_known_status(it.server).is_some_and(is_better))
-            && data.layout.clone().add_segment(&segment.stripes, size, written_end);
+        segment.servers.iter().all(|it| get_known_status(it.server).is_some_and(is_better))
+            && data.layout.clone().add_segment(&segment, size, written_end);
     let revision = data.layout.revision;
     is_useful.then_some(DataChange::AddSegment {
         generation: data.generation,
@@ -118,7 +119,7 @@ pub(super) async fn plan_segment(
     })
 }
 
-async fn select_stripes(engine: &DataEngine) -> Result<DataLayout, Error> {
+async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
     let mut servers = Vec::new();
     let mut error = Errno::ENOSPC.into();
     for (server, status) in (0..).map(DataServerId).zip(get_statuses(engine).await) {
@@ -127,6 +128,7 @@ async fn select_stripes(engine: &DataEngine) -> Result<DataLayout, Error> {
             Err(cause) => error = cause,
         }
     }
-    let layout = DataLayout::select_stripes(&servers, engine.generate_random());
+    let random = &mut fastrand::Rng::with_seed(engine.generate_random());
+    let layout = propose_layout(servers, engine.get_driver().get_default_copy_count(), random);
     if layout.is_empty() { Err(error) } else { Ok(layout) }
 }

@@ -212,7 +212,7 @@ impl OpenFile {
         deadline: MonotonicTime,
     ) -> Result<Option<(u64, Bytes)>, Error> {
         let (stripe_index, object_offset) = data.layout.locate_offset(offset);
-        let server = data.layout.stripes[stripe_index].server;
+        let server = data.layout.stripes[stripe_index].get_primary().server;
         let range = ObjectRange { offset: object_offset, length: length as u32 };
         let read_object = |connection, object| async move {
             let request = DataRequest::Read { object, range };

@@ -6,7 +6,8 @@ use std::io;
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use varve_proto::{
-    DataChange, DataLayout, DataRequest, DataState, DataStripe, InodeId, MonotonicTime, QueueReason,
+    DataChange, DataLayout, DataRequest, DataServerId, DataState, InodeId, MonotonicTime,
+    QueueReason,
 };
 
 use crate::data_engine::DataEngine;
@@ -54,6 +55,7 @@ impl Client {
                 // A stat ends the sharing if the writes have stopped.
                 QueueReason::WriteShared => self.stat_file(inode).await.ok().and(None),
                 QueueReason::Unlinked => Some((inode, self.begin_reclaim(inode, data).await?)),
+                _ => None,
             }
         };
         let files = join_all(entries.iter().map(begin_work).collect::<Vec<_>>()).await;
@@ -83,22 +85,23 @@ pub(super) async fn delete_objects(
     files: &[(InodeId, DataLayout)],
     deadline: MonotonicTime,
 ) -> Vec<InodeId> {
-    let mut inodes_by_stripe = FxHashMap::<DataStripe, Vec<InodeId>>::default();
+    let mut inodes_by_server = FxHashMap::<DataServerId, Vec<InodeId>>::default();
     for (inode, layout) in files {
-        for stripe in &layout.stripes {
-            inodes_by_stripe.entry(*stripe).or_default().push(*inode);
+        for (_, copy) in layout.list_copies() {
+            inodes_by_server.entry(copy.server).or_default().push(*inode);
         }
     }
-    let find_failure = |(stripe, inodes): (DataStripe, Vec<InodeId>)| async move {
+    let find_failure = |(server, inodes): (DataServerId, Vec<InodeId>)| async move {
         let request = DataRequest::Delete { inodes };
-        match engine.send_request(stripe.server, deadline, &request).await {
+        match engine.send_request(server, deadline, &request).await {
             Ok(Ok(_)) => None,
-            _ => Some(stripe),
+            _ => Some(server),
         }
     };
-    let failures = join_all(inodes_by_stripe.into_iter().map(find_failure)).await;
-    let failed_stripes: FxHashSet<_> = failures.into_iter().flatten().collect();
-    let is_deleted =
-        |layout: &DataLayout| !layout.stripes.iter().any(|s| failed_stripes.contains(s));
+    let failures = join_all(inodes_by_server.into_iter().map(find_failure)).await;
+    let failed_servers: FxHashSet<_> = failures.into_iter().flatten().collect();
+    let is_deleted = |layout: &DataLayout| {
+        !layout.list_copies().any(|(_, copy)| failed_servers.contains(&copy.server))
+    };
     files.iter().filter(|(_, layout)| is_deleted(layout)).map(|(inode, _)| *inode).collect()
 }

@@ -301,6 +301,8 @@ pub(super) fn add_object_status(
     writes.size = writes.size.max(data.layout.get_file_size(stripe_index, status.size));
     writes.time = writes.time.max(status.modify_time);
     if let Some(version) = status.version.filter(|_| status.size > 0) {
-        writes.written_stripes.raise_version(stripe_index, version);
+        writes
+            .copy_versions
+            .raise_version(data.layout.stripes[stripe_index].get_primary().get_id(), version);
     }
 }

@@ -227,7 +227,7 @@ impl State {
         }
         if data.epoch == known.epoch {
             self.stored_size = self.stored_size.max(file_state.size);
-            data.written_stripes.merge_versions(&known.written_stripes);
+            data.copy_versions.merge_versions(&known.copy_versions);
         } else {
             self.stored_size = file_state.size;
         }
@@ -367,7 +367,7 @@ impl State {
     pub(super) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
         self.raise_stored_size(epoch, writes.size);
         if self.data.epoch == epoch {
-            Arc::make_mut(&mut self.data).written_stripes.merge_versions(&writes.written_stripes);
+            Arc::make_mut(&mut self.data).copy_versions.merge_versions(&writes.copy_versions);
         }
     }
 

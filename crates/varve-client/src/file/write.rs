@@ -204,7 +204,7 @@ impl OpenFile {
         // In file order, so that a reader at the end of the file never sees a gap.
         for (offset, length) in split_into_units(start, start + bytes.len() as u64) {
             let (stripe_index, object_offset) = data.layout.locate_offset(offset);
-            let server = data.layout.stripes[stripe_index].server;
+            let server = data.layout.stripes[stripe_index].get_primary().server;
             let range = ObjectRange { offset: object_offset, length: length as u32 };
             let payload = Bytes::copy_from_slice(&bytes[(offset - start) as usize..][..length]);
             let write = ObjectWrite::from_range(range, payload);
@@ -225,7 +225,10 @@ impl OpenFile {
                 }
                 Err(error) => return Err(convert_data_error(server, error)),
             }
-            has_new_object |= data.written_stripes.get_version(stripe_index).is_none();
+            has_new_object |= data
+                .copy_versions
+                .get_version(data.layout.stripes[stripe_index].get_primary().get_id())
+                .is_none();
         }
         drop(effects);
         if has_new_object {

@@ -3,11 +3,12 @@
 use varve_proto::{
     Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataEpoch, DataLayout, DataState,
     Errno, FileGeneration, FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId,
-    MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend, Sharing,
-    Timestamp, WriteSummary,
+    LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend,
+    Sharing, Timestamp, WriteSummary,
 };
 
 use super::PlanResult;
+use super::change_copies::{change_copies, finish_repair, forget_copies, set_copy_count};
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::file_usage::FileUsage;
 use crate::planner::Planner;
@@ -137,7 +138,8 @@ impl FileUpdate<'_> {
             }
             DataChange::Initialize { ref layout } => {
                 if self.data.layout.is_empty() {
-                    self.data.layout = layout.clone();
+                    let DataLayout { policy, revision, .. } = self.data.layout;
+                    self.data.layout = DataLayout { revision, ..DataLayout::new(layout, policy) };
                 }
             }
             DataChange::AddSegment { generation, revision, ref segment, written_end } => {
@@ -146,18 +148,22 @@ impl FileUpdate<'_> {
                 }
                 self.add_segment(segment, written_end)?;
             }
-            DataChange::AcquireLease { holder, generation, is_append } => {
-                return self.acquire_lease(holder, generation, is_append);
+            DataChange::AcquireLease { holder, generation, is_append, requires_sharing } => {
+                return self.acquire_lease(holder, generation, is_append, requires_sharing);
             }
             DataChange::CommitExclusive {
                 holder,
                 generation,
+                epoch,
                 ref writes,
                 releases_lease,
                 releases_mapping,
             } => {
                 self.check_lease(holder, generation)?;
                 if let Some(writes) = writes {
+                    if epoch != self.data.epoch {
+                        return Ok(ChangeOutput::StaleEpoch);
+                    }
                     self.commit_writes(writes)?;
                     self.clear_privilege_bits();
                 }
@@ -171,6 +177,10 @@ impl FileUpdate<'_> {
                 self.data.abort_lease(self.inode.size);
             }
             DataChange::CommitShared { holder, epoch, ref writes, append_sequence } => {
+                let has_writes = !writes.copy_versions.is_empty();
+                if has_writes && epoch != self.data.epoch && self.data.layout.is_mirrored() {
+                    return Ok(ChangeOutput::StaleEpoch);
+                }
                 let appends = &mut self.data.pending_appends;
                 appends
                     .retain(|append| append.holder != holder || append.sequence > append_sequence);
@@ -206,6 +216,22 @@ impl FileUpdate<'_> {
                 self.data.is_reclaiming = true;
             }
             DataChange::BeginReclaim | DataChange::FinishReclaim => return Err(Errno::EBUSY),
+            DataChange::ChangeCopies { epoch, ref changes } => {
+                change_copies(self.data, epoch, changes)?
+            }
+            DataChange::FinishRepair { epoch, ref versions } => {
+                finish_repair(self.data, epoch, versions)?
+            }
+            DataChange::ForgetCopies { epoch, ref copies } => {
+                forget_copies(self.data, epoch, copies)?
+            }
+            DataChange::SetCopyCount { is_default: true, .. } if !self.caller.is_root() => {
+                return Err(Errno::EPERM);
+            }
+            DataChange::SetCopyCount { copy_count, is_default } => {
+                self.inode.permissions.check_owner(self.caller)?;
+                set_copy_count(self.data, copy_count, is_default)?;
+            }
         }
         Ok(ChangeOutput::Done)
     }
@@ -216,11 +242,11 @@ impl FileUpdate<'_> {
         if is_current { Ok(()) } else { Err(Errno::ESTALE) }
     }
 
-    fn add_segment(&mut self, segment: &DataLayout, written_end: u64) -> Result<(), Errno> {
+    fn add_segment(&mut self, segment: &LayoutProposal, written_end: u64) -> Result<(), Errno> {
         let DataState { layout, sharing, generation, .. } = self.data;
         if sharing.is_shared() || layout.is_empty() || segment.is_empty() || !segment.is_valid() {
             return Err(Errno::EINVAL);
-        } else if !layout.add_segment(&segment.stripes, self.inode.size, check_size(written_end)?) {
+        } else if !layout.add_segment(segment, self.inode.size, check_size(written_end)?) {
             return Err(Errno::ENOSPC);
         }
         // Fails an `AcquireLease` whose sender has the old layout.
@@ -245,6 +271,7 @@ impl FileUpdate<'_> {
         holder: ClientId,
         generation: FileGeneration,
         is_append: bool,
+        requires_sharing: bool,
     ) -> Result<ChangeOutput, Errno> {
         if self.check_lease(holder, generation).is_ok() {
             self.data.abort_lease(self.inode.size);
@@ -252,7 +279,7 @@ impl FileUpdate<'_> {
             return Err(Errno::ESTALE);
         }
         self.clear_privilege_bits();
-        if !self.is_contended(holder) || self.data.layout.is_empty() {
+        if !(requires_sharing || self.is_contended(holder)) || self.data.layout.is_empty() {
             return Ok(self.grant_lease(holder));
         }
         self.usage.record_use(self.id, holder, FileIntent::Write, self.open_leases.get_time());
@@ -263,7 +290,7 @@ impl FileUpdate<'_> {
 
     fn commit_writes(&mut self, writes: &WriteSummary) -> Result<(), Errno> {
         self.inode.size = self.inode.size.max(check_size(writes.size)?);
-        self.data.written_stripes.merge_versions(&writes.written_stripes);
+        self.data.commit_versions(&writes.copy_versions);
         if writes.time > self.get_time_floor() {
             self.data.time_floor = None;
             self.inode.times.modify = writes.time;
@@ -279,6 +306,10 @@ impl FileUpdate<'_> {
     fn commit_shared(&mut self, epoch: DataEpoch, writes: &WriteSummary) -> Result<(), Errno> {
         if writes.size > 0 {
             self.clear_privilege_bits();
+        }
+        // A reader that has made the copies equal commits their versions without write-sharing.
+        if epoch == self.data.epoch {
+            self.data.commit_versions(&writes.copy_versions);
         }
         // The confirmation of a later epoch commits what remains of the writes.
         let is_superseded = self.data.barrier.is_some()

@@ -32,7 +32,7 @@ impl Planner<'_> {
                 } else if let NewFile::LeasedRegular { holder, .. } = file {
                     self.namespace.holds.renew_open_leases(*holder, &[]);
                 }
-                let data = file.create_data_state();
+                let data = file.create_data_state(Default::default());
                 Some(Box::new(InodeExtension { data, ..Default::default() }))
             }
             NewFile::Symlink { target } => {
@@ -58,8 +58,12 @@ impl Planner<'_> {
         let size = extension.as_ref().map_or(0, |extension| extension.symlink_target.len() as u64);
         let inode =
             Inode { kind, permissions, link_count: 1, size, times: Times::new(time), extension };
+        let reason = inode.get_queue_reason();
         self.set_entry(parent, name, EntryState::default(), Some(node))?;
         self.add_step(shard.into(), Action::PutInode { id, inode, is_new: true })?;
+        if reason.is_some() {
+            self.add_step(id.get_home().into(), Action::SetQueueEntry { id, reason })?;
+        }
         Ok(ChangeOutput::Created { node, permissions, time })
     }
 

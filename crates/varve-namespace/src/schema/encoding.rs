@@ -11,9 +11,10 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
-use varve_proto::{DataState, DirectoryEntry, DirectoryHandle, Permissions};
+use varve_proto::{DirectoryEntry, DirectoryHandle, Permissions};
 
-use super::format1::Format1Extension;
+use super::data_encoding::{DataField, build_data_state, list_data_fields};
+use super::migration::{Format1Extension, Format2DataState};
 use crate::{InodeExtension, ParentLink, Stripe, Times, Xattrs};
 
 #[derive(Serialize, Deserialize)]
@@ -21,7 +22,9 @@ enum InodeField<'a> {
     Device(u32),
     SymlinkTarget(Cow<'a, Bytes>),
     Xattrs(Cow<'a, Xattrs>),
-    Data(Box<Cow<'a, DataState>>),
+    #[serde(skip_serializing)]
+    Format2Data(Box<Format2DataState>),
+    Data(Vec<DataField<'a>>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +53,7 @@ pub(crate) fn serialize_extension<S: Serializer>(
         fields.push(InodeField::Xattrs(Cow::Borrowed(xattrs)));
     }
     if let Some(data) = data {
-        fields.push(InodeField::Data(Box::new(Cow::Borrowed(data))));
+        fields.push(InodeField::Data(list_data_fields(data)));
     }
     EncodedExtension::Fields(fields).serialize(serializer)
 }
@@ -71,7 +74,11 @@ pub(crate) fn deserialize_extension<'de, D: Deserializer<'de>>(
                 extension.symlink_target = target.into_owned().into_vec()
             }
             InodeField::Xattrs(xattrs) => extension.xattrs = xattrs.into_owned(),
-            InodeField::Data(data) => extension.data = Some(data.into_owned()),
+            InodeField::Format2Data(data) => extension.data = Some((*data).into()),
+            InodeField::Data(fields) => {
+                let create_error = || serde::de::Error::custom("a stripe has no primary");
+                extension.data = Some(build_data_state(fields).ok_or_else(create_error)?);
+            }
         }
     }
     Ok(Some(extension))

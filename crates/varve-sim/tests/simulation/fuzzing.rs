@@ -11,7 +11,7 @@ use varve_core::{
 use varve_proto::codec::{decode_next, decode_value, encode_value};
 use varve_proto::limits::MAX_XATTR_VALUE_BYTES;
 use varve_proto::{
-    Change, ChangeBody, ClientId, ClientMessage, Credentials, DataLayout, InodeId,
+    Change, ChangeBody, ClientId, ClientMessage, Credentials, InodeId, LayoutProposal,
     MAX_RENEWAL_INODE_COUNT, MetadataServerId, NewFile, Node, Query, RequestId, SessionId, ShardId,
     ShardMessage, TransactionId, XattrChange,
 };
@@ -56,8 +56,8 @@ fn start_populated_cluster(seed: u64, is_auditing: bool) -> (Cluster, Generator)
         create_name("a"),
     ));
     generator.add_known_value(create_name("user.name"));
-    generator.add_known_value(DataLayout::default());
-    generator.add_known_value(NewFile::OpenRegular { layout: DataLayout::default() });
+    generator.add_known_value(LayoutProposal::default());
+    generator.add_known_value(NewFile::OpenRegular { layout: LayoutProposal::default() });
     cluster.run_task(0, async |client| client.close().await);
     cluster.apply_fault(Fault::RestartClient(0));
     cluster.wait_until_settled();

@@ -1,0 +1,135 @@
+//! The parts of disk formats 1 and 2 whose types have changed since. An inode is converted when it
+//! is decoded, and stored in the current format at its next change.
+
+use serde::Deserialize;
+use serde_bytes::ByteBuf;
+use varve_proto::{
+    Barrier, ClientId, DataCopy, DataEpoch, DataLayout, DataServerId, DataState, DataStripe,
+    DiskId, DiskVersion, FileGeneration, LayoutSegment, MAX_FILE_BYTES, PendingAppend, Sharing,
+    Timestamp, Truncation,
+};
+
+use crate::{InodeExtension, Xattrs};
+
+#[derive(Deserialize)]
+pub(super) struct Format1Extension {
+    device: u32,
+    symlink_target: ByteBuf,
+    xattrs: Xattrs,
+    data: Option<Format1DataState>,
+}
+
+/// Pending appends and locks are dropped: their holders use wire version 1, and cannot reconnect.
+#[derive(Deserialize)]
+struct Format1DataState {
+    stripes: Vec<(DataServerId, DiskId)>,
+    stripe_versions: Vec<(u8, DiskVersion)>,
+    epoch: DataEpoch,
+    confirmed_epoch: DataEpoch,
+    forgotten_epoch: DataEpoch,
+    truncations: Vec<Truncation>,
+    reserved_size: u64,
+    _pending_appends: Vec<([u8; 8], u64, u64)>,
+    _locks: Vec<Format1Lock>,
+    is_reclaiming: bool,
+}
+
+/// The holder, class, owner, process ID, start, end and mode.
+type Format1Lock = ([u8; 8], u8, u64, u32, u64, u64, u8);
+
+#[derive(Default, Deserialize)]
+pub(super) struct Format2DataState {
+    stripes: Vec<(DataServerId, DiskId)>,
+    segments: Vec<LayoutSegment>,
+    revision: u64,
+    /// With the index of each written stripe.
+    stripe_versions: Vec<(u8, DiskVersion)>,
+    epoch: DataEpoch,
+    confirmed_epoch: DataEpoch,
+    forgotten_epoch: DataEpoch,
+    truncations: Vec<Truncation>,
+    reserved_size: u64,
+    pending_appends: Vec<PendingAppend>,
+    is_reclaiming: bool,
+    sharing: Sharing,
+    barrier: Option<Barrier>,
+    generation: FileGeneration,
+    time_floor: Option<Timestamp>,
+    mapping_holder: Option<ClientId>,
+    eviction_count: u64,
+    aborted_generation: Option<FileGeneration>,
+}
+
+impl From<Format1Extension> for InodeExtension {
+    fn from(stored: Format1Extension) -> Self {
+        Self {
+            device: stored.device,
+            symlink_target: stored.symlink_target.into_vec(),
+            xattrs: stored.xattrs,
+            data: stored.data.map(|data| Format2DataState::from(data).into()),
+        }
+    }
+}
+
+impl From<Format1DataState> for Format2DataState {
+    fn from(stored: Format1DataState) -> Self {
+        Self {
+            stripes: stored.stripes,
+            stripe_versions: stored.stripe_versions,
+            epoch: stored.epoch,
+            confirmed_epoch: stored.confirmed_epoch,
+            forgotten_epoch: stored.forgotten_epoch,
+            truncations: stored.truncations,
+            reserved_size: stored.reserved_size,
+            is_reclaiming: stored.is_reclaiming,
+            ..Self::default()
+        }
+    }
+}
+
+impl From<Format2DataState> for DataState {
+    fn from(stored: Format2DataState) -> Self {
+        // The first write records each server's real incarnation.
+        let create_stripe = |(server, _)| {
+            let copy = DataCopy { server, object_index: 0, incarnation: 0, is_joining: false };
+            DataStripe { copies: [copy].into_iter().collect() }
+        };
+        let layout = DataLayout {
+            default_copy_count: u8::from(!stored.stripes.is_empty()),
+            stripes: stored.stripes.into_iter().map(create_stripe).collect(),
+            segments: stored.segments,
+            revision: stored.revision,
+            ..DataLayout::default()
+        };
+        let mut data = Self {
+            layout,
+            epoch: stored.epoch,
+            confirmed_epoch: stored.confirmed_epoch,
+            forgotten_epoch: stored.forgotten_epoch,
+            truncations: stored.truncations,
+            reserved_size: stored.reserved_size,
+            pending_appends: stored.pending_appends,
+            is_reclaiming: stored.is_reclaiming,
+            sharing: stored.sharing,
+            barrier: stored.barrier,
+            generation: stored.generation,
+            time_floor: stored.time_floor,
+            mapping_holder: stored.mapping_holder,
+            eviction_count: stored.eviction_count,
+            aborted_generation: stored.aborted_generation,
+            ..Self::default()
+        };
+        for (stripe_index, version) in stored.stripe_versions {
+            if let Some(stripe) = data.layout.stripes.get(usize::from(stripe_index)) {
+                data.copy_versions.raise_version(stripe.get_primary().get_id(), version);
+            }
+        }
+        // These formats queue every unconfirmed epoch. A truncation that discards nothing keeps
+        // the inode consistent with its queue entry.
+        if data.confirmed_epoch < data.epoch && data.get_queue_reason().is_none() {
+            data.truncations.retain(|truncation| truncation.size < MAX_FILE_BYTES);
+            data.truncations.push(Truncation { epoch: data.epoch, size: MAX_FILE_BYTES });
+        }
+        data
+    }
+}
