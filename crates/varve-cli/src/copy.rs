@@ -22,7 +22,7 @@ use varve_proto::{Errno, Node, STRIPE_UNIT_BYTES};
 
 use crate::client::{ClientArgs, Failures};
 use crate::file::mode::read_umask;
-use crate::operand::{CLUSTER_PREFIX, Operand, OperandResolver};
+use crate::operand::{Access, CLUSTER_PREFIX, Operand, OperandResolver};
 use crate::text::{StdoutClosed, escape_bytes};
 
 const CHUNK_BYTES: usize = STRIPE_UNIT_BYTES as usize;
@@ -36,9 +36,8 @@ pub(crate) struct CpArgs {
     /// Repeat an interrupted command to resume it
     #[arg(short, long)]
     archive: bool,
-    /// With -a: make TARGET the copy of SOURCE even if it is a directory
-    #[arg(short = 'T', long, requires = "archive")]
-    no_target_directory: bool,
+    #[command(flatten)]
+    import: import::ImportOptions,
     /// A local file, varve:PATH for a file in the cluster, or - for stdin
     #[arg(required = true, value_name = "SOURCE")]
     sources: Vec<Location>,
@@ -265,8 +264,9 @@ async fn copy_file(
     umask: u16,
 ) -> anyhow::Result<()> {
     let (name_source, name_target) = (|| source.to_string(), || target.to_string());
-    let (reader, mode) =
-        Stream::open_source(client, resolver, source).await.with_context(name_source)?;
+    let (reader, mode) = Stream::open_source(client, &resolver.with_read_access(), source)
+        .await
+        .with_context(name_source)?;
     // An unreadable source leaves the target as it is.
     let mut chunk = reader.read_chunk(0).await.with_context(name_source)?;
     let writer = Stream::open_target(client, resolver, target, &reader, mode & !umask)
@@ -289,7 +289,7 @@ fn copy_files(
     target: &Location,
 ) -> anyhow::Result<ExitCode> {
     let (failures, umask) = (Failures::default(), read_umask());
-    let resolver = &OperandResolver::new(&args.config)?;
+    let resolver = &OperandResolver::new(&args.config, Access::Change)?;
     args.run_with_clients(THREAD_COUNT, async |clients| {
         let client = &clients[0];
         let is_directory = target.is_directory(client, resolver).await?;
@@ -320,7 +320,7 @@ pub(crate) fn run_cp(args: CpArgs) -> anyhow::Result<ExitCode> {
             let message = "-a requires local sources, and a target of the form varve:PATH\n";
             clap::Error::raw(clap::error::ErrorKind::InvalidValue, message).exit();
         };
-        return import::import_trees(&args.client, &sources, target, args.no_target_directory);
+        return import::import_trees(&args.client, &sources, target, args.import);
     }
     let is_local = |location: &&Location| !matches!(location, Location::Cluster(_));
     if let Some(source) = args.sources.iter().find(is_local).filter(|_| is_local(&&args.target)) {

@@ -7,7 +7,7 @@ mod inspect;
 mod layout;
 pub(crate) mod mode;
 mod names;
-mod remove;
+pub(crate) mod remove;
 mod request_file;
 
 use std::process::ExitCode;
@@ -65,7 +65,7 @@ pub(crate) fn run_file_command(command: FileCommand) -> anyhow::Result<ExitCode>
 }
 
 /// Returns what `path` names, or `None` if it does not exist.
-async fn find_node(
+pub(crate) async fn find_node(
     client: &Client,
     path: &VarvePath,
     symlinks: Symlinks,
@@ -83,7 +83,8 @@ async fn follow_operand(
     operand: &Operand,
 ) -> anyhow::Result<Option<Node>> {
     let resolve_node = async {
-        let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
+        let path =
+            resolver.with_read_access().resolve_path(client, operand, Symlinks::Follow).await?;
         Ok(client.resolve_path(path, Symlinks::Follow).await?)
     };
     ignore_unresolvable(resolve_node.await)

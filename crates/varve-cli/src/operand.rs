@@ -64,18 +64,28 @@ pub(crate) fn apply_default_operand(operands: &mut Vec<Operand>) -> anyhow::Resu
 #[error("{0:?} is not in a mount of this cluster; a path from the cluster's root starts with '/'")]
 pub(crate) struct OutsideCluster(pub PathBuf);
 
+#[derive(Clone)]
 struct Mount {
     mount_point: PathBuf,
     /// Whether the file system is any Varve cluster.
     is_varve: bool,
     /// The mounted directory, if the file system is this cluster.
     cluster_root: Option<PathBuf>,
+    is_read_only: bool,
+}
+
+/// What a command does with its operands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    Change,
 }
 
 /// Resolves operands against the mounts of this machine. It sends the lookups below a mount point
 /// itself, so their errors and timeouts are those of the command.
 pub(crate) struct OperandResolver {
     mounts: Vec<Mount>,
+    access: Access,
 }
 
 /// One component of the local path that a walk has reached.
@@ -85,6 +95,7 @@ struct Level {
     cluster_path: Option<VarvePath>,
     /// `None` if it is not known to be a directory of the cluster.
     directory: Option<DirectoryHandle>,
+    is_read_only: bool,
 }
 
 struct Walk<'a> {
@@ -99,7 +110,7 @@ struct Walk<'a> {
 }
 
 impl OperandResolver {
-    pub(crate) fn new(config_path: &Path) -> anyhow::Result<Self> {
+    pub(crate) fn new(config_path: &Path, access: Access) -> anyhow::Result<Self> {
         let cluster_id = ClusterConfig::load_file(config_path)?.cluster_id;
         let convert_entry = |entry: MountTableEntry| {
             let is_varve = entry.config_path.is_some();
@@ -109,9 +120,15 @@ impl OperandResolver {
                 mount_point: entry.mount_point,
                 is_varve,
                 cluster_root: is_same_cluster.then_some(entry.root),
+                is_read_only: entry.is_read_only,
             }
         };
-        Ok(Self { mounts: read_mount_table()?.into_iter().map(convert_entry).collect() })
+        Ok(Self { mounts: read_mount_table()?.into_iter().map(convert_entry).collect(), access })
+    }
+
+    /// Returns a resolver for the paths that a changing command only inspects.
+    pub(crate) fn with_read_access(&self) -> Self {
+        Self { mounts: self.mounts.clone(), access: Access::Read }
     }
 
     /// Returns the path of the inode that `operand` names. A trailing slash follows a link.
@@ -161,6 +178,7 @@ impl OperandResolver {
     ) -> anyhow::Result<Option<VarvePath>> {
         let Ok(real_path) = local_path.canonicalize() else { return Ok(None) };
         match self
+            .with_read_access()
             .resolve_operand(client, &real_path.into_os_string().into(), Symlinks::NoFollow)
             .await
         {
@@ -183,7 +201,7 @@ impl OperandResolver {
         };
         let is_absolute = text.starts_with(b"/");
         if text.is_empty() || is_absolute && !self.mounts.iter().any(|mount| mount.is_varve) {
-            return Ok((VarvePath(text.into()), false));
+            return Ok((self.accept_bare_path(client, text).await?, false));
         }
         let mut walk = Walk {
             mounts: &self.mounts,
@@ -199,10 +217,11 @@ impl OperandResolver {
             walk.check_same_directory(Path::new("."))?;
         }
         walk.follow_path(text, symlinks).await?;
-        let Some(path) = walk.levels.pop().and_then(|level| level.cluster_path) else {
+        let Some(Level { cluster_path: Some(path), is_read_only, .. }) = walk.levels.pop() else {
             ensure!(is_absolute && !walk.has_entered_varve, OutsideCluster(walk.local_path));
-            return Ok((VarvePath(text.into()), false));
+            return Ok((self.accept_bare_path(client, text).await?, false));
         };
+        ensure!(!is_read_only || self.access == Access::Read, Error::from(Errno::EROFS));
         // These endings require a directory, and `.` and `..` name no entry.
         let path = match VarvePath(text.into()).split_last().1 {
             b"." | b".." => path.join_name(b"."),
@@ -210,6 +229,26 @@ impl OperandResolver {
             _ => path,
         };
         Ok((path, true))
+    }
+
+    /// Takes an absolute path outside the mounts for one in the cluster, unless the user may mean
+    /// a local file. The root always exists in both places.
+    async fn accept_bare_path(&self, client: &Client, text: &[u8]) -> anyhow::Result<VarvePath> {
+        let (path, local_path) = (VarvePath(text.into()), Path::new(OsStr::from_bytes(text)));
+        if self.access == Access::Read
+            || local_path == Path::new("/")
+            || local_path.symlink_metadata().is_err()
+        {
+            return Ok(path);
+        }
+        match client.resolve_path(&path, Symlinks::NoFollow).await {
+            Ok(_) => bail!(
+                "'{path}' exists both on this machine and in the cluster; write 'varve:{path}' \
+                 to change the one in the cluster"
+            ),
+            Err(Error::Errno(_)) => Ok(path),
+            Err(error) => Err(error.into()),
+        }
     }
 }
 
@@ -267,7 +306,7 @@ impl Walk<'_> {
         }
         let parent = self.get_level().directory.filter(|_| is_followed);
         let cluster_path = self.get_level().cluster_path.as_ref().map(|path| path.join_name(name));
-        let mut level = Level { cluster_path, directory: None };
+        let mut level = Level { cluster_path, directory: None, ..*self.get_level() };
         let mut target = None;
         if let Some(parent) = parent {
             match self.client.lookup_at(parent, Name::new(name).map_err(Error::from)?).await {
@@ -297,13 +336,17 @@ impl Walk<'_> {
         };
         let path = VarvePath(root.as_os_str().as_bytes().into());
         let directory = Some(self.client.resolve_directory(&path).await?);
-        self.levels.push(Level { cluster_path: Some(path), directory });
+        self.levels.push(Level {
+            cluster_path: Some(path),
+            directory,
+            is_read_only: mount.is_read_only,
+        });
         self.check_same_directory(&mount.mount_point)
     }
 
     /// Fails as the kernel would at a `..` that follows a file or a missing name.
     async fn check_directory(&self) -> Result<(), Error> {
-        if let Level { cluster_path: Some(path), directory: None } = self.get_level() {
+        if let Level { cluster_path: Some(path), directory: None, .. } = self.get_level() {
             self.client.resolve_directory(path).await?;
         }
         Ok(())
@@ -312,7 +355,7 @@ impl Walk<'_> {
     /// The kernel keeps the old path of a working directory or a bind mount that another node has
     /// moved, and that path may now name another directory.
     fn check_same_directory(&self, local_path: &Path) -> anyhow::Result<()> {
-        let Level { cluster_path, directory } = self.get_level();
+        let Level { cluster_path, directory, .. } = self.get_level();
         if cluster_path.is_none() || *directory == Some(self.client.get_root()) {
             return Ok(());
         }

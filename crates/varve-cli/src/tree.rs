@@ -27,7 +27,7 @@ use varve_proto::{DirectoryEntry, DirectoryHandle, Errno, Node};
 use self::visitor::{Directory, Location, Origin};
 pub(crate) use self::visitor::{Entry, Visitor};
 use crate::client::{ClientArgs, Failures, Worker};
-use crate::operand::{Operand, OperandResolver};
+use crate::operand::{Access, Operand, OperandResolver};
 
 const MAX_WORKER_COUNT: usize = 8;
 /// Directories that are read at the same time.
@@ -66,9 +66,10 @@ pub(crate) fn walk_paths<V: Visitor>(
     client_args: &ClientArgs,
     paths: &[Operand],
     symlinks: Symlinks,
+    access: Access,
     visitor: Arc<V>,
 ) -> anyhow::Result<ExitCode> {
-    let resolver = OperandResolver::new(&client_args.config)?;
+    let resolver = OperandResolver::new(&client_args.config, access)?;
     client_args.run_with_workers(get_worker_count(), async |workers| {
         let walker = TreeWalker::new(workers, visitor, Arc::default());
         for path in paths {
@@ -93,6 +94,15 @@ pub(crate) fn create_progress_bar(is_printing: bool) -> ProgressBar {
 
 impl<V: Visitor> TreeWalker<V> {
     pub(crate) fn new(workers: &[Worker], visitor: Arc<V>, failures: Arc<Failures>) -> Arc<Self> {
+        Self::with_progress(workers, visitor, failures, create_progress_bar(V::IS_PRINTING))
+    }
+
+    pub(crate) fn with_progress(
+        workers: &[Worker],
+        visitor: Arc<V>,
+        failures: Arc<Failures>,
+        progress: ProgressBar,
+    ) -> Arc<Self> {
         Arc::new(Self {
             workers: workers.into(),
             visitor,
@@ -100,7 +110,7 @@ impl<V: Visitor> TreeWalker<V> {
             task_count: AtomicUsize::new(0),
             entry_permits: Arc::new(Semaphore::new(MAX_PENDING_ENTRY_COUNT)),
             large_directory_permits: Semaphore::new(MAX_LARGE_DIRECTORY_COUNT),
-            progress: create_progress_bar(V::IS_PRINTING),
+            progress,
         })
     }
 

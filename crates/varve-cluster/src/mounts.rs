@@ -25,6 +25,7 @@ pub struct MountTableEntry {
     /// The mounted directory of the file system. It is `/` except in a bind mount.
     pub root: PathBuf,
     pub mount_point: PathBuf,
+    pub is_read_only: bool,
 }
 
 /// Returns the caller's mounts. Of several on one mount point, the last is visible.
@@ -47,10 +48,12 @@ fn parse_mount_line(line: &[u8]) -> Option<MountTableEntry> {
     let mut fields = line.split(|&byte| byte == b' ').skip(3);
     let root = unescape_field(fields.next()?);
     let mount_point = unescape_field(fields.next()?);
+    let mount_options = fields.next()?;
     fields.find(|field| field == b"-")?;
     let is_varve = fields.next()? == b"fuse.varve";
     let config_path = fields.next().filter(|_| is_varve).map(unescape_field);
-    Some(MountTableEntry { config_path, root, mount_point })
+    let is_read_only = [mount_options, fields.next()?].iter().any(|it| it.starts_with(b"ro"));
+    Some(MountTableEntry { config_path, root, mount_point, is_read_only })
 }
 
 /// The kernel writes separators and backslashes as a backslash and three octal digits.
@@ -122,8 +125,10 @@ mod tests {
             config_path: Some("/a b/cluster.toml".into()),
             root: "/project".into(),
             mount_point: "/m\\1".into(),
+            is_read_only: true,
         };
-        let line = br"31 20 0:40 /project /m\1341 rw shared:7 - fuse.varve /a\040b/cluster.toml rw";
+        let line =
+            br"31 20 0:40 /project /m\1341 ro,nodev shared:7 - fuse.varve /a\040b/cluster.toml rw";
         assert_eq!(parse_mount_line(line), Some(expected_entry));
     }
 }

@@ -26,22 +26,29 @@ const PLACEMENT_XATTR_PREFIXES: [&[u8]; 7] = [
 
 pub(super) type Xattrs = Vec<(Vec<u8>, Vec<u8>)>;
 
-pub(super) fn read_xattrs(path: &Path) -> io::Result<Xattrs> {
+pub(super) fn is_placement_xattr(name: &[u8]) -> bool {
+    PLACEMENT_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+}
+
+/// Also describes each attribute that cannot be read.
+pub(super) fn read_xattrs(path: &Path) -> io::Result<(Xattrs, Vec<String>)> {
     let mut names = Vec::with_capacity(MAX_XATTR_BYTES);
     match llistxattr(path, spare_capacity(&mut names)) {
-        Err(Errno::OPNOTSUPP) => return Ok(Xattrs::new()),
+        Err(Errno::OPNOTSUPP) => return Ok(Default::default()),
         result => result?,
     };
-    let is_copied = |name: &&[u8]| {
-        !name.is_empty() && !PLACEMENT_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-    };
-    let read_value = |name: &[u8]| {
+    let (mut xattrs, mut failures) = (Xattrs::new(), Vec::new());
+    let names = names.split(|&byte| byte == 0);
+    for name in names.filter(|name| !name.is_empty() && !is_placement_xattr(name)) {
         let mut value = Vec::with_capacity(MAX_XATTR_BYTES);
-        lgetxattr(path, name, spare_capacity(&mut value))?;
-        value.shrink_to_fit();
-        Ok((name.into(), value))
-    };
-    names.split(|&byte| byte == 0).filter(is_copied).map(read_value).collect()
+        match lgetxattr(path, name, spare_capacity(&mut value)) {
+            Ok(_) => xattrs.push((name.into(), value.as_slice().into())),
+            // Without its access control list, a file's mode may grant too much.
+            Err(errno) if name.starts_with(b"system.") => return Err(errno.into()),
+            Err(errno) => failures.push(format!("the attribute {}: {errno}", name.escape_ascii())),
+        }
+    }
+    Ok((xattrs, failures))
 }
 
 /// Describes a file that is neither regular nor a directory.

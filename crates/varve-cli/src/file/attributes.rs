@@ -11,7 +11,7 @@ use varve_proto::{AttributeChanges, Change, FileKind, Node};
 
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::mode::{ModeChange, read_umask};
-use crate::operand::Operand;
+use crate::operand::{Access, Operand};
 use crate::tree::{Entry, Visitor, walk_paths};
 use crate::users::{parse_group, parse_user};
 
@@ -84,7 +84,13 @@ fn run_update(
 ) -> anyhow::Result<ExitCode> {
     if targets.recursive {
         let client_args = &targets.change.client;
-        return walk_paths(client_args, &targets.paths, Symlinks::Follow, Arc::new(update));
+        return walk_paths(
+            client_args,
+            &targets.paths,
+            Symlinks::Follow,
+            Access::Change,
+            Arc::new(update),
+        );
     }
     targets.change.run_operands(name, arguments, &targets.paths, async |step, path| {
         let StepRunner { client, resolver, .. } = *step;

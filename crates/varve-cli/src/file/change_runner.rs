@@ -10,7 +10,7 @@ use varve_proto::{Change, ChangeOutput, Errno, Node};
 
 use super::request_file::{RequestFile, Step};
 use crate::client::{ClientArgs, Failures, find_client_error};
-use crate::operand::OperandResolver;
+use crate::operand::{Access, OperandResolver};
 
 #[derive(clap::Args)]
 pub(super) struct ChangeArgs {
@@ -37,7 +37,7 @@ impl ChangeArgs {
     ) -> anyhow::Result<ChangeRunner> {
         let open_file = |path| RequestFile::open(path, serde_json::json!({ name: arguments }));
         let request_file = self.request_file.as_deref().map(open_file).transpose()?;
-        let resolver = OperandResolver::new(&self.client.config)?;
+        let resolver = OperandResolver::new(&self.client.config, Access::Change)?;
         Ok(ChangeRunner { request_file, resolver, failures: Arc::default() })
     }
 

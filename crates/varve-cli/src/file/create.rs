@@ -72,7 +72,8 @@ async fn make_directory(
     let mode =
         args.mode.as_ref().map_or(0o777 & !umask, |mode| mode.compute_mode(0o777, true, umask));
     let is_directory = async || {
-        let path = resolver.resolve_path(client, operand, Symlinks::Follow).await?;
+        let path =
+            resolver.with_read_access().resolve_path(client, operand, Symlinks::Follow).await?;
         let node = find_node(client, &path, Symlinks::Follow).await?;
         anyhow::Ok(node.is_some_and(|node| node.is_directory()))
     };

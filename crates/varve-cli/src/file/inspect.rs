@@ -12,7 +12,7 @@ use varve_proto::{Attributes, Errno, FileKind, Node, Timestamp};
 use super::follow_operand;
 use super::mode::format_mode;
 use crate::client::{ClientArgs, Failures, Worker};
-use crate::operand::{Operand, OperandResolver, apply_default_operand};
+use crate::operand::{Access, Operand, OperandResolver, apply_default_operand};
 use crate::text::{
     VarvePath, align_columns, append_record, describe_type, escape_bytes, format_time, write_stdout,
 };
@@ -83,7 +83,7 @@ fn print_each_path(
     paths: &[Operand],
     mut describe_path: impl AsyncFnMut(&[Worker], &OperandResolver, &Operand) -> anyhow::Result<Vec<u8>>,
 ) -> anyhow::Result<ExitCode> {
-    let resolver = OperandResolver::new(&client_args.config)?;
+    let resolver = OperandResolver::new(&client_args.config, Access::Read)?;
     client_args.run_with_workers(worker_count, async |workers| {
         let failures = Failures::default();
         for path in paths {

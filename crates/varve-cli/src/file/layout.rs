@@ -79,7 +79,8 @@ async fn read_layout<'a>(
     resolver: &OperandResolver,
     path: &'a Operand,
 ) -> anyhow::Result<Layout<'a>> {
-    let cluster_path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
+    let cluster_path =
+        resolver.with_read_access().resolve_path(client, path, Symlinks::Follow).await?;
     let node = client.resolve_path(cluster_path, Symlinks::Follow).await?;
     let Node::Directory(directory) = node else {
         let servers = vec![node.get_inode().get_home()];

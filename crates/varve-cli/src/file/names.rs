@@ -165,7 +165,8 @@ async fn plan_link(
         let create = PathChange::Create { path: &target.0, file, mode: 0o777 };
         let mut linked_path = target.resolve_link_target(&source.0);
         if args.force && source.0.starts_with(b"/") {
-            let result = resolver.resolve_entry(client, &Operand(source.clone())).await;
+            let result =
+                resolver.with_read_access().resolve_entry(client, &Operand(source.clone())).await;
             linked_path = ignore_unresolvable(result)?.unwrap_or(linked_path);
         }
         (client.resolve_change(create).await?, linked_path)

@@ -92,7 +92,7 @@ async fn plan_removal(
     Ok(Some(client.resolve_change(PathChange::Unlink { path: &path.0 }).await?))
 }
 
-struct Remover;
+pub(crate) struct Remover;
 
 impl Visitor for Remover {
     const VERB: &str = "remove";

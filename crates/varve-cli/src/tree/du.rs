@@ -12,7 +12,7 @@ use varve_proto::InodeId;
 
 use super::{Entry, TreeWalker, Visitor, get_worker_count};
 use crate::client::{ClientArgs, Failures};
-use crate::operand::{Operand, OperandResolver, apply_default_operand};
+use crate::operand::{Access, Operand, OperandResolver, apply_default_operand};
 use crate::text::{write_json, write_stdout};
 
 #[derive(clap::Args)]
@@ -100,7 +100,7 @@ impl Visitor for UsageCounter {
 
 pub(crate) fn run_du(mut args: DuArgs) -> anyhow::Result<ExitCode> {
     apply_default_operand(&mut args.paths)?;
-    let resolver = OperandResolver::new(&args.client.config)?;
+    let resolver = OperandResolver::new(&args.client.config, Access::Read)?;
     args.client.run_with_workers(get_worker_count(), async |workers| {
         let failures = Arc::new(Failures::default());
         let mut results = Vec::new();

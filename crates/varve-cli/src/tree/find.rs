@@ -12,7 +12,7 @@ use varve_proto::{Attributes, Node, ShardId};
 use super::output::OutputQueue;
 use super::{Entry, Visitor, walk_paths};
 use crate::client::ClientArgs;
-use crate::operand::Operand;
+use crate::operand::{Access, Operand};
 use crate::text::{append_escaped, append_record, describe_type};
 use crate::users::{parse_group, parse_user};
 
@@ -63,9 +63,12 @@ struct Filters {
     /// The group, by name or number
     #[arg(long, value_parser = parse_group)]
     group: Option<u32>,
-    /// Modified longer ago than this, such as 90min or 30d
+    /// Neither modified (mtime) nor created or changed (ctime) for this long, such as 90min or 30d
     #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
     older_than: Option<Duration>,
+    /// With --older-than: also match a file that was just copied with an old modification time
+    #[arg(long, requires = "older_than")]
+    ignore_ctime: bool,
     /// Modified more recently than this
     #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
     newer_than: Option<Duration>,
@@ -103,9 +106,11 @@ impl Filters {
 
     fn matches_attributes(&self, attributes: &Attributes, now: Duration) -> bool {
         let age = now.as_nanos() as i128 - i128::from(attributes.modify_time.0);
+        let change_age = now.as_nanos() as i128 - i128::from(attributes.change_time.0);
+        let idle_age = if self.ignore_ctime { age } else { age.min(change_age) };
         self.user.is_none_or(|uid| attributes.permissions.uid == uid)
             && self.group.is_none_or(|gid| attributes.permissions.gid == gid)
-            && self.older_than.is_none_or(|limit| age > limit.as_nanos() as i128)
+            && self.older_than.is_none_or(|limit| idle_age > limit.as_nanos() as i128)
             && self.newer_than.is_none_or(|limit| age < limit.as_nanos() as i128)
             && self.min_size.is_none_or(|limit| attributes.size >= limit)
             && self.max_size.is_none_or(|limit| attributes.size <= limit)
@@ -198,8 +203,10 @@ async fn delete_entry(client: &Client, entry: Entry<'_>) -> Result<bool, Error> 
 
 pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {
     let (output, writer) = OutputQueue::start_writer();
+    let access = if args.options.delete { Access::Change } else { Access::Read };
     let finder = Finder { options: args.options, now: SystemTime::UNIX_EPOCH.elapsed()?, output };
-    let result = walk_paths(&args.client, &args.paths, Symlinks::NoFollow, Arc::new(finder));
+    let result =
+        walk_paths(&args.client, &args.paths, Symlinks::NoFollow, access, Arc::new(finder));
     writer.join().expect("the writer does not panic")?;
     result
 }

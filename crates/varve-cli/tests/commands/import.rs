@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use varve_cluster::testing::{CommandOutput, TestCluster, require_fuse, require_root};
@@ -23,7 +23,7 @@ touch -d 2001-02-03 run/7 run";
 const DESCRIBE_TREE: &str = "
 find . -printf '%p %y %m %U %G %T@ %l\\n' ! -type d -printf '%p %n %s\\n' | sort | cat -v
 find . -type f -exec cksum {} + | sort | cat -v
-getfattr -d . large";
+find . -print0 | sort -z | xargs -0 getfattr -hd | cat -v";
 
 fn run_script(directory: &Path, script: &str) -> String {
     let mut command = Command::new("sh");
@@ -61,4 +61,126 @@ fn interrupted_import_resumes_and_equals_its_source() {
     run_line(&cluster, &format!("cp -a {} varve:/copy/run", copy.display()))
         .expect_failure(1, &["into itself"]);
     run_line(&cluster, "cp -a varve:/copy varve:/other").expect_failure(2, &["local"]);
+}
+
+/// A mounted cluster, and a local tree whose copy is `/copy`.
+struct Import {
+    cluster: TestCluster,
+    tree: PathBuf,
+    copy: PathBuf,
+}
+
+impl Import {
+    fn create_tree(script: &str) -> Option<Self> {
+        (require_fuse() && require_root()).then(|| {
+            let cluster = TestCluster::start(PROGRAM, 2, 1);
+            let [tree, mount] = ["tree", "mount"].map(|name| cluster.get_scratch_path(name));
+            fs::create_dir(&tree).unwrap();
+            run_script(&tree, script);
+            cluster.mount_cluster(&mount).unwrap();
+            Self { cluster, tree, copy: mount.join("copy") }
+        })
+    }
+
+    fn run_pass(&self, options: &str) -> CommandOutput {
+        run_line(&self.cluster, &format!("cp {options} {} varve:/copy", self.tree.display()))
+    }
+
+    #[track_caller]
+    fn assert_equal_trees(&self) {
+        assert_eq!(run_script(&self.copy, DESCRIBE_TREE), run_script(&self.tree, DESCRIBE_TREE));
+    }
+}
+
+#[test]
+fn second_pass_follows_every_kind_of_change() {
+    let create_files = "
+        mkdir -p old/deep becomes_file closed && touch old/deep/file becomes_file/entry
+        for name in mode owner bytes becomes_directory split joined_1 joined_2 tagged; do echo same > $name; done
+        ln split split_2 && ln -s a link && mkfifo special && truncate -s 3M hole
+        echo x | dd of=hole conv=notrunc bs=1M seek=1 status=none
+        setfattr -n user.removed -v 1 tagged closed && setfattr -n user.changed -v 1 tagged
+        find . -exec touch -hd 2001-02-03 {} +";
+    let change_files = "
+        chmod 600 mode && chown 77:88 owner && echo SAME > bytes && chmod 700 closed
+        rm -r becomes_directory split_2 joined_2 link special hole becomes_file && mv old new
+        mkdir becomes_directory && touch becomes_file special && truncate -s 3M hole
+        cp split split_2 && ln joined_1 joined_2 && ln -s b link
+        setfattr -x user.removed tagged closed && setfattr -n user.changed -v 2 tagged
+        find . -exec touch -hd 2001-02-03 {} +";
+    let Some(import) = Import::create_tree(create_files) else { return };
+    import.run_pass("-a").expect_success();
+    run_script(&import.tree, change_files);
+    import.run_pass("-aT").expect_failure(1, &["becomes_file", "--delete"]);
+    assert!(import.copy.join("old/deep/file").exists());
+    import.run_pass("-aT --delete").expect_success();
+    import.assert_equal_trees();
+
+    run_script(&import.tree, "echo longer > bytes && chmod 640 mode");
+    import.run_pass("-aT --quick").expect_success();
+    import.assert_equal_trees();
+    let line = format!("cp -aT --delete {}/new varve:/copy", import.copy.display());
+    run_line(&import.cluster, &line).expect_failure(1, &["inside the target"]);
+}
+
+#[test]
+fn second_pass_restores_files_that_a_data_server_has_lost() {
+    let Some(import) = Import::create_tree("head -c 3M /dev/urandom > a; echo b > b") else {
+        return;
+    };
+    import.run_pass("-a").expect_success();
+    import.cluster.erase_disk(ServerAddress::from_data_index(0)).unwrap();
+    import.cluster.start_all().unwrap();
+    import.run_pass("-aT").expect_success();
+    import.assert_equal_trees();
+}
+
+#[test]
+fn access_control_lists_are_reported_and_widen_no_access() {
+    let script = "
+        mkdir inherited && touch shared denied && chmod 640 shared && chmod 644 denied
+        setfacl -m u:5:rw shared && setfacl -m g:5:- denied && setfacl -dm u:5:rwx inherited
+        chmod 755 inherited && setfattr -n user.kept -v 1 shared
+        chown 12:34 * && touch -d @1000 *";
+    let Some(import) = Import::create_tree(script) else { return };
+    for _ in 0..2 {
+        let output = import.run_pass("-aT");
+        output.expect_failure(1, &["shared", "denied", "inherited", "access control list"]);
+        assert_eq!(
+            run_script(&import.copy, "stat -c '%n %a %u:%g %Y' *; getfattr --only-values shared"),
+            "denied 640 12:34 1000\ninherited 755 12:34 1000\nshared 640 12:34 1000\n1"
+        );
+    }
+}
+
+#[test]
+fn user_who_cannot_keep_the_group_gives_no_other_group_access() {
+    let script =
+        "touch own foreign && chown -R 12:12 . && chgrp 99 foreign && chmod 2750 * && chmod 755 ..";
+    let Some(import) = Import::create_tree(script) else { return };
+    run_line(&import.cluster, "chmod 777 /").expect_success();
+    let program = import.cluster.get_scratch_path("varve");
+    fs::copy(PROGRAM, &program).unwrap();
+    let mut command = Command::new("setpriv");
+    command.args(["--reuid=12", "--regid=12", "--clear-groups"]).arg(program);
+    command.args(["cp", "-a"]).arg(&import.tree).arg("varve:/copy");
+    CommandOutput::capture(command.env("VARVE_CONFIG", import.cluster.get_config_path()))
+        .expect_failure(1, &["foreign", "the group 99"]);
+    assert_eq!(run_script(&import.copy, "stat -c '%n %a %g' *"), "foreign 700 12\nown 2750 12\n");
+}
+
+#[test]
+fn deep_tree_is_copied() {
+    let path = "d/".repeat(1500);
+    let Some(import) = Import::create_tree(&format!("mkdir -p {path}; echo end > {path}file"))
+    else {
+        return;
+    };
+    import.run_pass("-a").expect_success();
+    assert_eq!(
+        run_line(&import.cluster, &format!("cat /copy/{path}file")).expect_success(),
+        "end\n"
+    );
+    // Rust's removal of the temporary directory needs a descriptor for each level.
+    run_script(&import.tree, "rm -r d");
 }

@@ -109,3 +109,44 @@ fn moved_working_directory_is_not_confused_with_its_successor() {
     }
     assert_eq!(run_line(&cluster, "ls /project").expect_success(), "output\n");
 }
+
+#[test]
+fn changing_commands_refuse_a_bare_path_that_also_exists_locally() {
+    let cluster = TestCluster::start(PROGRAM, 1, 0);
+    let directory = cluster.get_scratch_path("both");
+    fs::create_dir(&directory).unwrap();
+    let run_command =
+        |line: &str| run_line(&cluster, &line.replace('~', directory.to_str().unwrap()));
+    for line in ["mkdir -p ~", "mkdir -p ~", "touch ~/result /other", "layout ~", "find ~"] {
+        run_command(line).expect_success();
+    }
+    let lines = "rm -rf ~,rmdir ~,mv ~ /moved,mv /other ~,ln /other ~,chmod 0 ~,chmod -R 0 ~,\
+                 touch ~,find ~ --delete,layout ~ --set-default-stripe-count 1";
+    for line in lines.split(',') {
+        run_command(line).expect_failure(1, &["both on this machine and in the cluster"]);
+    }
+    assert_eq!(run_command("ls ~").expect_success(), "result\n");
+    run_command("rm -r varve:~").expect_success();
+    run_command("stat ~").expect_failure(1, &["ENOENT"]);
+    assert!(directory.exists());
+}
+
+#[test]
+fn commands_change_nothing_below_a_read_only_mount() {
+    let Some((cluster, _)) = start_mounted_cluster() else { return };
+    let mount = cluster.get_scratch_path("read-only");
+    fs::create_dir(&mount).unwrap();
+    run_line(&cluster, &format!("mount --read-only {}", mount.display())).expect_success();
+    let lines = "rm keep,rm -r ../project,mv keep /moved,mv /project .,mkdir new,touch keep,\
+                 chmod -R 0 .,ln keep link,find . --delete,cp /dev/null varve:keep,cp -a /dev/null varve:new";
+    for line in lines.split(',') {
+        run_in_directory(&cluster, &mount.join("output"), line).expect_failure(1, &["EROFS"]);
+    }
+    for line in ["cat output/keep", "mkdir -p output", "cp varve:output/keep varve:/copy"] {
+        run_in_directory(&cluster, &mount, line).expect_success();
+    }
+    assert_tree(
+        &cluster,
+        "/ /copy /output /output/keep /project /project/output /project/output/result",
+    );
+}

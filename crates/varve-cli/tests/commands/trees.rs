@@ -110,7 +110,9 @@ fn find_filters_and_du_counts_linked_files_once() {
         ("--server 2", "/t/sub /t/sub/small.nc"),
         ("--user 1234", "/t/sub/small.nc"),
         ("--group 567", "/t/sub/small.nc"),
-        ("--older-than 30d", "/t/old"),
+        ("--older-than 30d", ""),
+        ("--older-than 1ms --name old", "/t/old"),
+        ("--older-than 30d --ignore-ctime", "/t/old"),
         ("--newer-than 1h --type f --max-size 10", "/t/sub/small.nc"),
         ("--min-size 4KiB", "/t/large.nc /t/sub/alias"),
         ("--tsv --name l*", "/t/large.nc\tf\t2 /t/link\tl\t-"),
@@ -122,8 +124,10 @@ fn find_filters_and_du_counts_linked_files_once() {
     let usage = &run_line(&cluster, "du /t --json").expect_json()["paths"][0];
     assert_eq!((&usage["file_count"], &usage["directory_count"]), (&4.into(), &2.into()));
 
+    // The old modification time was just set, as by `cp -p`.
+    assert_eq!(run_line(&cluster, "find /t --older-than 30d --delete").expect_success(), "");
     assert_eq!(
-        run_line(&cluster, "find /t --older-than 30d --delete").expect_success(),
+        run_line(&cluster, "find /t --older-than 30d --ignore-ctime --delete").expect_success(),
         "/t/old\n"
     );
     assert_eq!(run_line(&cluster, "ls /t").expect_success(), "large.nc\nlink\nsub\n");

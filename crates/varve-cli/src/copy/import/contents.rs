@@ -1,0 +1,132 @@
+//! Creates and compares the copy of anything but a directory, without its attributes.
+
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::ensure;
+use tokio::task::spawn_blocking;
+use varve_client::{Client, Error, File, OpenOptions};
+use varve_proto::{
+    Attributes, DirectoryHandle, FileHandle, FileKind, Name, NewFile, Node, STRIPE_UNIT_BYTES,
+};
+
+use super::source::Source;
+use crate::copy::local_file::{Chunk, ChunkReader, read_special_file};
+
+/// The chunks of a regular file, in order.
+struct Chunks {
+    next_chunk: Option<Chunk>,
+}
+
+impl Chunks {
+    async fn open(source: &Source) -> anyhow::Result<Self> {
+        let (path, size) = (source.path.clone(), source.metadata.len());
+        let read_chunk = move || ChunkReader::open(&path, size)?.read_chunk();
+        Ok(Self { next_chunk: spawn_blocking(read_chunk).await?? })
+    }
+
+    /// Returns an offset and the bytes there.
+    async fn read_next(&mut self) -> anyhow::Result<Option<(u64, Vec<u8>)>> {
+        let Some(Chunk { offset, bytes, reader }) = self.next_chunk.take() else { return Ok(None) };
+        if let Some(reader) = reader {
+            self.next_chunk = spawn_blocking(|| reader.read_chunk()).await??;
+        }
+        Ok(Some((offset, bytes)))
+    }
+}
+
+/// Creates a file that only its owner may access.
+pub(super) async fn create_copy(
+    client: &Client,
+    source: &Source,
+    parent: DirectoryHandle,
+    name: Name,
+) -> anyhow::Result<FileHandle> {
+    if !source.metadata.is_file() {
+        let special_file = read_special_file(&source.path, &source.metadata)?;
+        let mode = if source.metadata.is_symlink() { 0o777 } else { 0o600 };
+        return Ok(client.create_at(parent, name, special_file, mode).await?.handle);
+    }
+    let mut chunks = Chunks::open(source).await?;
+    let (file, _) = client.create_open_file(parent, name, 0o600, OpenOptions::WRITE).await?;
+    let mut written_size = 0;
+    while let Some((offset, bytes)) = chunks.read_next().await? {
+        file.write_at(offset, &bytes).await?;
+        written_size = offset + bytes.len() as u64;
+    }
+    if written_size < source.metadata.len() {
+        file.truncate(source.metadata.len()).await?;
+    }
+    let handle = file.get_handle();
+    file.close().await?;
+    Ok(handle)
+}
+
+/// Fails if the source has changed since its attributes were read.
+pub(super) async fn check_unchanged(source: &Source) -> anyhow::Result<()> {
+    let path = source.path.clone();
+    let metadata = spawn_blocking(|| std::fs::symlink_metadata(path)).await??;
+    let [old_version, new_version] =
+        [&source.metadata, &metadata].map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
+    ensure!(old_version == new_version, "the source changed while it was read");
+    Ok(())
+}
+
+/// Returns whether the inode with `attributes` has the type and the contents of `source`. With
+/// `is_quick`, a regular file's size and modification time stand for its contents.
+pub(super) async fn is_equal_copy(
+    client: &Client,
+    source: &Source,
+    attributes: &Attributes,
+    is_quick: bool,
+) -> anyhow::Result<bool> {
+    let Node::File(handle) = attributes.node else { return Ok(false) };
+    if !source.metadata.is_file() {
+        let special_file = read_special_file(&source.path, &source.metadata)?;
+        return Ok(special_file.get_kind() == handle.kind
+            && match special_file {
+                NewFile::Symlink { target } => client.readlink_of(handle).await? == target,
+                NewFile::CharacterDevice { device } | NewFile::BlockDevice { device } => {
+                    attributes.device == device
+                }
+                _ => true,
+            });
+    }
+    if handle.kind != FileKind::Regular || attributes.size != source.metadata.len() {
+        return Ok(false);
+    } else if is_quick {
+        return Ok(attributes.modify_time == source.get_modify_time());
+    }
+    let compare_file = async {
+        let file = client.open_file(handle, OpenOptions::READ).await?;
+        let is_equal = has_equal_bytes(&file, source).await?;
+        file.close().await?;
+        anyhow::Ok(is_equal)
+    };
+    match compare_file.await {
+        // The copy is damaged, or its data server has lost it.
+        Err(error) if error.downcast_ref().is_some_and(|error: &Error| !error.is_retryable()) => {
+            Ok(false)
+        }
+        result => result,
+    }
+}
+
+async fn has_equal_bytes(file: &File, source: &Source) -> anyhow::Result<bool> {
+    let (mut chunks, size) = (Chunks::open(source).await?, source.metadata.len());
+    let mut offset = 0;
+    while offset < size {
+        let (chunk_offset, bytes) = chunks.read_next().await?.unwrap_or((size, Vec::new()));
+        while offset < chunk_offset {
+            let length = (chunk_offset - offset).min(STRIPE_UNIT_BYTES) as usize;
+            if file.read_at(offset, length).await? != vec![0; length] {
+                return Ok(false);
+            }
+            offset += length as u64;
+        }
+        if file.read_at(offset, bytes.len()).await? != bytes {
+            return Ok(false);
+        }
+        offset += bytes.len() as u64;
+    }
+    Ok(true)
+}

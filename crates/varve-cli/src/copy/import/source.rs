@@ -1,0 +1,183 @@
+//! The attributes of one local inode, and their transfer to its copy.
+
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use tokio::task::spawn_blocking;
+use varve_client::{Client, Error};
+use varve_proto::{
+    AttributeChanges, Attributes, Errno, MODE_MASK, MODE_SETGID, MODE_SETUID, Node, Permissions,
+    TimeChange, Timestamp, XattrChange,
+};
+
+use super::acl;
+use crate::copy::local_file::{Xattrs, is_placement_xattr, read_xattrs};
+
+pub(super) struct Source {
+    pub path: PathBuf,
+    pub metadata: Metadata,
+    /// The mode is restricted as the access control lists require.
+    pub permissions: Permissions,
+    xattrs: Xattrs,
+    /// Describes what no copy can have.
+    omissions: Vec<String>,
+}
+
+/// Returns the nearest timestamp, and whether it is exact.
+fn convert_time(seconds: i64, nanoseconds: i64) -> (Timestamp, bool) {
+    let time = i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds);
+    let nearest_time = time.clamp(i64::MIN.into(), i64::MAX.into());
+    (Timestamp(nearest_time as i64), nearest_time == time)
+}
+
+impl Source {
+    pub(super) async fn read_attributes(path: &Path) -> anyhow::Result<Self> {
+        let path = path.to_owned();
+        let read_source = move || {
+            let (metadata, (xattrs, omissions)) =
+                (fs::symlink_metadata(&path)?, read_xattrs(&path)?);
+            Ok(Self::new(path, metadata, xattrs, omissions))
+        };
+        spawn_blocking(read_source).await?
+    }
+
+    fn new(
+        path: PathBuf,
+        metadata: Metadata,
+        mut xattrs: Xattrs,
+        mut omissions: Vec<String>,
+    ) -> Self {
+        let mut mode = metadata.mode() as u16 & MODE_MASK;
+        for (name, value) in xattrs.extract_if(.., |(name, _)| acl::is_acl(name)) {
+            if let Some(denied_bits) = acl::find_denied_bits(&name, &value) {
+                mode &= !denied_bits;
+                omissions.push(format!("the access control list {}", name.escape_ascii()));
+            }
+        }
+        if !convert_time(metadata.mtime(), metadata.mtime_nsec()).1 {
+            omissions.push("the modification time, which is outside the years 1678 to 2261".into());
+        }
+        let permissions = Permissions { mode, uid: metadata.uid(), gid: metadata.gid() };
+        Self { path, metadata, permissions, xattrs, omissions }
+    }
+
+    pub(super) fn get_modify_time(&self) -> Timestamp {
+        convert_time(self.metadata.mtime(), self.metadata.mtime_nsec()).0
+    }
+
+    /// Gives `node` every attribute that it can have, and then fails if one is missing.
+    /// `old_attributes` is `None` if this command has made `node`.
+    pub(super) async fn copy_attributes(
+        &self,
+        client: &Client,
+        node: Node,
+        old_attributes: Option<Attributes>,
+    ) -> anyhow::Result<()> {
+        let mut omissions = self.omissions.clone();
+        let xattr_changes = self.plan_xattr_changes(client, old_attributes.map(|_| node)).await?;
+        let is_current = xattr_changes.is_empty()
+            && old_attributes.is_some_and(|old| {
+                (old.permissions, old.modify_time) == (self.permissions, self.get_modify_time())
+            });
+        if !is_current {
+            // Even the owner needs write permission to change `user.` attributes.
+            if let Some(old) = old_attributes.filter(|old| old.permissions.mode & 0o200 == 0) {
+                let mode = Some(old.permissions.mode | 0o200);
+                client
+                    .set_attributes_of(node, AttributeChanges { mode, ..Default::default() })
+                    .await?;
+            }
+            for (name, change) in xattr_changes {
+                match client.change_xattr_of(node, &name, change).await {
+                    Err(Error::Errno(errno)) => {
+                        omissions.push(format!("the attribute {}: {errno}", name.escape_ascii()));
+                    }
+                    result => drop(result?),
+                }
+            }
+            self.set_permissions_and_times(client, node, &mut omissions).await?;
+        }
+        ensure!(
+            omissions.is_empty(),
+            "the copy is complete except for {}",
+            omissions.join(", and ")
+        );
+        Ok(())
+    }
+
+    async fn plan_xattr_changes(
+        &self,
+        client: &Client,
+        old_node: Option<Node>,
+    ) -> Result<Vec<(Vec<u8>, XattrChange)>, Error> {
+        let (mut changes, mut missing_xattrs) = (Vec::new(), self.xattrs.clone());
+        if let Some(node) = old_node {
+            for name in client.list_xattrs_of(node).await? {
+                match missing_xattrs.iter().position(|(source_name, _)| *source_name == name) {
+                    Some(index) => {
+                        let old_value = client.get_xattr_of(node, &name).await;
+                        if old_value.is_ok_and(|value| value == missing_xattrs[index].1) {
+                            missing_xattrs.swap_remove(index);
+                        }
+                    }
+                    None if is_placement_xattr(&name) => {}
+                    None => changes.push((name, XattrChange::Remove)),
+                }
+            }
+        }
+        changes.extend(
+            missing_xattrs.into_iter().map(|(name, value)| (name, XattrChange::Set(value))),
+        );
+        Ok(changes)
+    }
+
+    async fn set_permissions_and_times(
+        &self,
+        client: &Client,
+        node: Node,
+        omissions: &mut Vec<String>,
+    ) -> Result<(), Error> {
+        let set_attributes = async |Permissions { mode, uid, gid }| {
+            let (access_time, _) = convert_time(self.metadata.atime(), self.metadata.atime_nsec());
+            let changes = AttributeChanges {
+                mode: (!self.metadata.is_symlink()).then_some(mode),
+                uid: Some(uid),
+                gid: Some(gid),
+                access_time: Some(TimeChange::At(access_time)),
+                modify_time: Some(TimeChange::At(self.get_modify_time())),
+                ..Default::default()
+            };
+            client.set_attributes_of(node, changes).await.map(drop)
+        };
+        let caller = client.get_effective_credentials();
+        let mut permissions = self.permissions;
+        let is_member = caller.is_root() || caller.is_in_group(permissions.gid);
+        if !is_member && permissions.mode & MODE_SETGID != 0 {
+            omissions.push("the set-group-ID bit".into());
+        }
+        match set_attributes(permissions).await {
+            Err(Error::Errno(Errno::EPERM)) => {}
+            result => return result,
+        }
+        let current = client.get_permissions_of(node).await?;
+        if current.uid != permissions.uid {
+            omissions.push(format!("the owner {}", permissions.uid));
+            permissions.uid = current.uid;
+            permissions.mode &= !MODE_SETUID;
+            if !node.is_directory() {
+                permissions.mode &= !MODE_SETGID;
+            }
+            match set_attributes(permissions).await {
+                Err(Error::Errno(Errno::EPERM)) => {}
+                result => return result,
+            }
+        }
+        // With another group, any user may move between the group and the others.
+        omissions.push(format!("the group {}", permissions.gid));
+        let common_bits = permissions.mode & permissions.mode >> 3 & 0o7;
+        let mode = permissions.mode & !(MODE_SETGID | 0o077) | common_bits << 3 | common_bits;
+        set_attributes(Permissions { mode, ..current }).await
+    }
+}
