@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
-use varve_client::Client;
+use varve_client::{Client, ObjectClient};
 use varve_fsck::{
     Cluster, Finding, FsckReport, Progress, RepairSummary, repair_cluster, retire_disk,
 };
@@ -191,9 +191,10 @@ pub(crate) fn run_fsck(mut args: FsckArgs) -> Result<ExitCode> {
 /// Returns once each data server has finished a new pass of its scrub.
 async fn scrub_data_servers(client: &Client) -> Result<()> {
     let server_count = client.get_data_server_statuses().await.len() as u16;
-    let starts =
-        try_join_all((0..server_count).map(|server| client.start_scrub(DataServerId(server))))
-            .await?;
+    let starts = try_join_all(
+        (0..server_count).map(|server| ObjectClient::new(client).start_scrub(DataServerId(server))),
+    )
+    .await?;
     loop {
         tokio::time::sleep(SCRUB_POLL_INTERVAL).await;
         let mut is_running = false;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::oneshot;
-use varve_client::{ClientOptions, Connector};
+use varve_client::{ClientOptions, Connector, run_reclaim_worker};
 use varve_core::{StoreReader, scan_queue};
 use varve_fsck::audit_data_servers;
 use varve_host::HostError;
@@ -47,7 +47,7 @@ impl ReclaimThread {
             tokio::select! {
                 _ = stop_receiver => {}
                 never = audit_data_servers(&client, &*store) => match never {},
-                Err(error) = client.run_reclaim_worker(|after, count| scan_queue(&*store, after, count)) => {
+                Err(error) = run_reclaim_worker(&client, |after, count| scan_queue(&*store, after, count)) => {
                     tracing::error!(%error, "the reclaim worker stopped");
                 }
             }

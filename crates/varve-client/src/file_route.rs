@@ -108,6 +108,10 @@ impl File {
         self.as_direct().map_or(Ok(None), |file| file.try_append(data))
     }
 
+    pub fn record_unprivileged_write(&self, writer: &std::sync::Arc<varve_proto::Credentials>) {
+        self.as_direct().iter().for_each(|file| file.record_unprivileged_write(writer));
+    }
+
     pub fn get_content_state(&self) -> ContentState {
         self.as_direct().map_or(ContentState::Volatile, DirectFile::get_content_state)
     }

@@ -8,6 +8,7 @@ use varve_proto::{
     QueryOutput, XattrChange,
 };
 
+use crate::file::{change_attributes, try_complete_attributes};
 use crate::{Changed, Client, Created, Error, InodeLease};
 
 #[inline]
@@ -56,7 +57,7 @@ impl Client {
         {
             QueryOutput::Entry { node, .. } => Ok((node, None)),
             output => {
-                let attributes = self.try_complete_attributes(extract_attributes(output)?).await;
+                let attributes = try_complete_attributes(self, extract_attributes(output)?).await;
                 Ok((attributes.node, Some(attributes)))
             }
         }
@@ -190,7 +191,7 @@ impl Client {
         node: Node,
         changes: AttributeChanges,
     ) -> Result<Changed, Error> {
-        self.change_attributes(node, changes, self.compute_deadline()).await
+        change_attributes(self, node, changes, self.compute_deadline()).await
     }
 
     pub async fn change_xattr_of(

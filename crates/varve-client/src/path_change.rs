@@ -5,6 +5,7 @@ use varve_proto::{
     MonotonicTime, Name, NewFile, Node, XattrChange,
 };
 
+use crate::file::change_attributes;
 use crate::walk::{LastComponent, Walk};
 use crate::{Changed, Client, Error, Symlinks};
 
@@ -107,7 +108,7 @@ impl Client {
             let deadline = resolver.get_deadline();
             let result = match resolved {
                 Change::SetAttributes { node, changes } => {
-                    Box::pin(self.change_attributes(node, changes, deadline)).await
+                    Box::pin(change_attributes(self, node, changes, deadline)).await
                 }
                 change => self.change_until(change, deadline).await,
             };

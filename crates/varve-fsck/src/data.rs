@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use varve_client::Client;
+use varve_client::{Client, ObjectClient};
 use varve_proto::{
     DataServerId, DataState, DiskVersion, Errno, InodeId, OBJECT_BUCKET_COUNT, ObjectSummary,
 };
@@ -46,13 +46,13 @@ pub(crate) async fn find_damaged_objects(
         else {
             return Ok(None);
         };
-        let is_damaged = client.is_object_damaged(inode, &data, index).await?
+        let is_damaged = ObjectClient::new(client).is_object_damaged(inode, &data, index).await?
             && read_data_state(client, inode).await?.is_some_and(|data| !data.is_reclaiming);
         anyhow::Ok(is_damaged.then_some(inode))
     };
     let mut damaged_objects = Vec::new();
     for objects in objects.chunks(QUERY_COUNT) {
-        let summaries = client.inspect_objects(server, objects.into()).await?;
+        let summaries = ObjectClient::new(client).inspect_objects(server, objects.into()).await?;
         let intact_inodes: BTreeSet<_> = summaries
             .iter()
             .filter(|object| !object.is_damaged)
@@ -180,7 +180,9 @@ impl Checker<'_> {
         for bucket_index in 0..OBJECT_BUCKET_COUNT {
             let mut after = None;
             loop {
-                let objects = self.client.list_objects(server, bucket_index, after).await?;
+                let objects = ObjectClient::new(self.client)
+                    .list_objects(server, bucket_index, after)
+                    .await?;
                 let Some(last) = objects.last() else { break };
                 after = Some(last.inode);
                 results.counts.object_count += objects.len() as u64;
@@ -214,8 +216,7 @@ impl Checker<'_> {
             return Ok(());
         }
         let mut orphans = Vec::new();
-        for object in self
-            .client
+        for object in ObjectClient::new(self.client)
             .inspect_objects(server, suspects.keys().map(|it| (*it, None)).collect())
             .await?
         {
@@ -229,7 +230,7 @@ impl Checker<'_> {
             }
         }
         results.counts.deleted_count += orphans.len() as u64;
-        Ok(self.client.delete_objects(server, orphans).await?)
+        Ok(ObjectClient::new(self.client).delete_objects(server, orphans).await?)
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use varve_check::coherence::FileOperation;
-use varve_client::{Client, ClientOptions};
+use varve_client::{Client, ClientOptions, run_reclaim_worker};
 use varve_core::{Settings, scan_queue};
 use varve_proto::{DataServerId, Errno, InodeId, QueueReason, STRIPE_UNIT_BYTES};
 
@@ -105,7 +105,8 @@ impl FileRun {
         let queue = reclaim_queue.clone();
         cluster.spawn_task(client_count, async move |client| {
             let Err(error) =
-                client.run_reclaim_worker(|_, _| Ok(Vec::from_iter(queue.borrow().clone()))).await;
+                run_reclaim_worker(&client, |_, _| Ok(Vec::from_iter(queue.borrow().clone())))
+                    .await;
             panic!("the reclaim worker stopped: {error}");
         });
         let history = Rc::new(History::new(cluster.get_config()));

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use varve_proto::{Errno, InodeId, MAX_RENEWAL_INODE_COUNT, Query, ShardId};
 
 use super::open_file::OpenFile;
-use super::state::MappingClaim;
 use crate::{Client, Error};
 
 impl OpenFile {
@@ -25,24 +24,24 @@ impl OpenFile {
         let send_time = self.get_time();
         let had_mapping = {
             let state = self.state.lock();
-            if state.is_stale {
+            if state.open_lease.is_stale() {
                 return Err(Errno::ESTALE.into());
             }
-            state.mapping == MappingClaim::Held
+            state.mapping.is_held()
         };
         self.send_renewal(client, self.inode.get_home(), vec![self.inode]).await?;
         let data = self.refresh_state(client).await?;
         let has_locks = self.verify_locks(client).await?;
         let mut state = self.state.lock();
         let has_lost_mapping = had_mapping
-            && state.mapping == MappingClaim::Held
+            && state.mapping.is_held()
             && data.mapping_holder != Some(self.service.holder);
-        if state.is_stale || has_lost_mapping || !has_locks {
+        if state.open_lease.is_stale() || has_lost_mapping || !has_locks {
             drop(state);
             return Err(self.mark_stale());
         }
-        state.verified_eviction_count = state.verified_eviction_count.max(data.eviction_count);
-        state.open_lease_expiry = state.open_lease_expiry.max(send_time + self.service.hold_term);
+        let expiry = send_time + self.service.hold_term;
+        state.open_lease.record_revalidation(expiry, data.eviction_count);
         Ok(())
     }
 
@@ -69,11 +68,7 @@ pub(super) async fn renew_open_leases(shard: ShardId, files: Vec<Arc<OpenFile>>)
         }
         let reply_time = client.get_engine().get_time();
         for file in files {
-            let mut state = file.state.lock();
-            // A lease that lapsed before the reply is revalidated at its next use.
-            if reply_time < state.open_lease_expiry {
-                state.open_lease_expiry = state.open_lease_expiry.max(send_time + term);
-            }
+            file.state.lock().open_lease.record_renewal(send_time + term, reply_time);
         }
     }
 }

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use varve_proto::{
-    Errno, FileLock, InodeId, LOCK_HINT_TERM, LockClass, LockOwner, LockQuery, LockRequest,
-    MonotonicTime, Query, QueryOutput,
+    Errno, FileLock, LOCK_HINT_TERM, LockClass, LockOwner, LockQuery, LockRequest, MonotonicTime,
 };
 
 use self::deadlock::DeadlockDetector;
 pub(super) use self::owners::LockOwners;
 use super::File;
-use crate::{Client, Error};
+use super::home::FileHome;
+use crate::Error;
 
 const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
@@ -27,24 +27,6 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
 const POLL_DELAY_DIVISOR: u32 = 8;
 /// A descriptor was not the last one of its `File` if that is still open after this time.
 const LAST_CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
-
-impl Client {
-    async fn query_file_locks(
-        &self,
-        inode: InodeId,
-        query: LockQuery,
-    ) -> Result<QueryOutput, Error> {
-        self.query(Query::FileLocks { inode, query: Box::new(query) }).await
-    }
-
-    /// Sends a `query` that returns `QueryOutput::Lock`.
-    async fn find_lock(&self, inode: InodeId, query: LockQuery) -> Result<Option<FileLock>, Error> {
-        match self.query_file_locks(inode, query).await? {
-            QueryOutput::Lock(lock) => Ok(lock),
-            output => Err(Error::from_unexpected_reply(output)),
-        }
-    }
-}
 
 impl File {
     /// Locks, converts or unlocks, after syncing this client's writes. A conflict gives `EAGAIN`.
@@ -144,7 +126,7 @@ impl File {
             // By then, every `BeginClose` that preceded this call has expired.
             let ignores_closes = self.shared.get_time() - start_time >= LOCK_HINT_TERM;
             let query = LockQuery::FindConflict { holder, request, ignores_closes };
-            match self.client.find_lock(self.shared.inode, query).await {
+            match self.shared.get_home(&self.client).find_lock(query).await {
                 Err(error) if error == Errno::EBUSY => self.sleep_before_poll(start_time).await,
                 result => return result,
             }
@@ -182,17 +164,16 @@ impl File {
         let owner = self.shared.lock_owners.lock().get_home_owner(owner);
         let service = &self.shared.service;
         let sequence = service.allocate_sequence();
-        let inode = self.shared.inode;
         let client = self.client.with_timeout(LOCK_HINT_TERM);
-        let _ = client.query_file_locks(inode, LockQuery::BeginClose { owner, sequence }).await;
+        let query = LockQuery::BeginClose { owner, sequence };
+        let _ = self.shared.get_home(&client).query_locks(query).await;
         let file = Arc::downgrade(&self.shared);
-        let engine = service.engine.clone();
-        service.engine.spawn_task(async move {
-            engine.sleep(LAST_CLOSE_TIMEOUT).await;
+        let (service, inode) = (service.clone(), self.shared.inode);
+        self.shared.service.engine.spawn_task(async move {
+            service.engine.sleep(LAST_CLOSE_TIMEOUT).await;
             if file.upgrade().is_some_and(|file| file.lock_owners.lock().has_open_file(owner)) {
-                let _ = client
-                    .query_file_locks(inode, LockQuery::CancelClose { owner, sequence })
-                    .await;
+                let home = FileHome { client: &client, service: &service, inode };
+                let _ = home.query_locks(LockQuery::CancelClose { owner, sequence }).await;
             }
         });
     }

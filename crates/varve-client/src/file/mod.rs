@@ -4,9 +4,12 @@
 //! data servers, timers and tasks through [`crate::data_engine`]. `docs/data.md` describes the
 //! protocol.
 
+mod attributes;
 mod buffer;
 mod flush;
+mod flush_wait;
 mod hold;
+mod home;
 mod lock;
 mod objects;
 mod open;
@@ -20,6 +23,7 @@ mod server_choice;
 mod service;
 mod sharing;
 mod state;
+mod stripe;
 mod truncate;
 mod write;
 
@@ -31,11 +35,19 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use varve_proto::{ContentState, Errno, FileHandle, FileKind, MAX_FILE_BYTES, Sharing};
+use varve_proto::{
+    ContentState, Credentials, Errno, FileHandle, FileKind, MAX_FILE_BYTES, Sharing,
+};
 
-pub use self::open::{DataSpace, OpenOptions};
+pub(crate) use self::attributes::{
+    change_attributes, fetch_uncommitted_writes, overlay_own_writes, try_complete_attributes,
+};
+pub use self::objects::ObjectClient;
+pub use self::open::OpenOptions;
+pub(crate) use self::open::{create_file, open_file, truncate_file};
 use self::open_file::OpenFile;
 use self::read_ahead::ReadPattern;
+pub use self::reclaim::run_reclaim_worker;
 pub(crate) use self::service::DataService;
 use crate::{Client, Error};
 
@@ -54,7 +66,7 @@ pub struct File {
     options: OpenOptions,
     /// Unique within the client.
     number: u64,
-    /// This `File` is counted in `State::writer_count`.
+    /// This `File` has called `State::add_writer`, but not `remove_writer`.
     is_writer: bool,
     /// The losses of buffered writes that preceded the open. They do not fail writes.
     initial_loss_count: u64,
@@ -81,9 +93,11 @@ impl Drop for File {
 impl File {
     fn new(client: Client, shared: Arc<OpenFile>, options: OpenOptions) -> Self {
         let mut state = shared.state.lock();
-        state.writer_count += usize::from(options.write);
-        let initial_loss_count = state.losses.count;
-        let reported_loss_count = AtomicU64::new(state.reported_loss_count);
+        if options.write {
+            state.add_writer();
+        }
+        let initial_loss_count = state.losses.get_errors().get_count();
+        let reported_loss_count = AtomicU64::new(state.losses.get_reported_count());
         drop(state);
         Self {
             client,
@@ -108,14 +122,7 @@ impl File {
 
     /// Returns the state of the contents as last seen, which is no earlier than the open.
     pub fn get_content_state(&self) -> ContentState {
-        let data = self.shared.get_data();
-        match data.sharing {
-            Sharing::Exclusive(holder) if holder != self.shared.service.holder => {
-                ContentState::Volatile
-            }
-            sharing if sharing.is_shared() => ContentState::Volatile,
-            _ => ContentState::Stable(data.generation),
-        }
+        attributes::get_content_state(&self.shared.get_data(), self.shared.get_home(&self.client))
     }
 
     /// Returns whether any client had a lease or shared access to write the file, as last seen.
@@ -126,7 +133,7 @@ impl File {
     /// Returns whether this client has learned that another may have written the file while it was
     /// open here. Writes that precede this client's latest truncation may be missed.
     pub fn has_seen_other_writer(&self) -> bool {
-        self.shared.state.lock().has_seen_other_writer
+        self.shared.state.lock().has_seen_other_writer()
     }
 
     /// Reads `length` bytes, or fewer at the end of the file.
@@ -181,6 +188,12 @@ impl File {
         self.shared.try_buffer_write(&self.client, None, data)
     }
 
+    /// Makes the next commit clear setuid and setgid as a write by `writer` would. It serves a
+    /// descriptor that a process with fewer privileges than its opener writes to.
+    pub fn record_unprivileged_write(&self, writer: &Arc<Credentials>) {
+        self.shared.state.lock().flush_queue.record_writer(writer);
+    }
+
     /// Sets the size, after all earlier writes.
     pub async fn truncate(&self, size: u64) -> Result<(), Error> {
         if !self.options.write {
@@ -196,8 +209,8 @@ impl File {
     pub async fn sync(&self) -> Result<(), Error> {
         self.shared.wait_for_flush(&self.client).await?;
         let mut state = self.shared.state.lock();
-        state.reported_loss_count = state.losses.count;
-        state.losses.check_since(self.reported_loss_count.swap(state.losses.count, Relaxed))
+        let loss_count = state.losses.mark_reported();
+        state.losses.get_errors().check_since(self.reported_loss_count.swap(loss_count, Relaxed))
     }
 
     /// Serves the `close` of a descriptor, which may have duplicates and whose result may be
@@ -235,16 +248,13 @@ impl File {
             return Err(Errno::EBADF.into());
         }
         let known_count = self.initial_loss_count.max(self.reported_loss_count.load(Relaxed));
-        self.shared.state.lock().losses.check_since(known_count)
+        self.shared.state.lock().losses.get_errors().check_since(known_count)
     }
 
     fn stop_writing(&mut self) {
         if std::mem::take(&mut self.is_writer) {
             let mut state = self.shared.state.lock();
-            state.writer_count -= 1;
-            if state.writer_count == 0 {
-                state.release_all();
-            }
+            state.remove_writer();
             self.shared.request_flush(&mut state);
         }
     }

@@ -5,14 +5,24 @@ use varve_proto::{
     ObjectSummary,
 };
 
-use super::open_file::locate_object;
+use super::stripe::locate_object;
 use crate::data_engine::convert_data_error;
 use crate::{Client, Error};
 
-impl Client {
-    /// Returns the next objects of one bucket, or none at the end.
+/// Sends requests to data servers, with the timeout of a client.
+#[derive(Debug, Clone, Copy)]
+pub struct ObjectClient<'a> {
+    client: &'a Client,
+}
+
+impl<'a> ObjectClient<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self { client }
+    }
+
+    /// Returns a data server's disk, and the next objects of one bucket, or none at the end.
     pub async fn list_objects(
-        &self,
+        self,
         server: DataServerId,
         bucket_index: u16,
         after: Option<InodeId>,
@@ -25,7 +35,7 @@ impl Client {
 
     /// Returns those of `objects` that exist with at least their version. A replaced disk has none.
     pub async fn inspect_objects(
-        &self,
+        self,
         server: DataServerId,
         objects: Vec<(InodeId, Option<DiskVersion>)>,
     ) -> Result<Vec<ObjectSummary>, Error> {
@@ -38,7 +48,7 @@ impl Client {
 
     /// Deletes objects durably, whether or not an inode uses them.
     pub async fn delete_objects(
-        &self,
+        self,
         server: DataServerId,
         inodes: Vec<InodeId>,
     ) -> Result<(), Error> {
@@ -49,15 +59,15 @@ impl Client {
     /// Returns whether the object of `stripe_index` lacks bytes that were committed to `data`. The
     /// data server then counts it as damaged.
     pub async fn is_object_damaged(
-        &self,
+        self,
         inode: InodeId,
         data: &DataState,
         stripe_index: usize,
     ) -> Result<bool, Error> {
         let (server, object) = locate_object(inode, data, stripe_index);
         let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
-        let engine = &self.get_data_service()?.engine;
-        match engine.send_request(server, self.compute_deadline(), &request).await? {
+        let engine = &self.client.get_data_service()?.engine;
+        match engine.send_request(server, self.client.compute_deadline(), &request).await? {
             Ok(_) | Err(DataError::StaleEpoch { .. }) => {}
             Err(error) if error.is_data_loss() => return Ok(true),
             Err(error) => return Err(convert_data_error(server, error)),
@@ -68,7 +78,7 @@ impl Client {
 
     /// Makes a data server check all its checksums. Its status has `is_scrub_requested` meanwhile.
     pub async fn start_scrub(
-        &self,
+        self,
         server: DataServerId,
     ) -> Result<varve_proto::DataServerStatus, Error> {
         match self.send_object_request(server, DataRequest::StartScrub).await? {
@@ -78,12 +88,12 @@ impl Client {
     }
 
     async fn send_object_request(
-        &self,
+        self,
         server: DataServerId,
         request: DataRequest,
     ) -> Result<DataOutput, Error> {
-        let engine = &self.get_data_service()?.engine;
-        let reply = engine.send_request(server, self.compute_deadline(), &request).await?;
+        let engine = &self.client.get_data_service()?.engine;
+        let reply = engine.send_request(server, self.client.compute_deadline(), &request).await?;
         reply.map(|(output, _)| output).map_err(|error| convert_data_error(server, error))
     }
 }

@@ -1,20 +1,21 @@
 //! What all of a client's [`super::File`]s of one inode share, and how they gain access to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    ChangeOutput, DataChange, DataEpoch, DataError, DataServerId, DataState, Errno, FileIntent,
-    FileState, InodeId, MonotonicTime, ObjectReference, Sharing,
+    ChangeOutput, DataChange, DataEpoch, DataState, Errno, FileIntent, FileState, InodeId,
+    MonotonicTime, Sharing,
 };
 
+use super::home::FileHome;
 use super::lock::LockOwners;
 use super::service::DataService;
-use super::state::{AccessMode, MappingClaim, QueryStart, State};
-use crate::data_engine::{DataConnection, RequestFailure};
+use super::sharing::use_file;
+use super::state::{AccessMode, QueryStart, State};
+use super::stripe::create_epoch_error;
 use crate::{Client, Error};
 
 /// The kernel reports the last close after `close` has returned, so another mount's claim may be
@@ -39,14 +40,6 @@ pub(super) struct OpenFile {
     pub(super) append_order: tokio::sync::Mutex<()>,
 }
 
-/// The object that an exchange addresses.
-pub(super) struct ObjectTarget<'a> {
-    pub(super) data: &'a DataState,
-    pub(super) stripe_index: usize,
-    /// The exchange is repeated even in an old epoch, to learn whether its first copy was applied.
-    pub(super) is_deduplicated: bool,
-}
-
 impl Drop for OpenFile {
     fn drop(&mut self) {
         self.service.forget_file(self.inode);
@@ -58,23 +51,27 @@ impl OpenFile {
         self.service.engine.get_time()
     }
 
+    pub(super) fn get_home<'a>(&'a self, client: &'a Client) -> FileHome<'a> {
+        FileHome { client, service: &self.service, inode: self.inode }
+    }
+
     pub(super) fn get_data(&self) -> Arc<DataState> {
-        self.state.lock().data.clone()
+        self.state.lock().get_data().clone()
     }
 
     /// Makes the next access read the file's state from its home.
     pub(super) fn expire_state(&self) {
-        self.state.lock().expiration_count += 1;
+        self.state.lock().cache.expire_state();
     }
 
     fn start_query(&self) -> QueryStart {
-        QueryStart { time: self.get_time(), expiration_count: self.state.lock().expiration_count }
+        self.state.lock().cache.start_query(self.get_time())
     }
 
     /// Rereads the file's state, and returns the reply's data state. It recalls no lease.
     pub(super) async fn refresh_state(&self, client: &Client) -> Result<DataState, Error> {
         let start = self.start_query();
-        self.merge_reply(client.get_file_state(self.inode, 0).await, start)
+        self.merge_reply(self.get_home(client).get_state().await, start)
     }
 
     fn merge_reply(
@@ -101,12 +98,12 @@ impl OpenFile {
         loop {
             {
                 let mut state = self.state.lock();
-                let mode = state.get_access_mode(self.service.holder, intent, self.get_time());
+                let mode = state.get_access_mode(intent, self.get_time());
                 if let Some(mode) = mode {
                     return Ok(use_state(mode, &mut state));
                 }
             }
-            client.check_file_deadline(self.inode, deadline)?;
+            self.get_home(client).check_deadline(deadline)?;
             Box::pin(self.request_access(client, intent, deadline)).await?;
         }
     }
@@ -127,9 +124,10 @@ impl OpenFile {
             self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
         }
         let start = self.start_query();
-        let data = self.merge_reply(client.use_file(self.inode, intent, deadline).await, start)?;
+        let reply = use_file(self.get_home(client), intent, deadline).await;
+        let data = self.merge_reply(reply, start)?;
         if data.sharing.is_shared() {
-            self.state.lock().record_usage_report(intent, self.get_time());
+            self.state.lock().cache.record_usage_report(intent, self.get_time());
         }
         Ok(())
     }
@@ -145,7 +143,7 @@ impl OpenFile {
             return self.assign_layout(client).await;
         }
         // The layout of a write-shared file is fixed, so this is the last chance to change it.
-        let size = self.state.lock().stored_size;
+        let size = self.state.lock().cache.get_size();
         if let Some(change) =
             super::placement::plan_segment(&self.service.engine, data, size, 0).await
         {
@@ -155,8 +153,8 @@ impl OpenFile {
         let holder = self.service.holder;
         let generation = {
             let state = self.state.lock();
-            match state.get_access_mode(holder, FileIntent::Write, self.get_time()) {
-                Some(AccessMode::ReadOnly) => state.data.generation,
+            match state.get_access_mode(FileIntent::Write, self.get_time()) {
+                Some(AccessMode::ReadOnly) => state.get_data().generation,
                 _ => return Ok(()),
             }
         };
@@ -166,7 +164,7 @@ impl OpenFile {
             Ok(ChangeOutput::Leased { generation: granted_generation }) => {
                 let mut state = self.state.lock();
                 if granted_generation == generation.get_next() {
-                    state.apply_transition(generation, Sharing::Exclusive(holder));
+                    state.cache.apply_transition(generation, Sharing::Exclusive(holder));
                 }
                 state.accept_lease(granted_generation);
             }
@@ -201,7 +199,7 @@ impl OpenFile {
     /// See [`super::File::claim_mapping`].
     pub(super) async fn claim_mapping(self: &Arc<Self>, client: &Client) -> Result<bool, Error> {
         self.wait_for_release(client).await?;
-        if self.state.lock().mapping == MappingClaim::Held {
+        if self.state.lock().mapping.is_held() {
             return Ok(true);
         }
         let holder = self.service.holder;
@@ -217,19 +215,17 @@ impl OpenFile {
         let _order = self.lease_order.write().await;
         {
             let mut state = self.state.lock();
-            match state.mapping {
-                MappingClaim::Held => return Ok(true),
-                MappingClaim::Releasing => return Ok(false),
-                _ => state.mapping = MappingClaim::Unknown,
+            if !state.mapping.start_claim() {
+                return Ok(state.mapping.is_held());
             }
         }
-        let mapping = match self.change_data(client, DataChange::ClaimMapping { holder }).await {
-            Ok(_) => MappingClaim::Held,
-            Err(error) if error == Errno::EBUSY => MappingClaim::Absent,
+        let is_granted = match self.change_data(client, DataChange::ClaimMapping { holder }).await {
+            Ok(_) => true,
+            Err(error) if error == Errno::EBUSY => false,
             Err(error) => return Err(error),
         };
-        self.state.lock().mapping = mapping;
-        Ok(mapping == MappingClaim::Held)
+        self.state.lock().mapping.finish_claim(is_granted);
+        Ok(is_granted)
     }
 
     /// Refreshes the state after a data server refused `epoch`.
@@ -244,60 +240,12 @@ impl OpenFile {
         Err(create_epoch_error(self.inode, epoch))
     }
 
-    /// Runs `exchange` with the object of `target`, again on each new connection.
-    ///
-    /// A server that started after the last query of the inode may have an old copy of its disk.
-    /// It can tell that only from the inode's current version, so that is reread first.
-    pub(super) async fn run_object_exchange<'a, T, Exchange>(
-        &'a self,
-        client: &Client,
-        target: ObjectTarget<'_>,
-        deadline: MonotonicTime,
-        exchange: impl Fn(DataConnection<'a>, ObjectReference) -> Exchange,
-    ) -> Result<Result<T, DataError>, Error>
-    where
-        Exchange: Future<Output = Result<T, RequestFailure>>,
-    {
-        let ObjectTarget { data, stripe_index, is_deduplicated } = target;
-        let exchange = &exchange;
-        let is_sent = &AtomicBool::new(false);
-        let refresh_and_exchange = |connection: DataConnection<'a>| async move {
-            let state_age = self.get_time() - self.state.lock().query_time;
-            if state_age > connection.min_uptime
-                && let Err(error) = Box::pin(self.refresh_state(client)).await
-            {
-                return Ok(Err(error));
-            }
-            let current = self.get_data();
-            let data = if current.epoch == data.epoch {
-                &current
-            } else if is_deduplicated && is_sent.load(Relaxed) {
-                data
-            } else {
-                let error = DataError::StaleEpoch { current: current.epoch };
-                return Err(RequestFailure::Refused(error));
-            };
-            is_sent.store(true, Relaxed);
-            exchange(connection, locate_object(self.inode, data, stripe_index).1).await.map(Ok)
-        };
-        let server = data.layout.stripes[stripe_index].get_primary().server;
-        match self.service.engine.run_exchange(server, deadline, refresh_and_exchange).await? {
-            Ok(output) => output.map(Ok),
-            Err(DataError::MissingObject) => {
-                // Gives `ESTALE` if the object was reclaimed, which is no damage.
-                Box::pin(self.refresh_state(client)).await?;
-                Ok(Err(DataError::MissingObject))
-            }
-            Err(error) => Ok(Err(error)),
-        }
-    }
-
     pub(super) async fn change_data(
         &self,
         client: &Client,
         change: DataChange,
     ) -> Result<ChangeOutput, Error> {
-        client.change_file_data(self.inode, change).await.map_err(|error| self.convert_error(error))
+        self.get_home(client).change_data(change).await.map_err(|error| self.convert_error(error))
     }
 
     /// At the inode's home, `ENOENT` means that the open file was reclaimed.
@@ -321,19 +269,4 @@ impl OpenFile {
         self.progress.notify_waiters();
         Errno::ESTALE.into()
     }
-}
-
-/// Returns the error for an object whose epoch exceeds that of its inode.
-pub(super) fn create_epoch_error(inode: InodeId, epoch: DataEpoch) -> Error {
-    Error::Rejected(format!("data epoch {epoch} of inode {inode} was refused as old").into())
-}
-
-/// Returns the server and the reference of the object on `stripe_index`.
-pub(super) fn locate_object(
-    inode: InodeId,
-    data: &DataState,
-    stripe_index: usize,
-) -> (DataServerId, ObjectReference) {
-    let primary = data.layout.stripes[stripe_index].get_primary();
-    (primary.server, data.locate_copy(inode, stripe_index, primary))
 }

@@ -7,16 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use varve_proto::{
-    DataError, DataRequest, DataState, FileIntent, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES,
-    Sharing,
-};
+use varve_proto::{DataState, FileIntent, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES, Sharing};
 
 use super::buffer::split_into_units;
-use super::open_file::{ObjectTarget, OpenFile};
+use super::open_file::OpenFile;
 use super::read_ahead::{UnitRead, collect_units};
 use super::state::{AccessMode, State};
-use crate::data_engine::{DataConnection, convert_data_error};
+use super::stripe::StripeIo;
 use crate::{Client, Error};
 
 /// After this many repetitions, a read that writers keep interrupting is returned unvalidated. It
@@ -38,7 +35,7 @@ impl ReadPlan {
     fn new(state: &State, range: &Range<u64>) -> Self {
         let range = limit_range(range, state.get_size());
         let parts = state.get_buffers().flat_map(|it| it.find_extents(range.start, range.end));
-        Self { data: state.data.clone(), buffered_parts: parts.collect(), range }
+        Self { data: state.get_data().clone(), buffered_parts: parts.collect(), range }
     }
 }
 
@@ -84,7 +81,7 @@ impl OpenFile {
             } else {
                 self.refresh_epoch(client, data.epoch).await?;
             }
-            client.check_file_deadline(self.inode, deadline)?;
+            self.get_home(client).check_deadline(deadline)?;
         }
     }
 
@@ -145,11 +142,11 @@ impl OpenFile {
         deadline: MonotonicTime,
     ) -> Result<Option<Bytes>, Error> {
         if plan.range.end < range.end {
-            let Some(writes) = client.summarize_objects(self.inode, &plan.data, deadline).await?
-            else {
+            let io = StripeIo::from_open_file(self, client, &plan.data, deadline);
+            let Some(writes) = io.apply_epoch().await? else {
                 return Ok(None);
             };
-            self.state.lock().raise_stored_size(plan.data.epoch, writes.size);
+            self.state.lock().cache.raise_size(plan.data.epoch, writes.size);
             plan.range = limit_range(range, writes.size.max(plan.range.end));
         }
         if plan.data.sharing == Sharing::SharedAppend && !plan.range.is_empty() {
@@ -174,7 +171,7 @@ impl OpenFile {
             {
                 return Ok(());
             }
-            client.check_file_deadline(self.inode, deadline)?;
+            self.get_home(client).check_deadline(deadline)?;
             self.service.engine.sleep(delay).await;
             delay = (2 * delay).min(MAX_APPEND_POLL_DELAY);
         }
@@ -212,18 +209,9 @@ impl OpenFile {
         deadline: MonotonicTime,
     ) -> Result<Option<(u64, Bytes)>, Error> {
         let (stripe_index, object_offset) = data.layout.locate_offset(offset);
-        let server = data.layout.stripes[stripe_index].get_primary().server;
         let range = ObjectRange { offset: object_offset, length: length as u32 };
-        let read_object = |connection, object| async move {
-            let request = DataRequest::Read { object, range };
-            DataConnection::send_request(connection, &request, Vec::new()).await
-        };
-        let target = ObjectTarget { data, stripe_index, is_deduplicated: false };
-        match self.run_object_exchange(client, target, deadline, read_object).await? {
-            Ok((_, bytes)) => Ok(Some((offset, bytes.slice(..length.min(bytes.len()))))),
-            Err(DataError::StaleEpoch { .. }) => Ok(None),
-            Err(error) => Err(convert_data_error(server, error)),
-        }
+        let io = StripeIo::from_open_file(self, client, data, deadline);
+        Ok(io.read_range(stripe_index, range).await?.map(|bytes| (offset, bytes)))
     }
 }
 

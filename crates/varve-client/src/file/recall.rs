@@ -8,6 +8,7 @@ use tokio::sync::Notify;
 use varve_proto::{DataChange, FileGeneration, InodeId, Notice, Query, ShardId, WriteReport};
 
 use super::flush::{RETRY_DELAY, is_transient};
+use super::home::FileHome;
 use super::service::DataService;
 use crate::Client;
 
@@ -99,7 +100,7 @@ impl DataService {
         generation: FileGeneration,
     ) -> bool {
         let has_lease = |file: &super::OpenFile| {
-            file.state.lock().lease.as_ref().is_some_and(|lease| lease.generation == generation)
+            file.state.lock().get_lease().is_some_and(|lease| lease.get_generation() == generation)
         };
         if !self.find_file(inode).is_some_and(|file| has_lease(&file)) {
             let sequence = self.allocate_sequence();
@@ -115,7 +116,8 @@ impl DataService {
         }
         // The lease has ended, or it was granted to a request that this client abandoned.
         let change = DataChange::AbortLease { holder: self.holder, generation };
-        !client.change_file_data(inode, change).await.is_err_and(|error| error.is_retryable())
+        let home = FileHome { client, service: self, inode };
+        !home.change_data(change).await.is_err_and(|error| error.is_retryable())
     }
 
     /// Connects to `shard` again if this client may hold an exclusive lease there.
@@ -123,7 +125,7 @@ impl DataService {
         let may_hold_lease = || {
             self.pending_creates.has_create_before(shard, u64::MAX)
                 || self.list_files().iter().any(|file| {
-                    file.inode.get_home() == shard && file.state.lock().writer_count > 0
+                    file.inode.get_home() == shard && file.state.lock().has_writable_file()
                 })
         };
         if self.reconnections.lock().insert(shard, true).is_some() {

@@ -10,7 +10,7 @@ use futures::future::{RemoteHandle, join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
-use varve_proto::{ClientId, FileState, InodeId, MonotonicTime, ShardId};
+use varve_proto::{ClientId, DataServerStatus, FileState, InodeId, MonotonicTime, ShardId};
 
 use super::buffer::BufferUsage;
 use super::hold::renew_open_leases;
@@ -35,26 +35,16 @@ pub(crate) struct DataService {
     pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
     pub(super) pending_creates: PendingCreates,
-    /// The servers that a task reconnects to, and whether it has to start another attempt.
+    /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
     last_sequence: AtomicU64,
     files: Mutex<FxHashMap<InodeId, Weak<OpenFile>>>,
     maintenance_start: Once,
 }
 
-impl Client {
-    /// Commits this client's buffered writes to all files, also to those that are closed.
-    pub async fn sync_all_files(&self) -> Result<(), Error> {
-        let files = self.get_data_service()?.list_files();
-        let flushes: Vec<_> = files.iter().map(|file| file.wait_for_flush(self)).collect();
-        join_all(flushes).await.into_iter().collect()
-    }
-
-    /// Enables the file calls of a client from [`Self::from_engine`].
-    ///
-    /// # Panics
-    /// If the client has a data engine.
-    pub fn attach_data_engine(&self, engine: Arc<DataEngine>) {
+impl DataService {
+    /// See [`Client::attach_data_engine`].
+    pub(crate) fn attach_to_client(client: &Client, engine: Arc<DataEngine>) {
         let driver = engine.get_driver().clone();
         let service = Arc::new(DataService {
             holder: engine.get_config().holder,
@@ -68,23 +58,41 @@ impl Client {
             files: Mutex::default(),
             maintenance_start: Once::new(),
         });
-        assert_eq!(service.holder, self.get_client_id(), "both engines need the same client ID");
-        assert!(self.shared.data_service.set(service).is_ok(), "the client has a data engine");
-        let shared = Arc::downgrade(&self.shared);
-        self.get_engine().set_notice_handler(Arc::new(move |server, notice| {
+        assert_eq!(service.holder, client.get_client_id(), "both engines need the same client ID");
+        assert!(client.shared.data_service.set(service).is_ok(), "the client has a data engine");
+        let shared = Arc::downgrade(&client.shared);
+        client.get_engine().set_notice_handler(Arc::new(move |shard, notice| {
             let shared = shared.clone();
             driver.spawn_task(Box::pin(async move {
-                if let Some(client) = shared.upgrade().map(Self::from_shared)
+                if let Some(client) = shared.upgrade().map(Client::from_shared)
                     && let Ok(service) = client.get_data_service()
                 {
-                    service.handle_notice(&client, server, notice).await;
+                    service.handle_notice(&client, shard, notice).await;
                 }
             }));
         }));
     }
-}
 
-impl DataService {
+    /// See [`Client::sync_file`].
+    pub(crate) async fn sync_file(&self, client: &Client, inode: InodeId) -> Result<(), Error> {
+        match self.find_file(inode) {
+            Some(file) => file.wait_for_flush(client).await,
+            None => Ok(()),
+        }
+    }
+
+    /// See [`Client::sync_all_files`].
+    pub(crate) async fn sync_all_files(&self, client: &Client) -> Result<(), Error> {
+        let files = self.list_files();
+        let flushes: Vec<_> = files.iter().map(|file| file.wait_for_flush(client)).collect();
+        join_all(flushes).await.into_iter().collect()
+    }
+
+    /// See [`Client::get_data_server_statuses`].
+    pub(crate) async fn fetch_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
+        super::placement::fetch_statuses(&self.engine).await
+    }
+
     /// Returns a number above 0 and above all that it returned before.
     pub(super) fn allocate_sequence(&self) -> u64 {
         self.last_sequence.fetch_add(1, Relaxed) + 1
@@ -106,20 +114,17 @@ impl DataService {
         self.maintenance_start.call_once(|| {
             self.engine.spawn_task(run_maintenance(Arc::downgrade(self), self.engine.clone()));
         });
-        let start = QueryStart { time: query_time, expiration_count: 0 };
         // Dropping a file locks the table, so this outlives the guard.
         let known_file;
         let mut files = self.files.lock();
         known_file = files.get(&inode).and_then(Weak::upgrade);
-        if let Some(file) = known_file.as_ref().filter(|file| !file.state.lock().is_stale) {
-            file.state.lock().merge_file_state(file_state, start);
+        if let Some(file) =
+            known_file.as_ref().filter(|file| !file.state.lock().open_lease.is_stale())
+        {
+            file.state.lock().merge_file_state(file_state, QueryStart::from_time(query_time));
             return file.clone();
         }
-        let mut state = State::default();
-        state.merge_file_state(file_state, start);
-        state.has_seen_other_writer = false;
-        state.open_lease_expiry = link_time + self.hold_term;
-        state.verified_eviction_count = state.data.eviction_count;
+        let state = State::new(self.holder, (file_state, query_time), link_time + self.hold_term);
         let file = Arc::new(OpenFile {
             inode,
             service: self.clone(),
@@ -168,14 +173,15 @@ impl DataService {
         for file in self.list_files() {
             let mut state = file.state.lock();
             state.read_ahead.remove_idle_units(now);
-            if now - state.dirty_time >= WRITEBACK_DELAY {
+            if now - state.flush_queue.get_dirty_time() >= WRITEBACK_DELAY {
                 file.request_flush(&mut state);
             }
             let mut period = self.hold_term / 3;
-            if state.lease.is_some() {
+            if state.get_lease().is_some() {
                 period = period.min(HOLDER_RENEWAL_PERIOD);
             }
-            if !state.is_stale && state.open_lease_expiry - now < self.hold_term - period {
+            let remaining_term = state.open_lease.get_expiry() - now;
+            if !state.open_lease.is_stale() && remaining_term < self.hold_term - period {
                 due_files.entry(file.inode.get_home()).or_default().push(file.clone());
             }
         }
@@ -184,15 +190,15 @@ impl DataService {
 }
 
 async fn run_maintenance(service: Weak<DataService>, engine: Arc<DataEngine>) {
-    // One task per server, so that a dead one delays no other's renewals.
+    // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
     loop {
         engine.sleep((WRITEBACK_DELAY / 2).min(engine.get_config().hold_term / 10)).await;
         let Some(service) = service.upgrade() else { return };
         renewals.retain(|_, renewal| renewal.now_or_never().is_none());
-        for (server, files) in service.maintain_files() {
-            renewals.entry(server).or_insert_with(|| {
-                let (task, handle) = renew_open_leases(server, files).remote_handle();
+        for (shard, files) in service.maintain_files() {
+            renewals.entry(shard).or_insert_with(|| {
+                let (task, handle) = renew_open_leases(shard, files).remote_handle();
                 engine.spawn_task(task);
                 handle
             });

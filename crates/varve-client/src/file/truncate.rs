@@ -5,7 +5,9 @@ use std::sync::Arc;
 use varve_proto::{ChangeOutput, DataChange, Errno, FileIntent, STRIPE_UNIT_BYTES};
 
 use super::check_range;
+use super::home::FileHome;
 use super::open_file::OpenFile;
+use super::sharing::{complete_barrier, confirm_epoch};
 use crate::{Client, Error};
 
 impl OpenFile {
@@ -17,6 +19,7 @@ impl OpenFile {
     ) -> Result<(), Error> {
         check_range(size, 0)?;
         let deadline = client.compute_deadline();
+        let home = self.get_home(client);
         let old_size = self.state.lock().get_size();
         let output = loop {
             match self.send_truncation(client, size).await {
@@ -26,24 +29,25 @@ impl OpenFile {
                 }
                 Err(error) if error == Errno::EBUSY => {
                     let data = self.refresh_state(client).await?;
-                    let result = client.confirm_epoch(self.inode, &data, deadline).await;
+                    let result = confirm_epoch(home, &data, deadline).await;
                     result.map_err(Error::into_not_applied)?;
                 }
                 result => break result?,
             }
-            client.check_file_deadline(self.inode, deadline)?;
+            home.check_deadline(deadline)?;
         };
         if output == ChangeOutput::BarrierRaised {
-            client.complete_barrier(self.inode).await?;
+            complete_barrier(home).await?;
         }
         // The truncation has succeeded. If this fails, the next access repeats it.
         let Ok(data) = self.refresh_state(client).await else { return Ok(()) };
         if old_size.saturating_sub(size) >= STRIPE_UNIT_BYTES && data.confirmed_epoch < data.epoch {
             // Frees the space sooner than the reclaim worker, which repeats this if it fails.
-            let inode = self.inode;
+            let (service, inode) = (self.service.clone(), self.inode);
             let client = client.with_timeout(self.service.hold_term / 3);
             self.service.engine.spawn_task(async move {
-                let _ = client.confirm_epoch(inode, &data, client.compute_deadline()).await;
+                let home = FileHome { client: &client, service: &service, inode };
+                let _ = confirm_epoch(home, &data, client.compute_deadline()).await;
             });
         }
         Ok(())
@@ -65,13 +69,13 @@ impl OpenFile {
             }
             // The truncation ends the lease. After an unknown outcome, the next write acquires a
             // new one, which makes the home refuse a delayed copy.
-            let generation = state.lease.take().map_or(state.data.generation, |it| it.generation);
+            let generation = state.remove_lease().unwrap_or(state.get_data().generation);
             break DataChange::Truncate {
                 holder: self.service.holder,
                 generation,
-                eviction_count: state.verified_eviction_count,
+                eviction_count: state.open_lease.get_verified_eviction_count(),
                 size,
-                acquires_lease: state.writer_count > 0,
+                acquires_lease: state.has_writable_file(),
             };
         };
         let result = self.change_data(client, change).await;

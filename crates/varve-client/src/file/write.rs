@@ -4,16 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use varve_proto::{
-    ChangeOutput, DataChange, DataError, DataOutput, DataRequest, DataState, Errno, FileIntent,
-    MonotonicTime, ObjectRange, ObjectReference, ObjectStatus, Sharing, Timestamp, WriteId,
+    ChangeOutput, DataChange, DataState, Errno, FileIntent, MonotonicTime, ObjectRange, Sharing,
 };
 
 use super::buffer::{ObjectWrite, split_into_units};
 use super::check_range;
-use super::open_file::{ObjectTarget, OpenFile};
-use super::sharing::add_object_status;
+use super::open_file::OpenFile;
 use super::state::{AccessMode, SharedCommit};
-use crate::data_engine::{DataConnection, RequestFailure, convert_data_error};
+use super::stripe::StripeIo;
 use crate::{Cause, Client, Error};
 
 /// Hands the effects of a shared write to the flush, also if the write fails or is cancelled.
@@ -29,7 +27,9 @@ impl Drop for SharedWrite<'_> {
         // Readers wait for a pending append.
         let is_urgent = commit.append_sequence > 0 || commit.raises_epoch;
         let mut state = self.file.state.lock();
-        state.record_shared_write(commit, &self.client.credentials, self.file.get_time());
+        state.cache.raise_size(commit.epoch, commit.writes.size);
+        state.cache.raise_latest_time(commit.writes.time);
+        state.flush_queue.add_shared_write(commit, &self.client.credentials, self.file.get_time());
         if is_urgent {
             self.file.request_flush(&mut state);
         }
@@ -52,7 +52,7 @@ impl OpenFile {
         let now = self.get_time();
         let lock_if_writable = || {
             let state = self.state.lock();
-            let mode = state.get_access_mode(self.service.holder, FileIntent::Write, now);
+            let mode = state.get_access_mode(FileIntent::Write, now);
             (mode == Some(AccessMode::Exclusive) && self.has_buffer_space(&state)).then_some(state)
         };
         // The copy is made outside the mutex, and only if it is likely to be used.
@@ -99,7 +99,7 @@ impl OpenFile {
             };
             match written_offset {
                 Some(offset) => return Ok(offset),
-                None => client.check_file_deadline(self.inode, deadline)?,
+                None => self.get_home(client).check_deadline(deadline)?,
             }
         };
         retry_write().await.map_err(|error| match error {
@@ -116,10 +116,10 @@ impl OpenFile {
         deadline: MonotonicTime,
     ) -> Result<(AccessMode, Arc<DataState>), Error> {
         // An abandoned write is fenced first, or it could overwrite this one.
-        let abandoned_write = self.state.lock().abandoned_write;
+        let abandoned_write = self.state.lock().flush_queue.get_abandoned_write();
         self.wait_for_write(client, abandoned_write).await?;
         self.gain_access(client, FileIntent::Write, deadline, |mode, state| {
-            (mode, state.data.clone())
+            (mode, state.get_data().clone())
         })
         .await
     }
@@ -196,8 +196,8 @@ impl OpenFile {
         bytes: &[u8],
     ) -> Result<bool, Error> {
         let engine = &self.service.engine;
-        let deadline = client.compute_deadline();
-        let time = self.state.lock().assign_write_time(engine.get_driver().get_wall_time());
+        let io = StripeIo::from_open_file(self, client, data, client.compute_deadline());
+        let time = self.state.lock().cache.assign_write_time(engine.get_driver().get_wall_time());
         let commit = SharedCommit { epoch: data.epoch, ..SharedCommit::default() };
         let mut effects = SharedWrite { file: self, client, commit };
         let mut has_new_object = false;
@@ -209,22 +209,13 @@ impl OpenFile {
             let payload = Bytes::copy_from_slice(&bytes[(offset - start) as usize..][..length]);
             let write = ObjectWrite::from_range(range, payload);
             let pending_write = engine.start_write(server);
-            let send = |connection, object| {
-                send_write(connection, object, &write, Some((pending_write.id, time)))
-            };
-            let target = ObjectTarget { data, stripe_index, is_deduplicated: true };
             effects.commit.raises_epoch = true;
-            let reply = self.run_object_exchange(client, target, deadline, send).await?;
-            effects.commit.raises_epoch = false;
-            match reply {
-                Ok(status) => {
-                    add_object_status(&mut effects.commit.writes, data, stripe_index, status)
-                }
-                Err(DataError::StaleEpoch { .. }) => {
-                    return self.refresh_epoch(client, data.epoch).await.map(|()| false);
-                }
-                Err(error) => return Err(convert_data_error(server, error)),
-            }
+            let result = io.write_shared(stripe_index, &write, pending_write.id, time).await;
+            effects.commit.raises_epoch = result.as_ref().is_err_and(Error::is_retryable);
+            let Some(writes) = result? else {
+                return self.refresh_epoch(client, data.epoch).await.map(|()| false);
+            };
+            effects.commit.writes.merge_summary(&writes);
             has_new_object |= data
                 .copy_versions
                 .get_version(data.layout.stripes[stripe_index].get_primary().get_id())
@@ -236,26 +227,5 @@ impl OpenFile {
             self.wait_for_flush(client).await?;
         }
         Ok(true)
-    }
-}
-
-/// Makes `write` durable. A shared write has an ID and a modification time.
-pub(super) async fn send_write(
-    connection: DataConnection<'_>,
-    object: ObjectReference,
-    write: &ObjectWrite,
-    id_and_time: Option<(WriteId, Timestamp)>,
-) -> Result<ObjectStatus, RequestFailure> {
-    let (id, time) = id_and_time.unzip();
-    let request = DataRequest::Write {
-        object,
-        ranges: write.ranges.clone(),
-        checksum: connection.compute_checksum(&write.payload).await,
-        time: time.unwrap_or_default(),
-        id,
-    };
-    match connection.send_request(&request, write.payload.clone()).await? {
-        (DataOutput::Written(status), _) => Ok(status),
-        (output, _) => Err(RequestFailure::from_unexpected_output(&output)),
     }
 }

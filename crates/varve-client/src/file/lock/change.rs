@@ -30,7 +30,7 @@ impl LockChange<'_> {
     pub(super) async fn wait_for_result(self, client: &Client) -> Result<(), Error> {
         let Some(mut receiver) = self.receiver else { return Ok(()) };
         let engine = &self.file.service.engine;
-        let stall_count = self.file.lock_owners.lock().stalls.count;
+        let stall_count = self.file.lock_owners.lock().stalls.get_count();
         let mut timer = pin!(engine.sleep_until(client.compute_deadline()));
         let cause = loop {
             let progress = self.file.progress.notified();
@@ -151,9 +151,9 @@ impl OpenFile {
         self.lock_owners.lock().replace_home_flag(request.get_owner(holder), true);
         loop {
             self.ensure_open_lease(&self.client).await?;
-            let eviction_count = self.state.lock().verified_eviction_count;
+            let eviction_count = self.state.lock().open_lease.get_verified_eviction_count();
             let change = DataChange::SetLock { holder, eviction_count, request };
-            match self.client.change_file_data(self.inode, change).await {
+            match self.get_home(&self.client).change_data(change).await {
                 Ok(_) => return self.record_grant(request, eviction_count).await,
                 Err(error) if error == Errno::ESTALE => self.refresh_state(&self.client).await?,
                 Err(error) => return Err(self.convert_error(error)),
@@ -260,6 +260,6 @@ impl OpenFile {
     }
 
     async fn has_locks_at_home(&self, client: &Client, owner: LockOwner) -> Result<bool, Error> {
-        Ok(client.find_lock(self.inode, LockQuery::FindLock { owner }).await?.is_some())
+        Ok(self.get_home(client).find_lock(LockQuery::FindLock { owner }).await?.is_some())
     }
 }

@@ -15,6 +15,7 @@ use varve_proto::{
 };
 
 use crate::Client;
+use crate::file::home::FileHome;
 use crate::file::{DataService, File};
 
 /// Most waits end sooner. The delay doubles after each search.
@@ -83,11 +84,13 @@ impl<'a> DeadlockDetector<'a> {
         self.publish_query(LockQuery::EndWait(self.wait)).await;
     }
 
+    fn get_home(&self, inode: InodeId) -> FileHome<'_> {
+        FileHome { client: &self.client, service: self.service, inode }
+    }
+
     async fn publish_query(&self, query: LockQuery) {
-        join_all(
-            self.publications.values().map(|&inode| self.client.query_file_locks(inode, query)),
-        )
-        .await;
+        join_all(self.publications.values().map(|&inode| self.get_home(inode).query_locks(query)))
+            .await;
     }
 
     /// Returns the waits of a shortest cycle through this one.
@@ -98,7 +101,7 @@ impl<'a> DeadlockDetector<'a> {
         while let Some(wait) = queue.pop_front() {
             let query = LockQuery::ListBlockingWaits { wait, max_id };
             let Ok(QueryOutput::LockWaits(blockers)) =
-                self.client.query_file_locks(wait.inode, query).await
+                self.get_home(wait.inode).query_locks(query).await
             else {
                 continue;
             };

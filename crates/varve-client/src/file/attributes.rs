@@ -1,0 +1,140 @@
+//! Reads and changes the attributes of a file that may have uncommitted writes.
+
+use std::time::Duration;
+
+use varve_proto::{
+    AttributeChanges, Attributes, Change, ChangeOutput, ContentState, DataState, Errno, FileIntent,
+    FileState, FileUse, MonotonicTime, Node, Sharing, Timestamp,
+};
+
+use super::home::{FileHome, get_data};
+use super::sharing::{complete_barrier, query_file_use};
+use super::state::AccessMode;
+use super::stripe::StripeIo;
+use crate::{Changed, Client, Error};
+
+/// Bound on the wait of a lookup for uncommitted writes. It exceeds the wait for a silent holder.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the file's state with the size and the times of all writes that have returned.
+pub(super) async fn stat_file(home: FileHome<'_>) -> Result<FileState, Error> {
+    let deadline = home.client.compute_deadline();
+    loop {
+        let FileUse { mut state, report, .. } =
+            query_file_use(home, FileIntent::Stat, deadline).await?;
+        let data = get_data(&state)?;
+        match (data.sharing, report) {
+            (Sharing::None, _) => {}
+            (Sharing::Exclusive(_), Some(report)) if report.generation == data.generation => {
+                add_writes(&mut state, report.size, report.time);
+            }
+            // The holder is silent, or has committed its writes since `state` was read.
+            (Sharing::Exclusive(_), _) => state = home.get_state().await?,
+            _ => match StripeIo::new(home, data, deadline).apply_epoch().await? {
+                Some(writes) => add_writes(&mut state, writes.size, writes.time),
+                None => continue,
+            },
+        }
+        return Ok(state);
+    }
+}
+
+/// Makes the change to `state` that the commit of the writes will make.
+fn add_writes(state: &mut FileState, size: u64, time: Timestamp) {
+    state.size = state.size.max(size);
+    let get_floor = |data: &DataState| data.get_time_floor(state.modify_time, state.change_time);
+    if state.data.as_ref().is_some_and(|data| time > get_floor(data)) {
+        state.modify_time = time;
+        state.change_time = state.change_time.max(time);
+    }
+}
+
+/// Like [`Client::complete_attributes`], but leaves them provisional after a failure, so that a name
+/// can be renamed or removed while a data server is down.
+#[inline]
+pub(crate) async fn try_complete_attributes(client: &Client, attributes: Attributes) -> Attributes {
+    if attributes.contents != ContentState::Provisional {
+        return attributes;
+    }
+    let timeout = client.get_timeout().map_or(LOOKUP_TIMEOUT, |it| it.min(LOOKUP_TIMEOUT));
+    client.with_timeout(timeout).complete_attributes(attributes).await.unwrap_or(attributes)
+}
+
+/// See [`Client::complete_attributes`].
+pub(crate) async fn fetch_uncommitted_writes(
+    client: &Client,
+    mut attributes: Attributes,
+) -> Result<Attributes, Error> {
+    overlay_own_writes(client, &mut attributes);
+    if attributes.contents != ContentState::Provisional {
+        return Ok(attributes);
+    }
+    let home = FileHome::new(client, attributes.node.get_inode())?;
+    let state = match stat_file(home).await {
+        // The file has been removed and reclaimed since `attributes` were read.
+        Err(error) if error == Errno::ENOENT => return Ok(attributes),
+        result => result?,
+    };
+    let contents = get_content_state(get_data(&state)?, home);
+    let FileState { size, modify_time, change_time, .. } = state;
+    Ok(Attributes { size, modify_time, change_time, contents, ..attributes })
+}
+
+pub(super) fn get_content_state(data: &DataState, home: FileHome<'_>) -> ContentState {
+    if data.sharing == Sharing::None || data.sharing == Sharing::Exclusive(home.service.holder) {
+        ContentState::Stable(data.generation)
+    } else {
+        ContentState::Volatile
+    }
+}
+
+/// See [`Client::overlay_attributes`].
+pub(crate) fn overlay_own_writes(client: &Client, attributes: &mut Attributes) {
+    if attributes.contents != ContentState::Provisional {
+        return;
+    }
+    let Ok(service) = client.get_data_service() else { return };
+    let Some(file) = service.find_file(attributes.node.get_inode()) else { return };
+    let state = file.state.lock();
+    let mode = state.get_access_mode(FileIntent::Stat, file.get_time());
+    let (Some(AccessMode::Exclusive), Some(report)) = (mode, state.get_write_report()) else {
+        return;
+    };
+    if report.time > attributes.change_time {
+        attributes.modify_time = report.time;
+        attributes.change_time = report.time;
+    } else if report.time != Timestamp::default() && report.time != attributes.modify_time {
+        // Only the home knows whether the later change has set the modification time.
+        return;
+    }
+    attributes.size = report.size;
+    attributes.contents = ContentState::Stable(report.generation);
+}
+
+/// Applies `changes` to `node`, in order with the writes to it.
+pub(crate) async fn change_attributes(
+    client: &Client,
+    node: Node,
+    changes: AttributeChanges,
+    deadline: MonotonicTime,
+) -> Result<Changed, Error> {
+    let inode = node.get_inode();
+    let file = client.get_data_service().ok().and_then(|service| service.find_file(inode));
+    if let Some(file) = &file
+        && (changes.mode.is_some() || changes.modify_time.is_some())
+    {
+        // A later commit could clear the new setuid bit or replace the new time.
+        Box::pin(file.wait_for_flush(client)).await.map_err(Error::into_not_applied)?;
+    }
+    let result = client.change_until(Change::SetAttributes { node, changes }, deadline).await;
+    if let Some(file) = file.filter(|_| changes.modify_time.is_some()) {
+        // The next write needs the new `DataState::time_floor`.
+        file.expire_state();
+    }
+    let mut changed = result?;
+    if changed.output == ChangeOutput::BarrierRaised {
+        Box::pin(complete_barrier(FileHome::new(client, inode)?)).await?;
+        changed.output = ChangeOutput::Done;
+    }
+    Ok(changed)
+}

@@ -1,0 +1,164 @@
+//! The callers' side of the flush: starting it, and waiting for commits, releases and buffer space.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use varve_proto::{DataState, STRIPE_UNIT_BYTES};
+
+use super::flush::{RETRY_DELAY, flush_batches};
+use super::open_file::OpenFile;
+use super::state::{ExclusiveLease, State};
+use crate::{Cause, Client, Error};
+
+/// A flush starts at this size.
+const MIN_BATCH_BYTES: usize = 8 << 20;
+/// Writers wait at this size, until the previous batch is committed.
+const MAX_BATCH_BYTES: usize = 128 << 20;
+/// Above this total, a client buffers one stripe unit per file, and only while the file's servers
+/// are reachable. The files of a dead server therefore do not block the others.
+const SOFT_CLIENT_BUFFER_BYTES: usize = 512 << 20;
+/// Above this total, all writers wait.
+const MAX_CLIENT_BUFFER_BYTES: usize = 1 << 30;
+
+fn get_active_bytes(state: &State) -> usize {
+    state.get_lease().map_or(0, ExclusiveLease::get_active_bytes)
+}
+
+impl OpenFile {
+    pub(super) fn has_buffer_space(&self, state: &State) -> bool {
+        let client_bytes = self.service.buffer_usage.get_bytes();
+        if client_bytes < SOFT_CLIENT_BUFFER_BYTES {
+            return get_active_bytes(state) < MAX_BATCH_BYTES;
+        }
+        client_bytes < MAX_CLIENT_BUFFER_BYTES
+            && state.get_buffered_bytes() < STRIPE_UNIT_BYTES as usize
+            && self.find_unreachable_server(state.get_data()).is_none()
+    }
+
+    /// Returns the error for a server that a flush of the file would wait for.
+    fn find_unreachable_server(&self, data: &DataState) -> Option<Error> {
+        let shard = self.inode.get_home();
+        let mut copies = data.layout.list_copies();
+        copies.find_map(|(_, copy)| self.service.engine.get_status(copy.server).err()).or_else(
+            || {
+                let is_unreachable = self.client.get_unreachable_shards().contains(shard);
+                is_unreachable.then_some(Error::NotApplied { shard, cause: Cause::Timeout })
+            },
+        )
+    }
+
+    /// Waits until the buffers may take another write.
+    pub(super) async fn wait_for_buffer_space(
+        self: &Arc<Self>,
+        client: &Client,
+    ) -> Result<(), Error> {
+        let engine = &self.service.engine;
+        let start_time = self.get_time();
+        let deadline = client.compute_deadline();
+        loop {
+            let is_flush_useless = |state: &mut State| {
+                let is_useless = self.has_buffer_space(state) || state.get_buffered_bytes() == 0;
+                if !is_useless {
+                    self.request_flush(state);
+                }
+                is_useless
+            };
+            self.wait_for_progress(client, is_flush_useless).await?;
+            if self.has_buffer_space(&self.state.lock()) {
+                return Ok(());
+            }
+            // Other files occupy the buffers.
+            let error = self.find_unreachable_server(&self.get_data());
+            let failure_time = match error {
+                Some(Error::DataUnavailable { server, .. }) => engine.get_failure_time(server),
+                _ => engine.add_unreachable_timeout(start_time),
+            };
+            if let Err(timeout) = self.get_home(client).check_deadline(deadline.min(failure_time)) {
+                return Err(error.unwrap_or(timeout));
+            }
+            engine.sleep(engine.add_jitter(RETRY_DELAY)).await;
+        }
+    }
+
+    pub(super) fn flush_full_batch(self: &Arc<Self>, state: &mut State) {
+        if get_active_bytes(state) >= MIN_BATCH_BYTES {
+            self.request_flush(state);
+        }
+    }
+
+    /// Waits until all earlier writes are committed or discarded.
+    pub(super) async fn wait_for_flush(self: &Arc<Self>, client: &Client) -> Result<(), Error> {
+        let last_write = self.request_flush(&mut self.state.lock());
+        self.wait_for_write(client, last_write).await
+    }
+
+    /// Waits until write `number`, whose flush was requested, is committed or discarded.
+    pub(super) async fn wait_for_write(&self, client: &Client, number: u64) -> Result<(), Error> {
+        self.wait_for_progress(client, |state| {
+            state.flush_queue.is_write_finished(number) || state.open_lease.is_stale()
+        })
+        .await
+    }
+
+    /// Waits until a lease or mapping claim that is ending has ended.
+    pub(super) async fn wait_for_release(self: &Arc<Self>, client: &Client) -> Result<(), Error> {
+        let is_released = |state: &mut State| {
+            if state.is_release_pending() {
+                self.request_flush(state);
+            }
+            !state.is_release_pending()
+        };
+        self.wait_for_progress(client, is_released).await
+    }
+
+    async fn wait_for_progress(
+        &self,
+        client: &Client,
+        condition: impl Fn(&mut State) -> bool,
+    ) -> Result<(), Error> {
+        let stall_count = {
+            let mut state = self.state.lock();
+            if condition(&mut state) {
+                return Ok(());
+            }
+            state.flush_queue.stalls.get_count()
+        };
+        let engine = &self.service.engine;
+        let mut timer = pin!(engine.sleep_until(client.compute_deadline()));
+        loop {
+            let progress = self.progress.notified();
+            {
+                let mut state = self.state.lock();
+                if condition(&mut state) {
+                    return Ok(());
+                }
+                // The flush has no timeout, so it stalls when `unreachable_timeout` has passed.
+                if engine.get_config().options.unreachable_timeout.is_some() {
+                    state.flush_queue.stalls.check_since(stall_count)?;
+                }
+            }
+            tokio::select! {
+                biased;
+                () = progress => {}
+                () = &mut timer => return Err(self.describe_timeout(stall_count)),
+            }
+        }
+    }
+
+    /// Names the server that a flush most likely waits for.
+    fn describe_timeout(&self, stall_count: u64) -> Error {
+        let state = self.state.lock();
+        let stall = state.flush_queue.stalls.check_since(stall_count).err();
+        let timeout = Error::OutcomeUnknown { shard: self.inode.get_home(), cause: Cause::Timeout };
+        stall.or_else(|| self.find_unreachable_server(state.get_data())).unwrap_or(timeout)
+    }
+
+    /// Starts flushing all writes so far, and returns the number of the last.
+    pub(super) fn request_flush(self: &Arc<Self>, state: &mut State) -> u64 {
+        let last_write = state.flush_queue.request_writes();
+        if state.is_flush_due() && state.flush_queue.start_task() {
+            self.service.engine.spawn_task(flush_batches(self.clone()));
+        }
+        last_write
+    }
+}

@@ -1,0 +1,82 @@
+//! One client's requests to the home of one file, which it need not have open.
+
+use varve_proto::{
+    Change, ChangeOutput, DataChange, DataState, Errno, FileIntent, FileLock, FileState, FileUse,
+    InodeId, LockQuery, MonotonicTime, Query, QueryOutput,
+};
+
+use super::service::DataService;
+use crate::data_engine::DataEngine;
+use crate::{Cause, Client, Error};
+
+#[derive(Clone, Copy)]
+pub(super) struct FileHome<'a> {
+    /// Supplies the credentials and the timeout.
+    pub(super) client: &'a Client,
+    pub(super) service: &'a DataService,
+    pub(super) inode: InodeId,
+}
+
+impl<'a> FileHome<'a> {
+    pub(super) fn new(client: &'a Client, inode: InodeId) -> Result<Self, Error> {
+        Ok(Self { client, service: client.get_data_service()?, inode })
+    }
+
+    pub(super) fn get_engine(self) -> &'a DataEngine {
+        &self.service.engine
+    }
+
+    pub(super) async fn get_state(self) -> Result<FileState, Error> {
+        self.client.get_file_state(self.inode, 0).await
+    }
+
+    pub(super) async fn change_data(self, change: DataChange) -> Result<ChangeOutput, Error> {
+        self.change_data_until(change, self.client.compute_deadline()).await
+    }
+
+    pub(super) async fn change_data_until(
+        self,
+        change: DataChange,
+        deadline: MonotonicTime,
+    ) -> Result<ChangeOutput, Error> {
+        let change = Change::Data { inode: self.inode, change };
+        Ok(self.client.change_until(change, deadline).await?.output)
+    }
+
+    pub(super) async fn query_use(
+        self,
+        intent: FileIntent,
+        deadline: MonotonicTime,
+    ) -> Result<FileUse, Error> {
+        let query = Query::UseFile { inode: self.inode, holder: self.service.holder, intent };
+        match self.client.query_until(query, deadline).await? {
+            QueryOutput::FileUse(file_use) => Ok(*file_use),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
+    pub(super) async fn query_locks(self, query: LockQuery) -> Result<QueryOutput, Error> {
+        self.client.query(Query::FileLocks { inode: self.inode, query: Box::new(query) }).await
+    }
+
+    /// Sends a `query` that returns `QueryOutput::Lock`.
+    pub(super) async fn find_lock(self, query: LockQuery) -> Result<Option<FileLock>, Error> {
+        match self.query_locks(query).await? {
+            QueryOutput::Lock(lock) => Ok(lock),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
+    /// Ends a retry loop at `deadline`.
+    pub(super) fn check_deadline(self, deadline: MonotonicTime) -> Result<(), Error> {
+        if self.get_engine().get_time() < deadline {
+            return Ok(());
+        }
+        Err(Error::NotApplied { shard: self.inode.get_home(), cause: Cause::FileInUse })
+    }
+}
+
+/// Gives `ENOENT` for a file that is being reclaimed.
+pub(super) fn get_data(state: &FileState) -> Result<&DataState, Errno> {
+    state.data.as_ref().filter(|data| !data.is_reclaiming).ok_or(Errno::ENOENT)
+}

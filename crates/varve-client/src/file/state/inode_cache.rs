@@ -1,0 +1,146 @@
+//! The latest state of the inode that this client has seen.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use varve_proto::{
+    DataEpoch, DataState, FileGeneration, FileIntent, FileState, MonotonicTime, Sharing, Timestamp,
+    WriteSummary,
+};
+
+/// A client that uses a write-shared file tells its home this often. Safety does not depend on it.
+const USAGE_REPORT_PERIOD: Duration = Duration::from_millis(400);
+
+/// When a query for the file's state was sent.
+#[derive(Clone, Copy)]
+pub(crate) struct QueryStart {
+    time: MonotonicTime,
+    expiration_count: u64,
+}
+
+impl QueryStart {
+    /// Returns the start of a query that may precede every call of `expire_state`.
+    pub(crate) fn from_time(time: MonotonicTime) -> Self {
+        Self { time, expiration_count: 0 }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct InodeCache {
+    data: Arc<DataState>,
+    /// A lower bound on the size in `data.epoch`, without the buffers.
+    size: u64,
+    /// The next write gets a later time, whatever this client's clock reads.
+    latest_time: Timestamp,
+    /// `data` includes all changes that were committed before this time.
+    query_time: MonotonicTime,
+    /// `data` is outdated while these differ: the calls of `expire_state`, and those that preceded
+    /// the latest answered query.
+    expiration_count: u64,
+    refreshed_count: u64,
+    /// When a read and a write of a write-shared file must next be reported to the home.
+    read_report_time: MonotonicTime,
+    write_report_time: MonotonicTime,
+}
+
+impl InodeCache {
+    pub(crate) fn get_data(&self) -> &Arc<DataState> {
+        &self.data
+    }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    pub(crate) fn get_query_time(&self) -> MonotonicTime {
+        self.query_time
+    }
+
+    /// Makes the next access read the file's state from its home.
+    pub(crate) fn expire_state(&mut self) {
+        self.expiration_count += 1;
+    }
+
+    pub(crate) fn has_ever_expired(&self) -> bool {
+        self.expiration_count > 0
+    }
+
+    pub(super) fn is_expired(&self) -> bool {
+        self.refreshed_count < self.expiration_count
+    }
+
+    pub(crate) fn start_query(&self, now: MonotonicTime) -> QueryStart {
+        QueryStart { time: now, expiration_count: self.expiration_count }
+    }
+
+    pub(super) fn is_usage_report_due(&self, intent: FileIntent, now: MonotonicTime) -> bool {
+        now >= match intent {
+            FileIntent::Write => self.write_report_time,
+            FileIntent::Read | FileIntent::Stat => self.read_report_time,
+        }
+    }
+
+    pub(crate) fn record_usage_report(&mut self, intent: FileIntent, now: MonotonicTime) {
+        self.read_report_time = now + USAGE_REPORT_PERIOD;
+        if intent == FileIntent::Write {
+            self.write_report_time = self.read_report_time;
+        }
+    }
+
+    /// Replies may arrive out of order, but the generation only grows, and so do the size and the
+    /// versions within an epoch.
+    pub(super) fn merge_file_state(&mut self, file_state: FileState, start: QueryStart) {
+        let Some(mut data) = file_state.data else { return };
+        self.query_time = self.query_time.max(start.time);
+        self.refreshed_count = self.refreshed_count.max(start.expiration_count);
+        self.raise_latest_time(data.get_time_floor(file_state.modify_time, file_state.change_time));
+        let known = &self.data;
+        if data.generation < known.generation {
+            return;
+        }
+        if data.epoch == known.epoch {
+            self.size = self.size.max(file_state.size);
+            data.copy_versions.merge_versions(&known.copy_versions);
+        } else {
+            self.size = file_state.size;
+        }
+        if data.layout.is_empty() || data.layout.revision < known.layout.revision {
+            data.layout = known.layout.clone();
+        }
+        data.eviction_count = data.eviction_count.max(known.eviction_count);
+        if data != **known {
+            self.data = Arc::new(data);
+        }
+    }
+
+    /// Repeats a transition that the home has made from `generation`, which saves a query.
+    pub(crate) fn apply_transition(&mut self, generation: FileGeneration, sharing: Sharing) {
+        if self.data.generation == generation {
+            Arc::make_mut(&mut self.data).set_sharing(sharing);
+        }
+    }
+
+    pub(crate) fn raise_latest_time(&mut self, time: Timestamp) {
+        self.latest_time = self.latest_time.max(time);
+    }
+
+    /// Returns the modification time of a write at `wall_time`.
+    pub(crate) fn assign_write_time(&mut self, wall_time: Timestamp) -> Timestamp {
+        self.latest_time = wall_time.max(Timestamp(self.latest_time.0.saturating_add(1)));
+        self.latest_time
+    }
+
+    pub(crate) fn raise_size(&mut self, epoch: DataEpoch, size: u64) {
+        if self.data.epoch == epoch {
+            self.size = self.size.max(size);
+        }
+    }
+
+    /// Records that the home has committed `writes` in `epoch`.
+    pub(crate) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
+        self.raise_size(epoch, writes.size);
+        if self.data.epoch == epoch {
+            Arc::make_mut(&mut self.data).copy_versions.merge_versions(&writes.copy_versions);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The calls of [`Client`] that concern file data.
+
+use std::sync::Arc;
+
+use varve_proto::{
+    Attributes, ContentState, DataServerStatus, DirectoryHandle, Errno, FileHandle, FileState,
+    InodeId, MonotonicTime, Name, Node, Query, QueryOutput,
+};
+
+use crate::data_engine::DataEngine;
+use crate::file::{self, DataService};
+use crate::file_route::FileRoute;
+use crate::local::{LocalCall, LocalFile, LocalOutput};
+use crate::{Client, Error, File, OpenOptions, Symlinks};
+
+/// Sums over the data servers that are connected.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct DataSpace {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl Client {
+    /// Opens the regular file at `path`.
+    pub async fn open(&self, path: impl AsRef<[u8]>, options: OpenOptions) -> Result<File, Error> {
+        let mut removed_file = None;
+        loop {
+            let link_time = self.get_engine().get_time();
+            let Node::File(file) = self.resolve_path(path.as_ref(), Symlinks::Follow).await? else {
+                return Err(Errno::EISDIR.into());
+            };
+            // A writer must not get a replaced file while the path names another.
+            let link_time = (!options.write && !options.truncate).then_some(link_time);
+            match self.open_linked_file(file, options, link_time).await {
+                // A rename may have replaced the file after the lookup, while the path existed.
+                Err(error) if error == Errno::ENOENT && removed_file != Some(file) => {
+                    removed_file = Some(file);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Creates the regular file at `path`, exclusively, and opens it for reading and writing.
+    pub async fn create_and_open(&self, path: impl AsRef<[u8]>, mode: u16) -> Result<File, Error> {
+        let (parent, name) = self.resolve_parent(path).await?;
+        Ok(self.create_open_file(parent, name, mode, OpenOptions::READ_WRITE).await?.0)
+    }
+
+    /// Opens a regular file. A file without links gives `ENOENT`, unless this client has it open.
+    pub async fn open_file(&self, file: FileHandle, options: OpenOptions) -> Result<File, Error> {
+        self.open_linked_file(file, options, None).await
+    }
+
+    /// Like [`Self::open_file`]. If a lookup that started at `link_time` found the file, it can be
+    /// opened for one hold term from then, even if it has been removed or replaced since.
+    pub async fn open_linked_file(
+        &self,
+        file: FileHandle,
+        options: OpenOptions,
+        link_time: Option<MonotonicTime>,
+    ) -> Result<File, Error> {
+        if self.is_local() {
+            return Ok(File(FileRoute::Local(
+                Box::pin(LocalFile::open_file(self, file, options)).await?,
+            )));
+        }
+        Ok(File(FileRoute::Direct(file::open_file(self, file, options, link_time).await?)))
+    }
+
+    /// Creates a regular file exclusively and opens it, in one round trip.
+    pub async fn create_open_file(
+        &self,
+        parent: DirectoryHandle,
+        name: Name,
+        mode: u16,
+        options: OpenOptions,
+    ) -> Result<(File, Attributes), Error> {
+        if self.is_local() {
+            let (file, attributes) =
+                Box::pin(LocalFile::create_file(self, parent, name, mode, options)).await?;
+            return Ok((File(FileRoute::Local(file)), attributes));
+        }
+        let (file, attributes) = file::create_file(self, parent, name, mode, options).await?;
+        Ok((File(FileRoute::Direct(file)), attributes))
+    }
+
+    /// Sets the size of a regular file, which requires write permission.
+    pub async fn truncate_file(&self, file: FileHandle, size: u64) -> Result<(), Error> {
+        if self.is_local() {
+            let file = self.open_file(file, OpenOptions::WRITE).await?;
+            return file.truncate(size).await;
+        }
+        file::truncate_file(self, file, size).await
+    }
+
+    /// Commits this client's buffered writes to `inode`, if there are any.
+    pub async fn sync_file(&self, inode: InodeId) -> Result<(), Error> {
+        self.get_data_service()?.sync_file(self, inode).await
+    }
+
+    /// Commits this client's buffered writes to all files, also to those that are closed.
+    pub async fn sync_all_files(&self) -> Result<(), Error> {
+        self.get_data_service()?.sync_all_files(self).await
+    }
+
+    /// Adds the uncommitted writes of all clients to `attributes` that are
+    /// [`ContentState::Provisional`]. Every stat call does this; [`Self::query`] does not.
+    #[inline]
+    pub async fn complete_attributes(&self, attributes: Attributes) -> Result<Attributes, Error> {
+        if attributes.contents != ContentState::Provisional || self.get_data_service().is_err() {
+            return Ok(attributes);
+        }
+        Box::pin(file::fetch_uncommitted_writes(self, attributes)).await
+    }
+
+    /// Does what [`Self::complete_attributes`] does, if that needs no request because this client
+    /// is the file's only writer.
+    pub fn overlay_attributes(&self, attributes: &mut Attributes) {
+        file::overlay_own_writes(self, attributes);
+    }
+
+    /// Returns each data server's status, in index order. It is current unless the server takes
+    /// over 250 ms to answer.
+    pub async fn get_data_server_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
+        if self.is_local() {
+            return match self
+                .run_local_call(LocalCall::GetDataServerStatuses, self.compute_deadline())
+                .await
+            {
+                Ok(LocalOutput::DataServerStatuses(statuses)) => statuses,
+                Ok(output) => vec![Err(Error::from_unexpected_reply(output))],
+                Err(error) => vec![Err(error)],
+            };
+        }
+        let Ok(service) = self.get_data_service() else { return Vec::new() };
+        service.fetch_statuses().await
+    }
+
+    pub async fn get_data_space(&self) -> DataSpace {
+        let statuses = self.get_data_server_statuses().await.into_iter().flatten();
+        statuses.fold(DataSpace::default(), |sums, status| DataSpace {
+            total_bytes: sums.total_bytes + status.total_bytes,
+            free_bytes: sums.free_bytes + status.free_bytes,
+        })
+    }
+
+    /// Returns a regular file's committed size and data state. Requires the `ACCESS_*` bits of
+    /// `access`.
+    pub async fn get_file_state(&self, inode: InodeId, access: u16) -> Result<FileState, Error> {
+        match self.query(Query::GetFileState { inode, access }).await? {
+            QueryOutput::FileState(state) => Ok(*state),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
+    /// Enables the file calls of a client from [`Self::from_engine`].
+    ///
+    /// # Panics
+    /// If the client has a data engine.
+    pub fn attach_data_engine(&self, engine: Arc<DataEngine>) {
+        DataService::attach_to_client(self, engine);
+    }
+
+    pub(crate) fn get_data_service(&self) -> Result<&Arc<DataService>, Error> {
+        let message = "file data needs a client with a data engine";
+        self.shared.data_service.get().ok_or_else(|| Error::Rejected(message.into()))
+    }
+}
