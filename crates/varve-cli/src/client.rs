@@ -10,6 +10,7 @@ use clap::builder::Resettable;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_client::{Client, ClientOptions, Connector, MountConnector};
+use varve_cluster::{MountTableEntry, read_mount_table};
 use varve_net::{ClusterConfig, Role};
 
 const EXIT_FAILURE: u8 = 1;
@@ -39,17 +40,22 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration, String> {
         .ok_or_else(|| "expected a positive number of seconds".into())
 }
 
-/// Returns the cluster file of the mount that contains an argument or the working directory.
-fn find_mounted_config() -> Resettable<clap::builder::OsStr> {
-    static CONFIG_PATH: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
-        let mounts = varve_cluster::list_mounts().ok()?;
-        let mut paths =
-            std::env::args_os().skip(1).map(PathBuf::from).chain(std::env::current_dir());
-        let mount = paths
-            .find_map(|path| mounts.iter().rfind(|mount| path.starts_with(&mount.mount_point)))?;
-        Some(mount.config_path.clone())
+/// Returns the Varve mounts that contain an argument or the working directory, in that order.
+fn list_operand_mounts() -> &'static [MountTableEntry] {
+    static MOUNTS: LazyLock<Vec<MountTableEntry>> = LazyLock::new(|| {
+        let mut mounts = read_mount_table().unwrap_or_default();
+        mounts.retain(|mount| mount.config_path.is_some());
+        let find_mount =
+            |path: PathBuf| mounts.iter().rfind(|it| path.starts_with(&it.mount_point)).cloned();
+        let paths = std::env::args_os().skip(1).map(PathBuf::from).chain(std::env::current_dir());
+        paths.filter_map(find_mount).collect()
     });
-    CONFIG_PATH.as_ref().map(|path| path.as_os_str().into()).into()
+    &MOUNTS
+}
+
+fn find_mounted_config() -> Resettable<clap::builder::OsStr> {
+    let config_path = list_operand_mounts().first().and_then(|mount| mount.config_path.as_ref());
+    config_path.map(|path| path.as_os_str().into()).into()
 }
 
 /// How a command reaches the cluster.
@@ -84,11 +90,21 @@ impl ClientArgs {
         })
     }
 
+    /// A connection has the subtree and the write access of one mount. So this prefers a mount that
+    /// gives as much as the operands' mounts do, in their order, and then the one that gives most.
     fn find_mount(&self) -> Option<MountConnector> {
-        let config_path = self.config.canonicalize().ok()?;
-        let mounts = varve_cluster::list_mounts().ok()?.into_iter();
-        let mut mounts = mounts.filter(|mount| mount.config_path == config_path);
-        mounts.find_map(|mount| MountConnector::find_mount(mount.mount_point).ok())
+        // A container may have a mount without its cluster file.
+        let config_path = self.config.canonicalize().unwrap_or_else(|_| self.config.clone());
+        let mut mounts = read_mount_table().ok()?;
+        mounts.retain(|mount| mount.config_path.as_ref() == Some(&config_path));
+        mounts.sort_by_cached_key(|mount| {
+            let is_insufficient = |other: &MountTableEntry| {
+                !other.root.starts_with(&mount.root) || mount.is_read_only && !other.is_read_only
+            };
+            let shortfalls: Vec<_> = list_operand_mounts().iter().map(is_insufficient).collect();
+            (shortfalls, mount.root.components().count(), mount.is_read_only)
+        });
+        mounts.iter().find_map(|mount| MountConnector::find_mount(&mount.mount_point).ok())
     }
 
     /// Runs `command` with one client, on this thread.

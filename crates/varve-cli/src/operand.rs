@@ -111,11 +111,14 @@ struct Walk<'a> {
 
 impl OperandResolver {
     pub(crate) fn new(config_path: &Path, access: Access) -> anyhow::Result<Self> {
-        let cluster_id = ClusterConfig::load_file(config_path)?.cluster_id;
+        // A container may have a mount without its cluster file.
+        let read_cluster_id = |path: &Path| Some(ClusterConfig::load_file(path).ok()?.cluster_id);
+        let cluster_id = read_cluster_id(config_path);
         let convert_entry = |entry: MountTableEntry| {
             let is_varve = entry.config_path.is_some();
-            let config = entry.config_path.and_then(|path| ClusterConfig::load_file(&path).ok());
-            let is_same_cluster = config.is_some_and(|config| config.cluster_id == cluster_id);
+            let is_same_cluster = entry.config_path.is_some_and(|path| {
+                path == config_path || cluster_id.is_some() && read_cluster_id(&path) == cluster_id
+            });
             Mount {
                 mount_point: entry.mount_point,
                 is_varve,

@@ -50,7 +50,10 @@ pub use file::{File as DirectFile, ObjectClient, OpenOptions, run_reclaim_worker
 pub use file_calls::DataSpace;
 pub use file_route::File;
 pub use listing::DirectoryReader;
-pub use local::{LocalServer, MountConnector, SOCKET_XATTR_NAME, WriteListener};
+pub use local::{
+    ConnectionGrant, ConnectionRequest, LocalServer, MountConnector, SOCKET_XATTR_NAME,
+    WriteListener,
+};
 pub use path_change::PathChange;
 pub use request::Request;
 pub use status::FileSystemStatistics;

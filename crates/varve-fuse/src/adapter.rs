@@ -18,8 +18,8 @@ use fuser::{
 };
 use futures::TryFutureExt;
 use varve_client::engine::Clock;
-use varve_client::{BootClock, Client, Error, LocalServer, SOCKET_XATTR_NAME};
-use varve_proto::{Errno, LockClass, LockRequest, NewFile, XattrChange};
+use varve_client::{BootClock, Client, ConnectionRequest, Error, LocalServer, SOCKET_XATTR_NAME};
+use varve_proto::{Errno, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
 
 use crate::call_stack::StackClassifier;
 use crate::caller::Caller;
@@ -33,6 +33,7 @@ use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::namespace::Namespace;
 use crate::reply::{Reply, XattrReply};
+use crate::socket::connect_caller;
 use crate::usage::read_usage;
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 
@@ -308,8 +309,12 @@ impl Filesystem for Adapter {
         let caller = Caller::from(request);
         let name = name.as_bytes().to_vec();
         let operation = async move {
-            if number == INodeNo::ROOT && name == SOCKET_XATTR_NAME.as_bytes() {
-                return Ok(local_server.get_address().into());
+            if name == SOCKET_XATTR_NAME.as_bytes() {
+                return Ok(WIRE_VERSION.to_string().into());
+            } else if let Some(connection) = ConnectionRequest::from_xattr_name(&name) {
+                let directory = namespace.get_directory(number)?;
+                connect_caller(local_server, caller, connection, directory, false).await?;
+                return Ok(Vec::new());
             }
             let read_value = |node| get_xattr(client, caller, node, &name);
             namespace.read_by_name(caller, number, read_value).await
@@ -331,9 +336,13 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags,
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
-        if number == INodeNo::ROOT && name == SOCKET_XATTR_NAME {
-            let result = self.file_system.local_server.allow_changes(value);
-            return reply.send_result(MetadataChange, result.map_err(Into::into));
+        if let Some(connection) = ConnectionRequest::from_xattr_name(name.as_bytes()) {
+            let FileSystem { namespace, local_server, .. } = self.file_system;
+            let caller = self.end_lookups(request, number);
+            return self.dispatcher.run_operation(request, MetadataRead, reply, async move {
+                let directory = namespace.get_directory(number)?;
+                connect_caller(local_server, caller, connection, directory, true).await
+            });
         }
         self.run_xattr_change(request, number, name, convert_xattr_change(value, flags), reply);
     }

@@ -4,20 +4,17 @@ use std::io::Read;
 
 use procfs::FromBufRead;
 use procfs::process::Status;
-use rustix::thread::CapabilitySet;
-use varve_client::{Client, Error};
+use rustix::process::Pid;
+use varve_client::Client;
 use varve_proto::limits::MAX_GROUP_COUNT;
-use varve_proto::{Credentials, Errno};
+use varve_proto::{Capabilities, CapabilitySet, Credentials, Errno, IdRange, UserNamespace};
 
 use crate::job_id::get_job_id;
 
 /// Holds `/proc/TID/status` in one read, unless the thread has hundreds of groups.
 const STATUS_BUFFER_BYTES: usize = 4096;
-/// Each of these lets a thread read any file and search any directory.
-const READ_CAPABILITIES: CapabilitySet =
-    CapabilitySet::DAC_READ_SEARCH.union(CapabilitySet::DAC_OVERRIDE);
 
-/// What the kernel says about a caller. Supplementary groups are not part of it.
+/// What the kernel says about a caller. Supplementary groups and capabilities are not part of it.
 #[derive(Debug, Clone, Copy)]
 pub struct Caller {
     pub uid: u32,
@@ -35,30 +32,45 @@ impl From<&fuser::Request> for Caller {
 }
 
 impl Caller {
-    /// Returns a handle of `client` without supplementary groups, for requests that check none.
+    /// Returns a handle of `client` without supplementary groups and with the default capabilities,
+    /// for requests that check neither or that the kernel has permitted.
     pub(crate) fn create_primary_client(self, client: &Client) -> Client {
         client.with_credentials(self.create_credentials(Vec::new()))
     }
 
-    /// Returns a handle of `client` that acts as this caller. The groups are never cached, because
-    /// nothing reports a `setgroups` call. The thread waits for its reply, so its ID is not reused.
-    pub(crate) fn create_client(self, client: &Client) -> Result<Client, Errno> {
-        Ok(client.with_credentials(self.create_credentials(self.read_groups()?)))
+    /// Like [`Self::create_primary_client`], for a request whose need of `set` the kernel has checked.
+    pub(crate) fn create_capable_client(self, client: &Client, set: CapabilitySet) -> Client {
+        let capabilities = Capabilities { set, namespace: None };
+        client.with_credentials(self.create_credentials(Vec::new()).with_capabilities(capabilities))
     }
 
-    /// Runs `read` as this caller. Servers know no capabilities, so after `EACCES` it runs as root
-    /// if the caller has one of `READ_CAPABILITIES`.
-    pub(crate) async fn run_read<T, F: Future<Output = Result<T, Error>>>(
-        self,
-        client: &Client,
-        read: impl Fn(Client) -> F,
-    ) -> Result<T, Error> {
-        match read(self.create_client(client)?).await {
-            Err(error) if error == Errno::EACCES && self.has_read_capability() => {
-                read(Self { uid: 0, ..self }.create_primary_client(client)).await
-            }
-            result => result,
+    /// Returns a handle of `client` that acts as this caller.
+    pub(crate) fn create_client(self, client: &Client) -> Result<Client, Errno> {
+        Ok(client.with_credentials(self.read_credentials()?))
+    }
+
+    /// The result is never cached, because nothing reports a `setgroups` or `capset` call. The thread
+    /// waits for its reply, so its ID is not reused.
+    pub(crate) fn read_credentials(self) -> Result<Credentials, Errno> {
+        let credentials = self.read_primary_credentials()?;
+        if credentials.is_root() && credentials.capabilities.is_none() {
+            return Ok(credentials);
         }
+        Ok(Credentials { groups: self.read_groups()?, ..credentials })
+    }
+
+    /// Like [`Self::read_credentials`], without supplementary groups.
+    pub(crate) fn read_primary_credentials(self) -> Result<Credentials, Errno> {
+        let credentials = self.create_credentials(Vec::new());
+        if !self.is_visible() {
+            return Ok(credentials);
+        }
+        let capabilities = self.read_capabilities().map_err(|error| self.report_error(error))?;
+        // An overlay uses its lower layers as its mounter, on the thread of any user.
+        let is_overridden = self.uid == 0
+            && !capabilities.set.is_all()
+            && self.read_status().is_ok_and(|status| status.fuid != 0);
+        Ok(if is_overridden { credentials } else { credentials.with_capabilities(capabilities) })
     }
 
     fn create_credentials(self, groups: Vec<u32>) -> Credentials {
@@ -66,15 +78,17 @@ impl Caller {
         Credentials { job_id, ..Credentials::new(self.uid, self.gid, groups) }
     }
 
+    /// A lack of descriptors or memory is temporary, and `EACCES` would look permanent.
+    fn report_error(self, error: impl std::fmt::Display) -> Errno {
+        tracing::warn!(self.thread_id, %error, "cannot read the caller's credentials");
+        Errno::EAGAIN
+    }
+
     fn read_groups(self) -> Result<Vec<u32>, Errno> {
-        if self.uid == 0 || self.thread_id == 0 {
+        if !self.is_visible() {
             return Ok(Vec::new());
         }
-        let status = self.read_status().map_err(|error| {
-            tracing::warn!(self.thread_id, %error, "cannot read the caller's groups");
-            // A lack of descriptors or memory is temporary, and `EACCES` would look permanent.
-            Errno::EAGAIN
-        })?;
+        let status = self.read_status().map_err(|error| self.report_error(error))?;
         let group_count = status.groups.len();
         if group_count > MAX_GROUP_COUNT {
             tracing::warn!(self.uid, group_count, MAX_GROUP_COUNT, "too many supplementary groups");
@@ -83,12 +97,42 @@ impl Caller {
         Ok(status.groups)
     }
 
-    /// Capabilities in another user namespace do not count, because any user can create one.
-    fn has_read_capability(self) -> bool {
-        let namespace = std::fs::read_link(format!("/proc/{}/ns/user", self.thread_id)).ok();
-        namespace.is_some()
-            && namespace == std::fs::read_link("/proc/self/ns/user").ok()
-            && self.read_status().is_ok_and(|status| status.capeff & READ_CAPABILITIES.bits() != 0)
+    fn read_capabilities(self) -> std::io::Result<Capabilities> {
+        let sets = rustix::thread::capabilities(Pid::from_raw(self.thread_id.cast_signed()))?;
+        let set = CapabilitySet::from_bits_truncate(sets.effective.bits() as u32);
+        if set.is_empty() || self.shares_namespace("user") == Some(true) {
+            return Ok(Capabilities { set, namespace: None });
+        }
+        let (users, groups) = (self.read_id_map("uid_map")?, self.read_id_map("gid_map")?);
+        Ok(Capabilities { set, namespace: Some(UserNamespace { users, groups }) })
+    }
+
+    /// Each line has the first ID in the caller's namespace, the first in the reader's, and a count.
+    fn read_id_map(self, file_name: &str) -> std::io::Result<Vec<IdRange>> {
+        let parse_line = |line: &str| {
+            let mut numbers = line.split_whitespace().skip(1).map(|text| text.parse().ok());
+            Some(IdRange { first: numbers.next()??, count: numbers.next()?? })
+        };
+        let text = std::fs::read_to_string(format!("/proc/{}/{file_name}", self.thread_id))?;
+        Ok(text.lines().filter_map(parse_line).collect())
+    }
+
+    /// Returns whether the caller is in the mount's PID namespace, or in one below it.
+    pub(crate) fn is_visible(self) -> bool {
+        self.thread_id != 0
+    }
+
+    /// `process_id` is 0 for a process that is not visible.
+    pub(crate) fn is_in_process(self, process_id: i32) -> bool {
+        process_id.cast_unsigned() == self.thread_id
+            || std::fs::metadata(format!("/proc/{process_id}/task/{}", self.thread_id)).is_ok()
+    }
+
+    /// Returns whether the caller is in the mount's namespace of the type `kind`, or `None` if the
+    /// mount may not inspect the caller.
+    pub(crate) fn shares_namespace(self, kind: &str) -> Option<bool> {
+        let namespace = std::fs::read_link(format!("/proc/{}/ns/{kind}", self.thread_id)).ok()?;
+        Some(namespace == std::fs::read_link(format!("/proc/self/ns/{kind}")).ok()?)
     }
 
     /// Returns whether a signal is terminating the caller, which the kernel records as a pending

@@ -32,6 +32,7 @@ mod recent_lookup;
 mod relocation;
 mod reply;
 mod session;
+mod socket;
 mod usage;
 mod xattr;
 

@@ -249,7 +249,7 @@ impl Namespace {
     }
 
     /// Runs a read that the kernel has permitted in `KernelAndServers` mode. Most such reads succeed
-    /// without the caller's groups, which cost a read of `/proc`.
+    /// without the caller's groups and capabilities, which cost a read of `/proc`.
     pub(crate) async fn run_checked_read<T, F: Future<Output = Result<T, Error>>>(
         &self,
         caller: Caller,
@@ -261,7 +261,7 @@ impl Namespace {
                 result => return result,
             }
         }
-        Box::pin(caller.run_read(&self.client, read)).await
+        Box::pin(read(caller.create_client(&self.client)?)).await
     }
 
     async fn has_rename_source_moved(

@@ -47,8 +47,8 @@ impl Session {
         let files = OpenFiles::new(client.clone());
         let page_cache = files.page_cache.clone();
         let write_listener = Box::new(move |inode| page_cache.mark_stale(convert_inode(inode)));
-        let local_server = LocalServer::start(client.clone(), connector, write_listener)
-            .context("cannot open the socket for users")?;
+        let local_server = LocalServer::new(client.clone(), connector, write_listener)
+            .context("cannot read the client credentials")?;
         // Requests borrow the file system for the life of the process.
         let file_system = &*Box::leak(Box::new(FileSystem {
             namespace: Namespace::new(client.clone(), permission_mode, classifier.clone()),

@@ -2,7 +2,7 @@
 
 use fuser::XattrFlags;
 use varve_client::{Client, Error};
-use varve_proto::{AttributeChanges, Errno, Node, XattrChange};
+use varve_proto::{AttributeChanges, CapabilitySet, Errno, Node, XattrChange};
 
 use crate::caller::Caller;
 use crate::errno::report_stale_inode;
@@ -49,15 +49,12 @@ pub(crate) async fn get_xattr(
             let attributes = caller.create_primary_client(client).get_attributes_of(node).await;
             attributes.map(|attributes| attributes.default_stripe_count.to_string().into())
         }
-        // Only `user.` attributes depend on the mode, and so on the groups.
+        // Only `user.` attributes depend on the mode. The kernel always checks `trusted.` ones.
         name if !name.starts_with(b"user.") => {
-            caller.create_primary_client(client).get_xattr_of(node, name).await
+            let client = caller.create_capable_client(client, CapabilitySet::SYS_ADMIN);
+            client.get_xattr_of(node, name).await
         }
-        name => {
-            caller
-                .run_read(client, |client| async move { client.get_xattr_of(node, name).await })
-                .await
-        }
+        name => caller.create_client(client)?.get_xattr_of(node, name).await,
     }
 }
 
@@ -66,7 +63,8 @@ pub(crate) async fn list_xattrs(
     caller: Caller,
     node: Node,
 ) -> Result<Vec<u8>, Error> {
-    let names = caller.create_primary_client(client).list_xattrs_of(node).await?.into_iter();
+    let client = client.with_credentials(caller.read_primary_credentials()?);
+    let names = client.list_xattrs_of(node).await?.into_iter();
     Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
 }
 

@@ -12,7 +12,7 @@ use crate::fixture::{MountedCluster, generate_bytes, get_errno, list_names};
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
 use crate::watches::run_as_user;
 
-fn start_accessible_mounts() -> Option<MountedCluster> {
+pub(crate) fn start_accessible_mounts() -> Option<MountedCluster> {
     let mounts = start_shared_mounts()?;
     for directory in [mounts.first.parent().unwrap(), mounts.cluster.get_directory()] {
         std::fs::set_permissions(directory, PermissionsExt::from_mode(0o755)).unwrap();
@@ -69,12 +69,6 @@ fn handle_is_usable_only_on_the_connection_that_may_search_its_parent() {
             assert_eq!(result, Err(Errno::EACCES.into()));
         });
     });
-    let result = rustix::fs::getxattr(
-        mounts.first.join("readable"),
-        varve_client::SOCKET_XATTR_NAME,
-        &mut [0u8; 128],
-    );
-    assert_eq!(result, Err(rustix::io::Errno::OPNOTSUPP));
 }
 
 #[test]

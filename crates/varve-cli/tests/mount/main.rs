@@ -3,6 +3,7 @@
 mod byte_model;
 mod coherence;
 mod command;
+mod containers;
 mod data;
 mod errors;
 mod failure;

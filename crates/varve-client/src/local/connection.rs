@@ -136,9 +136,11 @@ impl LocalConnection {
         credentials: &Credentials,
         deadline: MonotonicTime,
     ) -> Result<LocalOutput, Error> {
-        let Credentials { uid, gid, groups, .. } = &self.credentials;
-        let is_other_identity =
-            credentials.uid != *uid || credentials.gid != *gid || credentials.groups != *groups;
+        let Credentials { uid, gid, groups, capabilities, job_id: _ } = &self.credentials;
+        let is_other_identity = credentials.uid != *uid
+            || credentials.gid != *gid
+            || credentials.groups != *groups
+            || credentials.capabilities != *capabilities;
         // A saved request has credentials of its own, which the mount verifies.
         if is_other_identity && !matches!(call, LocalCall::Submit(_)) {
             return Err(Error::Rejected(

@@ -1,16 +1,18 @@
 //! Finds a mount's socket, and creates clients that use it.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixStream};
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 
+use ring::rand::SystemRandom;
+use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags};
 use varve_net::FrameDecoder;
 use varve_proto::WIRE_VERSION;
 use varve_proto::codec::decode_value;
 
 use super::LocalConnection;
-use super::message::{ClusterDescription, Hello, SOCKET_XATTR_NAME, append_message};
+use super::message::{ClusterDescription, ConnectionRequest, SOCKET_XATTR_NAME};
 use crate::engine::{Engine, EngineConfig};
 use crate::{BootClock, Client, ClientOptions};
 
@@ -18,8 +20,6 @@ use crate::{BootClock, Client, ClientOptions};
 #[derive(Debug, Clone)]
 pub struct MountConnector {
     mount_point: PathBuf,
-    socket_name: String,
-    token: String,
 }
 
 impl Client {
@@ -30,66 +30,40 @@ impl Client {
 }
 
 impl MountConnector {
-    /// Finds the mount that contains the existing `path`.
+    /// Finds the mount or bind mount that contains the existing `path`.
     pub fn find_mount(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref();
-        for directory in path.canonicalize()?.ancestors() {
-            let mut buffer = [0; 128];
-            if let Ok(length) = rustix::fs::getxattr(directory, SOCKET_XATTR_NAME, &mut buffer) {
-                return Self::parse_address(directory, &String::from_utf8_lossy(&buffer[..length]));
-            }
+        let mut mount_point = path.canonicalize()?;
+        let mount_id = read_mount_id(&mount_point)?;
+        while mount_point.parent().map(read_mount_id).transpose()? == Some(mount_id) {
+            mount_point.pop();
         }
-        Err(io::Error::new(
-            io::ErrorKind::NotFound,
-            format!("{path:?} is not below the root of a Varve mount"),
-        ))
-    }
-
-    fn parse_address(mount_point: &Path, address: &str) -> io::Result<Self> {
-        match address.split(' ').collect::<Vec<_>>()[..] {
-            [version, socket_name, token] if version == WIRE_VERSION.to_string() => Ok(Self {
-                mount_point: mount_point.into(),
-                socket_name: socket_name.into(),
-                token: token.into(),
-            }),
-            _ => Err(io::Error::other(format!(
+        let mut buffer = [0; 128];
+        match rustix::fs::getxattr(&mount_point, SOCKET_XATTR_NAME, &mut buffer) {
+            Ok(length) if buffer[..length] == *WIRE_VERSION.to_string().as_bytes() => {
+                Ok(Self { mount_point })
+            }
+            Ok(_) => Err(io::Error::other(format!(
                 "the mount {mount_point:?} does not use wire version {WIRE_VERSION}"
             ))),
+            Err(errno) => Err(io::Error::new(
+                io::ErrorKind::NotFound,
+                format!("{path:?} is not in a running Varve mount: {errno}"),
+            )),
         }
     }
 
-    /// Returns the local path of the file system's root.
-    pub fn get_mount_point(&self) -> &Path {
-        &self.mount_point
-    }
-
-    /// Returns a client whose calls the mount's process runs, as this process's effective
-    /// user and groups. Paths start at the file system's root.
-    /// Of `options`, only `timeout` applies. This call blocks for two exchanges with the mount.
+    /// Returns a client whose calls the mount's process runs, with this thread's user, groups and
+    /// capabilities. Paths start at the file system's root, also in a bind mount of a subdirectory.
+    /// Of `options`, only `timeout` applies. This call blocks for one request to the mount.
     ///
     /// # Panics
     /// Outside a tokio runtime that has I/O and time enabled.
     pub fn create_client(&self, options: ClientOptions) -> io::Result<Client> {
-        let job_id = std::env::var("SLURM_JOB_ID").ok().and_then(|text| text.parse().ok());
-        let mut stream =
-            UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.socket_name)?)?;
-        stream.set_read_timeout(options.timeout.filter(|timeout| !timeout.is_zero()))?;
-        let cluster = exchange_hello(
-            &mut stream,
-            Hello { token: self.token.clone(), job_id: job_id.unwrap_or(0) },
-        )?;
-        let connection_id = cluster.connection_id.as_bytes();
-        match rustix::fs::setxattr(
-            &self.mount_point,
-            SOCKET_XATTR_NAME,
-            connection_id,
-            rustix::fs::XattrFlags::empty(),
-        ) {
-            // Changes then give `EROFS` too.
-            Err(rustix::io::Errno::ROFS) => {}
-            result => result?,
-        }
-        stream.set_nonblocking(true)?;
+        let (stream, cluster) = self.request_connection().map_err(|error| {
+            let message = format!("cannot connect to the mount {:?}: {error}", self.mount_point);
+            io::Error::new(error.kind(), message)
+        })?;
         let config = EngineConfig {
             cluster_id: cluster.cluster_id,
             initial_shard_count: cluster.initial_server_count,
@@ -104,19 +78,51 @@ impl MountConnector {
         client.shared.local_connection.get_or_init(|| connection);
         Ok(client)
     }
+
+    fn request_connection(&self) -> io::Result<(UnixStream, ClusterDescription)> {
+        let job_id = std::env::var("SLURM_JOB_ID").ok().and_then(|text| text.parse().ok());
+        let request = ConnectionRequest {
+            socket_id: generate_id(),
+            token: generate_id(),
+            job_id: job_id.unwrap_or(0),
+        };
+        let address = SocketAddr::from_abstract_name(request.get_socket_name())?;
+        let listener = UnixListener::bind_addr(&address)?;
+        listener.set_nonblocking(true)?;
+        let name = request.get_xattr_name();
+        match rustix::fs::setxattr(&self.mount_point, &name, &[], XattrFlags::empty()) {
+            Err(rustix::io::Errno::ROFS) => {
+                rustix::fs::getxattr(&self.mount_point, &name, &mut [0u8; 0])?;
+            }
+            result => result?,
+        }
+        // The mount has sent its message by now. Any other process may have connected too.
+        loop {
+            let (mut stream, _) = listener.accept()?;
+            stream.set_nonblocking(true)?;
+            if let Ok(cluster) = read_description(&mut stream)
+                && cluster.token == request.token
+            {
+                return Ok((stream, cluster));
+            }
+        }
+    }
 }
 
-fn exchange_hello(stream: &mut UnixStream, hello: Hello) -> io::Result<ClusterDescription> {
-    let mut output = Vec::new();
-    append_message(&hello, &mut output);
-    // A mount that refuses the connection may close it first. Its reply has the reason.
-    _ = stream.write_all(&output);
+fn generate_id() -> u128 {
+    let bytes = ring::rand::generate(&SystemRandom::new()).expect("getrandom works");
+    u128::from_le_bytes(bytes.expose())
+}
+
+fn read_mount_id(path: &Path) -> io::Result<u64> {
+    Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id)
+}
+
+fn read_description(stream: &mut UnixStream) -> io::Result<ClusterDescription> {
     let mut decoder = FrameDecoder::default();
     loop {
         if let Some(frame) = decoder.pop_frame()? {
-            let reply: Result<_, String> = decode_value(frame).map_err(io::Error::other)?;
-            return reply
-                .map_err(|reason| io::Error::other(format!("the mount refused: {reason}")));
+            return decode_value(frame).map_err(io::Error::other);
         }
         match stream.read(decoder.get_read_buffer())? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),

@@ -1,7 +1,5 @@
 //! Runs the calls of one connection on the mount's client.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -13,6 +11,7 @@ use super::LocalServer;
 use super::authority::HandleAuthority;
 use super::file_table::FileTable;
 use super::message::{LocalCall, LocalOutput, LocalReply};
+use super::scope::Scope;
 use super::user_limits::UserLimits;
 use crate::{Changed, Client, Error};
 
@@ -20,7 +19,8 @@ pub(super) struct Executor<'a> {
     /// Acts as the connection's user.
     client: Client,
     server: &'a LocalServer,
-    is_writable: Arc<AtomicBool>,
+    scope: Scope,
+    is_writable: bool,
     pub(super) files: FileTable<'a>,
     limits: &'a UserLimits,
     pub(super) handle_authority: HandleAuthority,
@@ -38,13 +38,15 @@ impl<'a> Executor<'a> {
     pub(super) fn new(
         client: Client,
         server: &'a LocalServer,
-        is_writable: Arc<AtomicBool>,
+        scope: Scope,
+        is_writable: bool,
         limits: &'a UserLimits,
     ) -> Self {
         let handle_authority = HandleAuthority::new(client.get_root());
         Self {
             client,
             server,
+            scope,
             is_writable,
             files: FileTable::new(&limits.file_permits, &server.write_listener),
             limits,
@@ -63,7 +65,11 @@ impl<'a> Executor<'a> {
         let mut proofs = Vec::new();
         let result = async {
             let grants_handles = has_search_permission(&client, &call).await?;
-            let output = self.run_call(&client, call).await?;
+            let run_call = |call| self.run_call(&client, call);
+            let output = match self.scope.uses_ancestor(&call) {
+                true => Box::pin(self.scope.run_ancestor_call(call, run_call)).await?,
+                false => run_call(call).await?,
+            };
             if grants_handles {
                 let nodes = output.list_nodes();
                 proofs.extend(nodes.iter().map(|node| self.handle_authority.create_proof(node)));
@@ -74,7 +80,7 @@ impl<'a> Executor<'a> {
     }
 
     async fn run_call(&self, client: &Client, call: LocalCall) -> Result<LocalOutput, Error> {
-        if call.is_change() && !self.is_writable.load(Ordering::Acquire) {
+        if call.is_change() && !self.is_writable {
             return Err(Errno(libc::EROFS as u8).into());
         }
         let LocalServer { connector, request_authority, .. } = self.server;

@@ -14,11 +14,7 @@ use varve_proto::{
 
 use crate::{Error, OpenOptions, Request};
 
-/// On the root of a mount: the wire version, the socket's abstract name and the access token,
-/// separated by spaces. A container that has only a subdirectory of the mount cannot read it.
-///
-/// A connection is read-only until its ID is written to this attribute, which the kernel refuses
-/// through a read-only mount or bind mount.
+/// On each directory of a mount: the wire version. Also the prefix of a [`ConnectionRequest`].
 pub const SOCKET_XATTR_NAME: &str = "system.varve.socket";
 /// The most that one call reads or writes.
 pub(super) const MAX_DATA_BYTES: usize = 1 << 20;
@@ -31,12 +27,40 @@ pub(super) const MAX_WALK_NAME_COUNT: usize = 16;
 pub(super) type Proof = [u8; 8];
 pub(super) type NodeList = SmallVec<[Node; 2]>;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Hello {
-    pub(super) token: String,
+/// Asks a mount to connect to the caller's abstract socket. It is the name of an extended attribute
+/// of a directory. Reading that gives a read-only connection. Setting it, which the kernel refuses
+/// through a read-only mount or bind mount, gives a writable one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ConnectionRequest {
+    pub(super) socket_id: u128,
+    /// The mount proves its identity with this. Any process can see `socket_id`.
+    pub(super) token: u128,
     pub(super) job_id: u32,
 }
 
+impl ConnectionRequest {
+    pub(super) fn get_xattr_name(&self) -> String {
+        format!("{SOCKET_XATTR_NAME}.{}.{}.{}", self.socket_id, self.token, self.job_id)
+    }
+
+    pub fn from_xattr_name(name: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(name.strip_prefix(SOCKET_XATTR_NAME.as_bytes())?).ok()?;
+        let ["", socket_id, token, job_id] = text.split('.').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        Some(Self {
+            socket_id: socket_id.parse().ok()?,
+            token: token.parse().ok()?,
+            job_id: job_id.parse().ok()?,
+        })
+    }
+
+    pub fn get_socket_name(&self) -> String {
+        format!("varve-{:032x}", self.socket_id)
+    }
+}
+
+/// The mount's first message.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ClusterDescription {
     pub(super) cluster_id: u64,
@@ -45,7 +69,8 @@ pub(super) struct ClusterDescription {
     pub(super) root_squash: bool,
     /// What the kernel reported for the connection.
     pub(super) credentials: Credentials,
-    pub(super) connection_id: String,
+    /// From the `ConnectionRequest`.
+    pub(super) token: u128,
 }
 
 #[derive(Serialize, Deserialize)]

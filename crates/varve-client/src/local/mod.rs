@@ -1,7 +1,7 @@
 //! The calls of a client, through a mount's process on a Unix socket.
 //!
 //! Whoever holds a node's credentials can act as any user, so users do not get them. The mount runs
-//! their calls on its own client, as the user and groups that the kernel reports for the socket.
+//! their calls on its own client, with the credentials that they had when they connected.
 
 mod authority;
 mod connection;
@@ -10,15 +10,16 @@ mod executor;
 mod file;
 mod file_table;
 mod message;
+mod scope;
 mod server;
 mod user_limits;
 
 pub(crate) use connection::LocalConnection;
 pub use connector::MountConnector;
 pub(crate) use file::LocalFile;
-pub use message::SOCKET_XATTR_NAME;
+pub use message::{ConnectionRequest, SOCKET_XATTR_NAME};
 pub(crate) use message::{FileCall, LocalCall, LocalOutput};
-pub use server::{LocalServer, WriteListener};
+pub use server::{ConnectionGrant, LocalServer, WriteListener};
 use varve_proto::{ChangeReply, MonotonicTime};
 
 use crate::engine::{CallRequest, CallResponse};

@@ -12,7 +12,7 @@ use varve_proto::{Change, Credentials, Query, RequestId, ShardId};
 use super::message::LocalCall;
 use crate::{Client, ClientOptions, Connector, Error, Request};
 
-pub(super) const MAX_CONNECTION_COUNT: usize = 512;
+const MAX_CONNECTION_COUNT: usize = 512;
 const MAX_FILE_COUNT: usize = 1 << 16;
 /// Bytes of reads and writes in progress. A call counts as at least `MIN_FILE_CALL_BYTES`.
 const MAX_TRANSFER_BYTES: usize = 256 << 20;
@@ -30,7 +30,7 @@ const MAX_SAVED_REQUEST_COUNT: usize = 1 << 16;
 const SESSION_DURATION: Duration = Duration::from_secs(600);
 
 pub(super) struct UserLimits {
-    pub(super) connection_permits: Semaphore,
+    pub(super) connection_permits: Arc<Semaphore>,
     pub(super) snapshot_permits: Semaphore,
     pub(super) file_permits: Semaphore,
     transfer_permits: Semaphore,
@@ -50,7 +50,7 @@ struct RequestSessions {
 impl Default for UserLimits {
     fn default() -> Self {
         Self {
-            connection_permits: Semaphore::new(MAX_CONNECTION_COUNT),
+            connection_permits: Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)),
             snapshot_permits: Semaphore::new(MAX_SNAPSHOT_COUNT),
             file_permits: Semaphore::new(MAX_FILE_COUNT),
             transfer_permits: Semaphore::new(MAX_TRANSFER_BYTES),
