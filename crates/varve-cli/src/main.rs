@@ -153,6 +153,7 @@ fn reorder_arguments(mut arguments: Vec<OsString>) -> Vec<OsString> {
 }
 
 fn main() -> ExitCode {
+    varve_mds::abort_on_uncontained_panic();
     let command = Command::parse_from(reorder_arguments(std::env::args_os().collect()));
     let result = start_logging().and_then(|()| run_command(command));
     result.unwrap_or_else(|error| client::report_error(&error).into())

@@ -24,6 +24,7 @@ mod event_loop;
 mod inbox;
 mod log_thread;
 mod metrics;
+mod panics;
 mod recovery;
 mod report;
 mod server;
@@ -32,5 +33,6 @@ mod system;
 
 pub use command::{MdsArgs, run_server};
 pub use directory::{format_replacement, format_server, get_log_directory, read_server_id};
+pub use panics::abort_on_uncontained_panic;
 pub use server::{ServerHandle, ServerOptions, ShardTask};
 pub use store::ReopenRequired;
