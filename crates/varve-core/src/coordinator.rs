@@ -14,6 +14,7 @@ use varve_proto::{
 use varve_txn::coverage::record_mark;
 use varve_txn::{Decision, Header, LockSet, Outcome, PrefetchStage, SendPolicy, SlabMap};
 
+use crate::admission::{Admission, Verdict};
 use crate::context::Context;
 use crate::database::Prepared;
 use crate::latency::RequestTimer;
@@ -23,7 +24,7 @@ use crate::placement::Placer;
 use crate::rank_update::RankUpdateTask;
 use crate::session::Sessions;
 use crate::task::Task;
-use crate::{ConnectionId, PeerMessage, RequestRecord, TransactionRecord};
+use crate::{AdmissionSettings, ConnectionId, PeerMessage, RequestRecord, TransactionRecord};
 
 /// Bound on `RunningRequest::reply_targets`. Beyond it, the oldest target is dropped.
 const MAX_REPLY_TARGET_COUNT: usize = 1024;
@@ -36,6 +37,15 @@ pub(crate) struct ChangeTask {
     pub(crate) body: ChangeBody,
     pub(crate) hints: RemoteStateHints,
     first_time: Timestamp,
+    /// The client whose turns it uses, and its memory, in the queues of `Admission`.
+    pub(crate) connection: ConnectionId,
+    pub(crate) byte_count: usize,
+    /// When it last entered such a queue.
+    pub(crate) queue_time: MonotonicTime,
+    /// It waits for one participant's limit at most, or one with many participants would starve.
+    has_waited_for_participant: bool,
+    /// The participants of the current attempt that have not voted.
+    missing_voters: ShardSet,
     pub(crate) deadline: MonotonicTime,
     pub(crate) retry_count: u32,
     /// The participant that aborted the last attempt, and its reason.
@@ -72,6 +82,7 @@ pub(crate) struct ChangeRequest {
     pub(crate) digest: u64,
     pub(crate) body: ChangeBody,
     pub(crate) lease: Option<LeaseRequest>,
+    pub(crate) byte_count: usize,
 }
 
 /// A request that has no reply yet.
@@ -91,6 +102,7 @@ struct RunningRequest {
 /// Executes each request at most once: its ID is in `running_requests` until `sessions` has its reply.
 pub(crate) struct Coordinator {
     pub(crate) sessions: Sessions,
+    pub(crate) admission: Admission,
     running_requests: SlabMap<RequestId, RunningRequest>,
     /// For placement and backoff.
     random: fastrand::Rng,
@@ -106,9 +118,10 @@ fn create_response(tag: u64, result: ChangeResult) -> ShardMessage {
 }
 
 impl Coordinator {
-    pub(crate) fn new(sessions: Sessions, seed: u64) -> Self {
+    pub(crate) fn new(sessions: Sessions, settings: AdmissionSettings, seed: u64) -> Self {
         Self {
             sessions,
+            admission: Admission::new(settings),
             running_requests: SlabMap::default(),
             random: fastrand::Rng::with_seed(seed),
         }
@@ -136,9 +149,15 @@ impl Coordinator {
         self.running_requests.insert_new(request.id, running);
     }
 
+    /// With `is_paused`, a new change is queued whatever the limit.
     #[inline]
-    pub(crate) fn receive_change(&mut self, context: &mut Context, request: ChangeRequest) {
-        let ChangeRequest { connection, tag, id, digest, body, lease } = request;
+    pub(crate) fn receive_change(
+        &mut self,
+        context: &mut Context,
+        request: ChangeRequest,
+        is_paused: bool,
+    ) {
+        let ChangeRequest { connection, tag, id, digest, body, lease, byte_count } = request;
         let result = match self.running_requests.get_mut(&id) {
             Some(running) if running.digest == digest => {
                 record_mark("duplicate_joined_running_request");
@@ -181,20 +200,28 @@ impl Coordinator {
                 timer,
             },
         );
-        self.attempt_change(
-            context,
-            Box::new(ChangeTask {
-                id,
-                digest,
-                body,
-                hints: RemoteStateHints::default(),
-                first_time: context.now.wall,
-                deadline: context.now.monotonic + context.settings.request_timeout,
-                retry_count: 0,
-                abort_vote: None,
-                lease_updates: Vec::new(),
-            }),
-        );
+        let now = context.now.monotonic;
+        let task = Box::new(ChangeTask {
+            id,
+            digest,
+            body,
+            hints: RemoteStateHints::default(),
+            first_time: context.now.wall,
+            connection,
+            byte_count,
+            queue_time: now,
+            has_waited_for_participant: false,
+            missing_voters: ShardSet::EMPTY,
+            deadline: now + context.settings.request_timeout,
+            retry_count: 0,
+            abort_vote: None,
+            lease_updates: Vec::new(),
+        });
+        if !is_paused && self.admission.try_admit() {
+            self.attempt_change(context, task);
+        } else if self.check_queue(context, &task, None) {
+            self.admission.enqueue_new(task, now);
+        }
     }
 
     /// Grants the keys that `record` writes on this shard. Returns them with the reply target.
@@ -222,6 +249,7 @@ impl Coordinator {
                 ))
             });
         context.database.commit_local(record, locks, &mut context.outbox);
+        self.admission.add_local_commit(context.outbox.get_end_position(), context.now.monotonic);
         if let Some((connection, message)) = grants {
             context.outbox.send_to_client(connection, &message, SendPolicy::AfterSync);
         }
@@ -236,6 +264,9 @@ impl Coordinator {
         decision: Decision<Box<Prepared>>,
     ) {
         let Decision { outcome, payload: mut prepared } = decision;
+        if let Some(task) = &prepared.task {
+            self.admission.record_outcome(task.missing_voters);
+        }
         if outcome == Outcome::Abort {
             return self.handle_abort(context, *prepared);
         }
@@ -313,7 +344,65 @@ impl Coordinator {
         );
     }
 
+    /// Notes that `peer` has voted on transaction `sequence`, before the engine handles the vote.
+    #[inline]
+    pub(crate) fn record_vote(&mut self, context: &mut Context, peer: ShardId, sequence: u64) {
+        let id = TransactionId { coordinator: context.id, sequence };
+        if let Some(prepared) = context.database.engine.get_prepared(id)
+            && let Some(task) = &mut prepared.task
+        {
+            let (voters, now) = (prepared.record.header.get_voters(), context.now.monotonic);
+            self.admission.record_vote(peer, voters, &mut task.missing_voters, prepared.since, now);
+        }
+    }
+
+    /// Starts or refuses one queued change whose wait is over. Returns whether there was one.
+    pub(crate) fn run_queued_change(&mut self, context: &mut Context) -> bool {
+        match self.admission.pop_change(context) {
+            Some((task, Verdict::Start)) => self.continue_change(context, task),
+            Some((task, Verdict::Refuse(peer))) => self.refuse_change(context, &task, peer),
+            None => return false,
+        }
+        true
+    }
+
+    fn wait_for_participant(
+        &mut self,
+        context: &mut Context,
+        mut task: Box<ChangeTask>,
+        peer: ShardId,
+    ) {
+        if self.check_queue(context, &task, Some(peer)) {
+            task.has_waited_for_participant = true;
+            self.admission.enqueue_for_participant(peer, task, context.now.monotonic);
+        }
+    }
+
+    /// Returns whether the queue for `peer`, or the shard's own, takes `task`. If not, refuses it.
+    fn check_queue(
+        &mut self,
+        context: &mut Context,
+        task: &ChangeTask,
+        peer: Option<ShardId>,
+    ) -> bool {
+        let result = self.admission.check_capacity(peer, task.connection, context.now.monotonic);
+        if let Err(refusal) = result {
+            record_mark("refused_for_full_queue");
+            context.counters.queue_refusal_count += 1;
+            self.complete_request(context, task.id, Err(refusal), SendPolicy::Immediate);
+        }
+        result.is_ok()
+    }
+
     pub(crate) fn resume_change(&mut self, context: &mut Context, task: Box<ChangeTask>) {
+        if self.admission.may_resume() {
+            self.continue_change(context, task);
+        } else {
+            self.admission.enqueue_resumed(task, context.now.monotonic);
+        }
+    }
+
+    fn continue_change(&mut self, context: &mut Context, task: Box<ChangeTask>) {
         // The request may have been acknowledged, or its session closed, during the wait.
         match self.sessions.find_result(task.id, task.digest, context.now.monotonic) {
             Some(result) => self.complete_request(context, task.id, result, SendPolicy::AfterSync),
@@ -321,7 +410,7 @@ impl Coordinator {
         }
     }
 
-    fn attempt_change(&mut self, context: &mut Context, task: Box<ChangeTask>) {
+    fn attempt_change(&mut self, context: &mut Context, mut task: Box<ChangeTask>) {
         let plan_context = PlanContext {
             id: context.database.engine.get_next_id(),
             time: context.now.wall,
@@ -372,6 +461,11 @@ impl Coordinator {
             }
             Err(shard) => return self.refuse_change(context, &task, shard),
         };
+        if !task.has_waited_for_participant
+            && let Some(peer) = self.admission.find_full_participant(header.get_voters())
+        {
+            return self.wait_for_participant(context, task, peer);
+        }
         let record = task.create_record(context.now.wall, header, steps, result);
         if let Some(wait) = context.revoke_leases(&record) {
             if context.now.monotonic >= task.deadline {
@@ -382,6 +476,8 @@ impl Coordinator {
         if record.is_local() {
             self.commit_local(context, &record, &locks);
         } else {
+            task.missing_voters = header.get_voters();
+            self.admission.add_transaction(task.missing_voters, context.now.monotonic);
             self.ship_transaction(context, task.id, &record);
             context.database.add_prepared(record, locks, Some(task), &mut context.outbox);
         }

@@ -7,6 +7,7 @@
 //! any other part that it needs as arguments.
 
 mod activity;
+mod admission;
 mod caller;
 mod checkpoint;
 mod cluster_snapshot;
@@ -16,6 +17,7 @@ mod database;
 mod digest;
 mod directory_read;
 mod error;
+mod fair_queue;
 mod incarnation;
 mod latency;
 mod lease;
@@ -28,6 +30,7 @@ mod participant;
 mod permission_fetch;
 mod placement;
 mod query;
+mod query_queue;
 mod rank_update;
 mod recall;
 mod record;
@@ -40,6 +43,7 @@ mod stripe_read;
 mod task;
 mod watch;
 
+pub use admission::AdmissionSettings;
 pub use checkpoint::{Checkpoint, ShardState, create_initial_writes, create_replacement_writes};
 pub use cluster_snapshot::{CheckpointSummary, ClusterSnapshotState};
 pub use context::Now;

@@ -248,7 +248,8 @@ impl Replay {
     ) -> Result<ShardStateMachine, StartError> {
         let in_doubt = self.load_in_doubt(store)?;
         let mut context = *self.context;
-        let mut coordinator = Coordinator::new(self.sessions, !incarnation);
+        let mut coordinator =
+            Coordinator::new(self.sessions, context.settings.admission.clone(), !incarnation);
         let Database { engine, locks, .. } = &mut context.database;
         for record in &in_doubt {
             record_mark("in_doubt_after_restart");

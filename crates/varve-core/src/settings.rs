@@ -6,6 +6,8 @@ use varve_namespace::CacheLimits;
 use varve_proto::ShardId;
 use varve_txn::EngineSettings;
 
+use crate::AdmissionSettings;
+
 #[derive(Debug, Clone)]
 pub struct Config {
     pub shard: ShardId,
@@ -19,6 +21,7 @@ pub struct Settings {
     /// Treat the root user of clients other than administrators as `Credentials::NOBODY`.
     pub root_squash: bool,
     pub engine: EngineSettings,
+    pub admission: AdmissionSettings,
     pub cache: CacheLimits,
     pub heartbeat_interval: Duration,
     /// Silence after which a peer counts as down.
@@ -67,6 +70,7 @@ impl Default for Settings {
         Self {
             root_squash: false,
             engine: EngineSettings::default(),
+            admission: AdmissionSettings::default(),
             cache: CacheLimits { frozen_bytes: 512 << 20, frozen_generation_count: 3 },
             heartbeat_interval: Duration::from_millis(100),
             peer_timeout: Duration::from_millis(600),

@@ -12,7 +12,7 @@ use varve_proto::{
     MAX_RENEWAL_INODE_COUNT, MetadataServerId, MonotonicTime, Query, QueryOutput, RequestId,
     ShardId, ShardIncarnation, ShardMessage, ShardSet, TransactionId,
 };
-use varve_txn::{Outcome, SendPolicy, Topology, WaiterId};
+use varve_txn::{EngineMessage, Outcome, SendPolicy, Topology, WaiterId};
 
 use self::prefetch::{PeerBatch, Prefetcher, decode_peer_batch};
 use crate::activity::ActivitySampler;
@@ -21,12 +21,14 @@ use crate::checkpoint::Checkpointer;
 use crate::cluster_snapshot::ClusterSnapshots;
 use crate::context::Context;
 use crate::coordinator::{ChangeRequest, Coordinator, handle_lease_update, handle_refusal};
+use crate::fair_queue::REQUEST_OVERHEAD_BYTES;
 use crate::latency::RequestTimer;
 use crate::listing::PAGE_RESERVATION_BYTES;
 use crate::message::{AbortReason, ReadFailure};
 use crate::participant::{ForwardedLeaseRequests, PrepareTask};
 use crate::permission_fetch::{PermissionGrant, handle_permission_response};
 use crate::query::{Origin, Reads};
+use crate::query_queue::{ClientQuery, QueryQueue};
 use crate::rank_update::RankCall;
 use crate::session::check_request_id;
 use crate::store::Completion;
@@ -40,10 +42,12 @@ use crate::{
 
 /// Period of the sweeps for expired sessions, grants and listings.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
-/// Bytes of log that may await fsync before the shard stops reading from clients.
+/// Bytes of log that may await fsync before the shard starts no new change.
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// It also stops when the changes that await a checkpoint reach this multiple of their limit.
-const CLIENT_BACKLOG_FACTOR: u64 = 2;
+const CHANGE_BACKLOG_FACTOR: u64 = 2;
+/// At this multiple it starts no query either, because the keys that queries load take memory too.
+const QUERY_BACKLOG_FACTOR: u64 = 6;
 
 /// The state machine of one metadata server. [`Replay`](crate::Replay) creates it.
 ///
@@ -77,6 +81,7 @@ pub struct ShardStateMachine {
     coordinator: Coordinator,
     lease_requests: ForwardedLeaseRequests,
     reads: Reads,
+    queries: QueryQueue,
     checkpointer: Checkpointer,
     cluster_snapshots: ClusterSnapshots,
     callers: CallerPolicy,
@@ -116,6 +121,7 @@ impl ShardStateMachine {
             coordinator,
             lease_requests: ForwardedLeaseRequests::default(),
             reads: Reads::default(),
+            queries: QueryQueue::default(),
             checkpointer,
             cluster_snapshots: ClusterSnapshots::default(),
             activity: ActivitySampler::new(),
@@ -127,8 +133,11 @@ impl ShardStateMachine {
         }
     }
 
+    /// Begins an iteration.
     pub fn set_time(&mut self, now: Now) {
         self.context.set_time(now);
+        self.coordinator.admission.start_iteration(&self.context);
+        self.queries.start_iteration();
     }
 
     /// Limits the renewals of clients' leases to `deadline`, the end of this leader's own lease.
@@ -148,6 +157,12 @@ impl ShardStateMachine {
         if self.is_serving() {
             deadline = deadline.min(database.engine.get_next_deadline());
         }
+        if self.is_starting_changes() {
+            deadline = deadline.min(self.coordinator.admission.get_next_deadline(&self.context));
+        }
+        if self.queries.get_count() > 0 && self.is_starting_queries() {
+            deadline = MonotonicTime::default();
+        }
         if self.is_log_flush_due() { deadline } else { deadline.min(outbox.get_flush_deadline()) }
     }
 
@@ -161,6 +176,7 @@ impl ShardStateMachine {
         self.context.database.engine.handle_tick(&mut self.context.outbox);
         self.context.tasks.wake_expired(now);
         self.run_ready_work();
+        self.run_queued_requests();
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
             self.coordinator.sessions.expire_sessions(&mut self.context, self.start_time);
@@ -169,6 +185,25 @@ impl ShardStateMachine {
             self.reads.listings.expire_listings(&mut self.context);
         }
         self.advance_checkpoint();
+    }
+
+    fn run_queued_requests(&mut self) {
+        while self.is_starting_queries()
+            && let Some(ClientQuery { origin, caller, query }) =
+                self.queries.pop_query(&self.context)
+        {
+            self.reads.start_query(&mut self.context, origin, caller, query);
+            self.run_ready_work();
+        }
+        while self.is_starting_changes() && self.coordinator.run_queued_change(&mut self.context) {
+            self.run_ready_work();
+        }
+    }
+
+    /// Returns how long a client's only request waits in this shard's queues.
+    pub fn get_queue_delay(&self) -> Duration {
+        let now = self.context.now.monotonic;
+        self.coordinator.admission.get_queue_delay(now).max(self.queries.get_delay(now))
     }
 
     pub fn connect_client(&mut self) -> ConnectionId {
@@ -297,8 +332,10 @@ impl ShardStateMachine {
             return Err(ProtocolError::WrongShard(self.context.id));
         }
         let digest = RequestRecord::compute_digest(encoded_body);
-        let request = ChangeRequest { connection, tag, id, digest, body, lease };
-        self.coordinator.receive_change(&mut self.context, request);
+        let byte_count = REQUEST_OVERHEAD_BYTES + encoded_body.len();
+        let request = ChangeRequest { connection, tag, id, digest, body, lease, byte_count };
+        let is_paused = !self.is_starting_changes();
+        self.coordinator.receive_change(&mut self.context, request, is_paused);
         Ok(())
     }
 
@@ -339,7 +376,13 @@ impl ShardStateMachine {
                 QueryOutput::Activity(Box::new(self.activity.get_activity(now)))
             }
             _ => {
-                self.reads.start_query(&mut self.context, origin, caller, query);
+                let (query, is_paused) =
+                    (ClientQuery { origin, caller, query }, !self.is_starting_queries());
+                if let Some(ClientQuery { origin, caller, query }) =
+                    self.queries.admit_query(&mut self.context, query, is_paused)
+                {
+                    self.reads.start_query(&mut self.context, origin, caller, query);
+                }
                 return Ok(());
             }
         };
@@ -436,12 +479,16 @@ impl ShardStateMachine {
                 task.attempt_prepare(context, &self.checkpointer, Some(encoded_message));
             }
             PeerMessage::Engine(message) => {
+                if let EngineMessage::Prepared { sequence } = message {
+                    self.coordinator.record_vote(context, peer, sequence);
+                }
                 context.database.engine.handle_message(peer, message, &mut context.outbox);
                 if let Some(id) = context.database.engine.get_conflicting_outcome() {
                     self.stop_with_error(FatalError::ConflictingOutcome { peer, id });
                 }
             }
             PeerMessage::Refusal { sequence, cause } => {
+                self.coordinator.record_vote(context, peer, sequence);
                 let id = TransactionId { coordinator: context.id, sequence };
                 handle_refusal(context, peer, id, cause);
             }
@@ -624,6 +671,7 @@ impl ShardStateMachine {
     /// Reports that the log is durable through `position`, which `take_log_batch` returned.
     pub fn handle_log_durable(&mut self, position: LogPosition) {
         self.context.outbox.set_durable_position(position);
+        self.coordinator.admission.handle_log_durable(position, self.context.now.monotonic);
         self.context.latencies.handle_log_durable(position, self.context.now.monotonic);
         self.start_serving_when_ready();
         self.run_ready_work();
@@ -701,11 +749,21 @@ impl ShardStateMachine {
 
     /// While this is false, the driver leaves clients' frames in their sockets.
     pub fn is_accepting_client_frames(&self) -> bool {
+        self.is_serving()
+    }
+
+    #[inline]
+    fn is_starting_queries(&self) -> bool {
+        self.is_serving() && !self.checkpointer.is_behind(&self.context, QUERY_BACKLOG_FACTOR)
+    }
+
+    #[inline]
+    fn is_starting_changes(&self) -> bool {
         let outbox = &self.context.outbox;
         let unsynced_bytes = outbox.get_end_position().0 - outbox.get_durable_position().0;
         self.is_serving()
             && unsynced_bytes < MAX_UNSYNCED_BYTES
-            && !self.checkpointer.is_behind(&self.context, CLIENT_BACKLOG_FACTOR)
+            && !self.checkpointer.is_behind(&self.context, CHANGE_BACKLOG_FACTOR)
     }
 
     pub fn is_log_flush_due(&self) -> bool {

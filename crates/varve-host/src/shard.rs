@@ -97,14 +97,18 @@ impl Shard {
         let output = &mut output.0;
         self.server.set_time(now);
         let now = now.monotonic;
-        input.0.drain_messages(|input, payload| self.handle_input(input, payload, now, output));
-        if self.server.get_next_deadline() <= now {
-            self.server.handle_tick();
-        }
+        // Peers and the log go first, because they finish work that holds locks.
+        let is_from_client = |input: &Input| matches!(input, Input::Client(..));
+        input.0.drain_in_two_passes(is_from_client, |input, payload| {
+            self.handle_input(input, payload, now, output)
+        });
         while self.is_accepting_requests(now)
             && let Some((channel, event, frame)) = self.waiting_events.pop_front()
         {
             self.handle_client_event(channel, event, &frame, output);
+        }
+        if self.server.get_next_deadline() <= now {
+            self.server.handle_tick();
         }
         self.take_store_requests(output);
         for result in complete_cached_reads(&mut self.reads) {

@@ -110,6 +110,8 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
         ("directories", "Directories whose home is this server", status.directory_count),
         ("free_bytes", "Free space of the fuller volume", status.free_bytes),
         ("capacity_bytes", "Size of the fuller volume", status.total_bytes),
+        ("queued_requests", "Requests that wait for admission", status.queued_request_count),
+        ("admission_limit", "Changes that may run at once", status.admission_limit),
         ("undecided_transactions", "Prepared, without an outcome", status.undecided_count),
         ("in_doubt_transactions", "Undecided, and in recovery", status.in_doubt_count),
         ("unsettled_transactions", "Not yet durable on all participants", status.unsettled_count),
@@ -131,9 +133,21 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
-    let help = "Duration of the latest log write, or the age of the current one if that is longer";
-    let log_latency = ConstGauge::new(status.log_latency_microseconds as f64 / 1e6);
-    registry.register("log_latency_seconds", help, log_latency);
+    for (name, help, microseconds) in [
+        (
+            "log_latency_seconds",
+            "Duration of the latest log write, or the age of the current one if that is longer",
+            status.log_latency_microseconds,
+        ),
+        ("queue_delay_seconds", "Wait of a request for admission", status.queue_delay_microseconds),
+        (
+            "commit_latency_seconds",
+            "Median time from admission to commit",
+            status.commit_latency_microseconds,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(microseconds as f64 / 1e6));
+    }
     for (name, help, peers) in [
         ("unreachable_peer", "1 for each peer that is down or silent", &status.unreachable_peers),
         (
@@ -179,6 +193,8 @@ fn register_counters(registry: &mut Registry, counters: &ShardCounters) {
         ("client_requests", "All messages from clients", counters.client_request_count),
         ("prepares", "Records prepared for other coordinators", counters.prepare_count),
         ("aborts", "Aborted transactions", counters.abort_count),
+        ("recoveries", "Transactions whose recovery it started", counters.recovery_count),
+        ("queue_refusals", "Requests refused by a full queue", counters.queue_refusal_count),
         ("lock_waits", "Waits for a locked key", counters.lock_wait_count),
         ("store_reads", "Cache misses", counters.store_read_count),
         (

@@ -28,6 +28,10 @@ pub struct ShardCounters {
     pub shipped_record_count: u64,
     /// Transactions that had no outcome after log replay.
     pub in_doubt_at_start_count: u64,
+    /// Transactions whose recovery this shard started.
+    pub recovery_count: u64,
+    /// Requests that were refused because their queue was full.
+    pub queue_refusal_count: u64,
 }
 
 /// State of one metadata server.
@@ -53,6 +57,14 @@ pub struct ShardStatus {
     pub log_latency_microseconds: u64,
     /// Client requests per second, over the last second.
     pub request_rate: u64,
+    /// Requests that wait for admission.
+    pub queued_request_count: u64,
+    /// How long a client's only request waits for admission. Of several shards, the longest.
+    pub queue_delay_microseconds: u64,
+    /// The current limit on running changes.
+    pub admission_limit: u64,
+    /// The latest median time from a change's append to its commit. Of several shards, the longest.
+    pub commit_latency_microseconds: u64,
     /// Prepared transactions without an outcome.
     pub undecided_count: u64,
     /// Those of them that are in recovery.
@@ -75,6 +87,12 @@ impl ShardStatus {
         self.file_count += shard.file_count;
         self.directory_count += shard.directory_count;
         self.request_rate += shard.request_rate;
+        self.queued_request_count += shard.queued_request_count;
+        self.admission_limit += shard.admission_limit;
+        self.queue_delay_microseconds =
+            self.queue_delay_microseconds.max(shard.queue_delay_microseconds);
+        self.commit_latency_microseconds =
+            self.commit_latency_microseconds.max(shard.commit_latency_microseconds);
         self.undecided_count += shard.undecided_count;
         self.in_doubt_count += shard.in_doubt_count;
         self.unsettled_count += shard.unsettled_count;
@@ -113,6 +131,8 @@ impl ShardCounters {
             update_request_count: self.update_request_count + other.update_request_count,
             shipped_record_count: self.shipped_record_count + other.shipped_record_count,
             in_doubt_at_start_count: self.in_doubt_at_start_count + other.in_doubt_at_start_count,
+            recovery_count: self.recovery_count + other.recovery_count,
+            queue_refusal_count: self.queue_refusal_count + other.queue_refusal_count,
         };
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use varve_client::ClientOptions;
-use varve_core::{CacheLimits, EngineSettings, Settings};
+use varve_core::{AdmissionSettings, CacheLimits, EngineSettings, Settings};
 use varve_host::HostSettings;
 
 use crate::random::RandomExt;
@@ -159,6 +159,15 @@ fn draw_bounds(settings: &mut Settings, random: &mut Rng) {
     settings.checkpoint_interval = random.draw_duration(MILLISECOND * 100, MILLISECOND * 20_000);
     settings.frame_bytes = random.draw_from(&[1, 200, 1 << 18]);
     settings.page_entry_count = random.draw_from(&[3, 16, 1024]);
+    if settings.page_entry_count < 1024 {
+        settings.admission = AdmissionSettings {
+            initial_limit: 1,
+            min_limit: 1,
+            target_latency: settings.freeze_timeout,
+            queue_bytes: settings.page_entry_count << 9,
+            iteration_request_count: settings.cache.frozen_generation_count,
+        };
+    }
     settings.listing_count = random.draw_from(&[1, 4096]);
     settings.listing_timeout = random.draw_from(&[1, 60]) * Duration::from_secs(1);
     settings.session_count = random.draw_from(&[3, 100_000, 100_000]);

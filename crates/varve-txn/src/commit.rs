@@ -1,6 +1,6 @@
 //! The normal path: prepare, vote, outcome, confirmation.
 
-use varve_proto::{ShardId, ShardSet, TransactionId};
+use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 
 use crate::coverage::record_mark;
 use crate::engine::{Phase, Transaction};
@@ -77,14 +77,11 @@ impl<P> Engine<P> {
     #[inline]
     fn insert_prepared(&mut self, header: Header, payload: P, is_live: bool) {
         let is_coordinator = header.id.coordinator == self.shard;
-        let mut deadline = self.now + self.settings.decision_timeout;
+        let now = self.now;
         if is_coordinator {
             self.consume_id(header.id);
             self.occupy_windows(header.get_voters());
             self.announcer.mark_participants(header.get_voters(), header.id.sequence);
-        } else {
-            // The coordinator goes first, because only it can abort without a silent participant.
-            deadline = deadline + self.settings.retry_interval * (2 + u32::from(self.shard.0 % 4));
         }
         let transaction = self.get_or_create_transaction(header.id);
         assert!(
@@ -98,7 +95,7 @@ impl<P> Engine<P> {
         }
         if is_live {
             transaction.is_created_here = is_coordinator;
-            transaction.deadline = deadline;
+            (transaction.wait_start, transaction.deadline) = (now, MonotonicTime::NEVER);
         }
     }
 
@@ -183,7 +180,7 @@ impl<P> Engine<P> {
     /// Returns the peers that must confirm the outcome, or `None` if it was known.
     #[inline]
     pub(crate) fn set_outcome(&mut self, id: TransactionId, outcome: Outcome) -> Option<ShardSet> {
-        let (shard, deadline) = (self.shard, self.now + self.settings.decision_timeout);
+        let (shard, now) = (self.shard, self.now);
         let transaction = self.get_or_create_transaction(id);
         if let Phase::Decided(known_outcome) = transaction.phase {
             if known_outcome != outcome {
@@ -191,15 +188,20 @@ impl<P> Engine<P> {
             }
             return None;
         }
-        transaction.recovery = None;
+        let is_normal_commit = transaction.recovery.take().is_none() && outcome == Outcome::Commit;
+        let latency = (is_normal_commit && transaction.wait_start <= now)
+            .then(|| now - transaction.wait_start);
         let phase = std::mem::replace(&mut transaction.phase, Phase::Decided(outcome));
         let Phase::Prepared { header, payload } = phase else { return Some(ShardSet::EMPTY) };
         let mut unconfirmed = ShardSet::EMPTY;
         if id.coordinator == shard {
             unconfirmed = header.get_voters();
-            transaction.deadline = deadline;
+            (transaction.wait_start, transaction.deadline) = (now, MonotonicTime::NEVER);
             let without_vote = std::mem::replace(&mut transaction.awaited, unconfirmed);
             self.occupy_windows(unconfirmed - without_vote);
+        }
+        if let Some(latency) = latency {
+            self.timeout.record_commit(latency);
         }
         self.decisions.push_back(Decision { outcome, payload });
         Some(unconfirmed)

@@ -9,6 +9,7 @@ use varve_proto::{MonotonicTime, ShardId, ShardSet, TransactionId};
 use crate::coverage::record_mark;
 use crate::proposer::Proposer;
 use crate::settlement::{SettlementPublisher, Watermark};
+use crate::timeout::DecisionTimeout;
 use crate::{
     Ballot, Effects, EngineMessage, EngineRecord, Header, Outcome, PrefetchStage, SendPolicy,
     SlabMap, Topology,
@@ -19,7 +20,7 @@ use crate::{
 pub struct EngineSettings {
     /// Period of announcements and of the scan for overdue transactions.
     pub tick_interval: Duration,
-    /// Age at which a coordinator recovers a transaction although its peers seem reachable.
+    /// Least age at which a coordinator recovers a transaction although its peers seem reachable.
     pub decision_timeout: Duration,
     /// First delay between recovery attempts. It doubles up to `decision_timeout`.
     pub retry_interval: Duration,
@@ -58,6 +59,8 @@ pub struct EngineStatus {
     pub undecided_count: u64,
     pub in_doubt_count: u64,
     pub unsettled_count: u64,
+    /// Transactions whose recovery this incarnation has started.
+    pub recovery_count: u64,
     pub awaited_peers: ShardSet,
 }
 
@@ -89,7 +92,10 @@ pub(crate) struct Transaction<P> {
     pub(crate) awaited: ShardSet,
     /// This incarnation coordinates the transaction, so it knows whether it replied.
     pub(crate) is_created_here: bool,
-    /// When to start or continue recovery, or to resend the outcome.
+    /// Since when it has waited for its outcome or confirmations. It is overdue one timeout later,
+    /// by the timeout of that moment. `NEVER` once only `deadline` applies.
+    pub(crate) wait_start: MonotonicTime,
+    /// When to start or continue recovery, or to resend the outcome, after a failure.
     pub(crate) deadline: MonotonicTime,
     pub(crate) recovery: Option<Box<Recovery>>,
 }
@@ -97,7 +103,18 @@ pub(crate) struct Transaction<P> {
 impl<P> Transaction<P> {
     pub(crate) fn new(phase: Phase<P>) -> Self {
         let deadline = MonotonicTime::default();
-        Self { phase, awaited: ShardSet::EMPTY, is_created_here: false, deadline, recovery: None }
+        Self {
+            phase,
+            awaited: ShardSet::EMPTY,
+            is_created_here: false,
+            wait_start: MonotonicTime::NEVER,
+            deadline,
+            recovery: None,
+        }
+    }
+
+    fn get_due_time(&self, timeout: Duration) -> MonotonicTime {
+        self.deadline.min(self.wait_start + timeout)
     }
 }
 
@@ -117,6 +134,7 @@ pub struct Engine<P> {
     pub(crate) settings: EngineSettings,
     pub(crate) now: MonotonicTime,
     pub(crate) random: fastrand::Rng,
+    pub(crate) timeout: DecisionTimeout,
     pub(crate) next_sequence: u64,
     pub(crate) tables: Vec<CoordinatorTable<P>>,
     /// Includes this shard.
@@ -132,6 +150,7 @@ pub struct Engine<P> {
     next_tick: MonotonicTime,
     /// What is left of `recovery_message_count` until the next tick.
     recovery_budget: usize,
+    recovery_count: u64,
 }
 
 impl<P> Engine<P> {
@@ -143,6 +162,7 @@ impl<P> Engine<P> {
         Self {
             shard,
             incarnation: 0,
+            timeout: DecisionTimeout::new(settings.decision_timeout),
             recovery_budget: settings.recovery_message_count,
             settings,
             now: MonotonicTime::default(),
@@ -157,6 +177,7 @@ impl<P> Engine<P> {
             announcer: SettlementPublisher::default(),
             decisions: VecDeque::new(),
             next_tick: MonotonicTime::default(),
+            recovery_count: 0,
         }
     }
 
@@ -367,6 +388,7 @@ impl<P> Engine<P> {
         if self.now < self.next_tick {
             return;
         }
+        self.timeout.advance_window(self.now);
         self.announce_settled(effects);
         self.request_settlements(effects);
         self.next_tick = MonotonicTime::NEVER;
@@ -374,8 +396,17 @@ impl<P> Engine<P> {
             self.schedule_tick();
         }
         self.recovery_budget = self.settings.recovery_message_count;
-        let now = self.now;
-        self.advance_transactions(effects, |_, transaction| transaction.deadline <= now);
+        let (now, shard, timeout) = (self.now, self.shard, self.timeout.get_value());
+        // The coordinator goes first, because only it can abort without a silent participant.
+        let participant_timeout =
+            timeout + self.settings.retry_interval * (2 + u32::from(shard.0 % 4));
+        self.advance_transactions(effects, |id, transaction| {
+            transaction.get_due_time(if id.coordinator == shard {
+                timeout
+            } else {
+                participant_timeout
+            }) <= now
+        });
     }
 
     /// Recovers the selected undecided transactions and resends the outcomes of decided ones.
@@ -390,13 +421,15 @@ impl<P> Engine<P> {
                 || !(transaction.awaited & self.reachable).is_empty();
             has_work && is_selected(id, transaction)
         });
-        let (now, reachable) = (self.now, self.reachable);
-        let mut queue: Vec<_> =
-            selected.map(|(id, transaction)| (transaction.deadline.min(now), id)).collect();
+        let (now, reachable, timeout) = (self.now, self.reachable, self.timeout.get_value());
+        let mut queue: Vec<_> = selected
+            .map(|(id, transaction)| (transaction.get_due_time(timeout).min(now), id))
+            .collect();
         queue.sort_unstable();
         for (due_time, id) in queue {
-            let (deadline, budget) = (now + self.settings.decision_timeout, self.recovery_budget);
+            let (deadline, budget) = (now + timeout, self.recovery_budget);
             let transaction = self.get_or_create_transaction(id);
+            transaction.wait_start = MonotonicTime::NEVER;
             if budget == 0 {
                 record_mark("recovery_postponed");
                 transaction.deadline = due_time;
@@ -417,6 +450,7 @@ impl<P> Engine<P> {
                     SendPolicy::Immediate,
                 );
             } else {
+                self.recovery_count += u64::from(transaction.recovery.is_none());
                 self.continue_recovery(id, effects);
             }
             self.recovery_budget = budget.saturating_sub((recipients & reachable).len());
@@ -484,7 +518,8 @@ impl<P> Engine<P> {
     }
 
     pub fn get_status(&self) -> EngineStatus {
-        let mut status = EngineStatus::default();
+        let mut status =
+            EngineStatus { recovery_count: self.recovery_count, ..EngineStatus::default() };
         let mut awaited_count = 0;
         for (_, transaction) in self.iterate_transactions() {
             status.unsettled_count += 1;

@@ -12,6 +12,7 @@ mod message;
 mod proposer;
 mod settlement;
 mod slab_map;
+mod timeout;
 mod topology;
 
 pub use engine::{Decision, Engine, EngineSettings, EngineStatus};

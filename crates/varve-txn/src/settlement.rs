@@ -12,6 +12,10 @@ use crate::coverage::record_mark;
 use crate::engine::Phase;
 use crate::{Effects, Engine, EngineMessage, EngineRecord, SendPolicy, SettledRange};
 
+/// An announcement with more recipients or exceptions is followed by a longer pause, in proportion.
+const PEERS_PER_TICK: usize = 16;
+const EXCEPTIONS_PER_TICK: usize = 16;
+
 /// The settled sequence numbers of one coordinator. The set only grows.
 #[derive(Default)]
 pub(crate) struct Watermark {
@@ -52,6 +56,7 @@ pub(crate) struct SettlementPublisher {
     /// The next sequence number at recent ticks. It tells which transactions are overdue.
     history: VecDeque<(MonotonicTime, u64)>,
     overdue_end: u64,
+    next_announcement_time: MonotonicTime,
     /// By shard index.
     peers: Vec<PeerSettlement>,
     /// The earliest time of this shard's next `SettlementRequest`.
@@ -72,6 +77,7 @@ impl Default for SettlementPublisher {
             range: None,
             history: VecDeque::new(),
             overdue_end: 0,
+            next_announcement_time: MonotonicTime::default(),
             peers: vec![PeerSettlement::default(); MAX_SHARD_COUNT],
             next_request_time: MonotonicTime::default(),
         }
@@ -104,13 +110,16 @@ impl<P> Engine<P> {
     pub(crate) fn announce_settled(&mut self, effects: &mut impl Effects) {
         let announcer = &mut self.announcer;
         announcer.history.push_back((self.now, self.next_sequence));
-        let is_overdue = |(time, _): &mut (MonotonicTime, u64)| {
-            self.now - *time >= self.settings.decision_timeout / 2
-        };
+        let overdue_age = self.timeout.get_value() / 2;
+        let is_overdue = |(time, _): &mut (MonotonicTime, u64)| self.now - *time >= overdue_age;
         while let Some((_, sequence)) = announcer.history.pop_front_if(is_overdue) {
             announcer.overdue_end = sequence;
         }
-        let Some((lowest, highest)) = announcer.range else { return };
+        let Some((lowest, highest)) =
+            announcer.range.filter(|_| self.now >= announcer.next_announcement_time)
+        else {
+            return;
+        };
         let table = &self.tables[self.shard.to_index()];
         let start = lowest.min(table.watermark.end);
         let unsettled = table.transactions.iter().map(|(&sequence, _)| sequence);
@@ -127,6 +136,11 @@ impl<P> Engine<P> {
         if !exceptions.is_empty() {
             record_mark("watermark_with_exceptions");
         }
+        // Neither a backlog nor more shards may raise the rate of this work.
+        let tick_count = self.reachable.len().div_ceil(PEERS_PER_TICK)
+            * (1 + exceptions.len() / EXCEPTIONS_PER_TICK);
+        let pause = self.settings.tick_interval * (tick_count as u32 - 1);
+        announcer.next_announcement_time = self.now + pause.min(self.settings.decision_timeout);
         let announcement = SettledRange { start, end, exceptions };
         self.log_record(EngineRecord::Settled { coordinator: self.shard, announcement }, effects);
         for peer in &mut self.announcer.peers {

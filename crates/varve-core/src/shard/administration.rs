@@ -16,6 +16,7 @@ impl ShardStateMachine {
     pub fn get_status(&self) -> ShardStatus {
         let Context { id, now, database, membership, outbox, leases, counters, .. } = &self.context;
         let engine = database.engine.get_status();
+        let admission = &self.coordinator.admission;
         let counts = database.namespace.get_counts();
         let usage = membership.get_usage(*id);
         let unreachable = membership.get_all_shards() - membership.get_reachable() - (*id).into();
@@ -31,6 +32,10 @@ impl ShardStateMachine {
             is_full: usage.is_full,
             log_latency_microseconds: outbox.get_log_latency().as_micros() as u64,
             request_rate: usage.request_rate,
+            queued_request_count: (admission.get_queued_count() + self.queries.get_count()) as u64,
+            queue_delay_microseconds: self.get_queue_delay().as_micros() as u64,
+            admission_limit: admission.get_limit() as u64,
+            commit_latency_microseconds: admission.get_commit_latency().as_micros() as u64,
             undecided_count: engine.undecided_count,
             in_doubt_count: engine.in_doubt_count,
             awaited_peers: engine.awaited_peers.iter().collect(),
@@ -42,6 +47,7 @@ impl ShardStateMachine {
             counters: ShardCounters {
                 update_request_count: outbox.update_request_count,
                 shipped_record_count: outbox.shipped_record_count,
+                recovery_count: engine.recovery_count,
                 revocation_count: leases.get_revocation_count(),
                 ..counters.clone()
             },
@@ -55,9 +61,10 @@ impl ShardStateMachine {
 
     /// Returns the name and size of each table of work in progress. All sizes are 0 while no
     /// request is running, so tests use them to detect leaks.
-    pub fn count_pending_work(&self) -> [(&'static str, usize); 6] {
+    pub fn count_pending_work(&self) -> [(&'static str, usize); 7] {
         [
             ("waiting tasks", self.context.tasks.get_count()),
+            ("queued queries", self.queries.get_count()),
             ("store reads", self.context.tasks.get_load_count()),
             ("running requests", self.coordinator.get_running_count()),
             ("directory reads", self.reads.directories.get_count()),
@@ -111,7 +118,7 @@ impl ShardStateMachine {
 
     /// Commits `action` on this shard alone, as root. The caller waits for the log afterwards.
     pub fn attempt_repair(&mut self, action: &Action) -> RepairStatus {
-        if !self.is_accepting_client_frames() {
+        if !self.is_starting_changes() {
             return RepairStatus::Pending;
         }
         let status = attempt_repair(&mut self.context, action);

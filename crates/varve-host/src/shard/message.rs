@@ -127,6 +127,27 @@ impl<M> MessageBatch<M> {
         byte_count
     }
 
+    /// As [`Self::drain_messages`], but the messages for which `is_deferred` holds come last.
+    #[inline]
+    pub(crate) fn drain_in_two_passes(
+        &mut self,
+        is_deferred: impl Fn(&M) -> bool,
+        mut handle_message: impl FnMut(M, &[u8]),
+    ) {
+        let mut payloads = self.payloads.as_slice();
+        let mut deferred = Vec::new();
+        for (message, byte_count) in self.messages.drain(..) {
+            let payload = payloads.split_off(..byte_count).expect("each payload was appended");
+            if is_deferred(&message) {
+                deferred.push((message, payload));
+            } else {
+                handle_message(message, payload);
+            }
+        }
+        deferred.into_iter().for_each(|(message, payload)| handle_message(message, payload));
+        self.payloads.clear();
+    }
+
     /// Empties the batch, and keeps its memory.
     #[inline]
     pub(crate) fn drain_messages(&mut self, mut handle_message: impl FnMut(M, &[u8])) {

@@ -240,7 +240,9 @@ fn directory_read_does_not_wait_for_a_response_that_a_restart_lost() {
 #[test]
 fn restart_with_thousands_in_doubt_serves_at_once_while_another_server_is_dead() {
     const IN_DOUBT_COUNT: u64 = 5000;
-    let mut cluster = start_cluster(5);
+    let mut config = varve_sim::ClusterConfig::new(5, 1);
+    config.settings.admission.initial_limit = IN_DOUBT_COUNT as usize;
+    let mut cluster = varve_sim::Cluster::start_cluster(config);
     let parents = create_directory_on_each_server(&mut cluster);
     cluster.create_file("/server2/first");
     cluster.apply_fault(Fault::KillServer(MetadataServerId(4)));
