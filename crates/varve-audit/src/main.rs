@@ -1,9 +1,9 @@
 //! The command line of the audit.
 
+mod run;
+
 use std::fs::File;
 use std::io::BufReader;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,6 +11,8 @@ use anyhow::{Context, ensure};
 use clap::Parser;
 use varve_audit::checker::check_record;
 use varve_audit::recorder::{RecorderOptions, record_histories};
+
+const ISOLATION_TIMEOUT_SECONDS: u64 = 3;
 
 /// Records what clients see under faults, and checks it against Varve's promises
 #[derive(Parser)]
@@ -21,43 +23,30 @@ enum Command {
     Check {
         record: PathBuf,
         /// Longest permitted duration of a call that needs only healthy servers
-        #[arg(long, value_name = "SECONDS", default_value_t = 3)]
+        #[arg(long, value_name = "SECONDS", default_value_t = ISOLATION_TIMEOUT_SECONDS)]
         isolation_timeout: u64,
     },
-    /// Discard the unsynced writes of an ext4 file system on a loop device, as a power loss does
-    CutPower { mount_point: PathBuf },
+    /// Record and check on simulated machines under faults; scripts/run-audit starts this
+    Run(run::RunOptions),
 }
 
-fn cut_power(mount_point: &Path) -> anyhow::Result<()> {
-    const LOOP_DEVICE_MAJOR: u32 = 7;
-    const EXT4_IOC_SHUTDOWN: libc::Ioctl = 0x8004_587d;
-    const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
-    let directory = File::open(mount_point)?;
-    let device = directory.metadata()?.dev();
-    ensure!(
-        libc::major(device) == LOOP_DEVICE_MAJOR
-            && mount_point.join("..").metadata()?.dev() != device,
-        "{mount_point:?} is not the mount point of a loop device"
-    );
-    // SAFETY: the request reads one `u32` through the pointer.
-    let status = unsafe {
-        libc::ioctl(directory.as_raw_fd(), EXT4_IOC_SHUTDOWN, &EXT4_GOING_FLAGS_NOLOGFLUSH)
-    };
-    ensure!(status == 0, "cannot shut down {mount_point:?}: {}", std::io::Error::last_os_error());
+fn check_file(record: &Path, isolation_timeout: u64) -> anyhow::Result<()> {
+    let file = File::open(record).with_context(|| format!("cannot open {record:?}"))?;
+    let report = check_record(BufReader::new(file), Duration::from_secs(isolation_timeout))?;
+    println!("{}", serde_json::to_string_pretty(&report)?);
+    ensure!(report.violations.is_empty(), "{} violations", report.violations.len());
     Ok(())
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Record(options) => record_histories(&options),
-        Command::Check { record, isolation_timeout } => {
-            let file = File::open(&record).with_context(|| format!("cannot open {record:?}"))?;
-            let report =
-                check_record(BufReader::new(file), Duration::from_secs(isolation_timeout))?;
-            println!("{}", serde_json::to_string_pretty(&report)?);
-            ensure!(report.violations.is_empty(), "{} violations", report.violations.len());
-            Ok(())
+        Command::Check { record, isolation_timeout } => check_file(&record, isolation_timeout),
+        Command::Run(options) => {
+            let (machines, is_successful) = run::record_under_faults(&options)?;
+            check_file(Path::new("record.jsonl"), ISOLATION_TIMEOUT_SECONDS)?;
+            ensure!(is_successful, "a load or fsck failed");
+            machines.remove_images()
         }
-        Command::CutPower { mount_point } => cut_power(&mount_point),
     }
 }

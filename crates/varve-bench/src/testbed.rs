@@ -3,19 +3,14 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use futures::future::try_join_all;
+use anyhow::{Context, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use varve_client::Connector;
 use varve_cluster::{ClusterSpecification, LocalCluster};
-use varve_net::{
-    AdminConnection, AdminRequest, AdminResponse, Faults, Role, ServerAddress, TlsCredentials,
-};
 use varve_proto::{MetadataServerId, MetadataServerSet, ShardStatus};
 
 use crate::threads::block_on_future;
 
-const ADMIN_TIMEOUT: Duration = Duration::from_secs(60);
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -35,7 +30,6 @@ pub(crate) struct TestbedArgs {
 pub(crate) struct Testbed {
     pub(crate) cluster: LocalCluster,
     pub(crate) connector: Connector,
-    credentials: TlsCredentials,
     is_temporary: bool,
 }
 
@@ -69,9 +63,8 @@ impl Testbed {
             "the cluster in {directory:?} is running, and this command kills servers: stop it first"
         );
         let config = cluster.load_config()?;
-        let credentials = config.load_credentials(Role::Server)?;
         let connector = Connector::new(config)?;
-        let testbed = Self { cluster, connector, credentials, is_temporary: args.dir.is_none() };
+        let testbed = Self { cluster, connector, is_temporary: args.dir.is_none() };
         kill_servers_on_signal(testbed.cluster.clone());
         testbed.cluster.start_all()?;
         Ok(testbed)
@@ -99,54 +92,13 @@ impl Testbed {
         self.cluster.get_server_directory(server).join("log")
     }
 
-    pub(crate) fn kill_servers(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
-        self.check_running(servers)?;
-        self.cluster.kill_servers(&to_addresses(servers))
-    }
-
-    /// Returns when all of `servers` answer.
-    pub(crate) fn start_servers(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
-        self.cluster.start_servers(&to_addresses(servers))
-    }
-
-    /// Fails if one of `servers` has exited by itself, which a restart would otherwise hide.
-    pub(crate) fn check_running(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
-        match servers.iter().find(|server| self.cluster.get_pid(*server).is_none()) {
-            Some(server) => bail!(
-                "metadata server {server} exited by itself; see {}",
-                self.cluster.get_log_path(server).display()
-            ),
-            None => Ok(()),
-        }
-    }
-
-    pub(crate) fn set_faults(
-        &self,
-        server: MetadataServerId,
-        faults: Faults,
-    ) -> anyhow::Result<()> {
-        block_on_future(self.send_request(server, AdminRequest::SetFaults(faults))).map(drop)
-    }
-
-    pub(crate) fn get_statuses(
-        &self,
-        servers: MetadataServerSet,
-    ) -> anyhow::Result<Vec<ShardStatus>> {
-        block_on_future(try_join_all(servers.iter().map(async |server| {
-            match self.send_request(server, AdminRequest::GetStatus).await? {
-                AdminResponse::Status { status, .. } => Ok(*status),
-                response => bail!("metadata server {server} answered GetStatus with {response:?}"),
-            }
-        })))
-    }
-
     /// Returns the sum of `get_count` over the statuses of `servers`.
     pub(crate) fn sum_statuses(
         &self,
         servers: MetadataServerSet,
         get_count: impl Fn(&ShardStatus) -> u64,
     ) -> anyhow::Result<u64> {
-        Ok(self.get_statuses(servers)?.iter().map(get_count).sum())
+        Ok(self.cluster.fetch_statuses(servers)?.iter().map(get_count).sum())
     }
 
     /// Waits until the sum of `get_count` over all servers is zero.
@@ -156,7 +108,9 @@ impl Testbed {
         get_count: impl Fn(&ShardStatus) -> u64,
     ) -> anyhow::Result<()> {
         let deadline = Instant::now() + SETTLE_TIMEOUT;
-        while let count @ 1.. = self.sum_statuses(self.get_servers(), &get_count)? {
+        while let count @ 1.. =
+            self.sum_statuses(self.cluster.list_metadata_servers()?, &get_count)?
+        {
             ensure!(
                 Instant::now() < deadline,
                 "{count} {description} remain {SETTLE_TIMEOUT:?} after the last fault"
@@ -174,7 +128,7 @@ impl Testbed {
 
     /// After the load and the faults: waits until all is settled, and runs `varve fsck`.
     pub(crate) fn verify_cluster(&self) -> anyhow::Result<()> {
-        self.check_running(self.get_servers())?;
+        self.cluster.check_running(self.cluster.list_metadata_servers()?)?;
         self.wait_until_settled()?;
         let output = self.cluster.create_command().arg("fsck").output()?;
         let [stdout, stderr] =
@@ -195,32 +149,12 @@ impl Testbed {
         }
         result
     }
-
-    async fn send_request(
-        &self,
-        server: MetadataServerId,
-        request: AdminRequest,
-    ) -> anyhow::Result<AdminResponse> {
-        let exchange = async {
-            let config = self.connector.get_cluster_config();
-            let mut connection =
-                AdminConnection::connect_server(config, &self.credentials, server).await?;
-            anyhow::Ok(connection.send_request(&request).await?)
-        };
-        let result = tokio::time::timeout(ADMIN_TIMEOUT, exchange).await;
-        let result = result.unwrap_or_else(|timeout| Err(timeout.into()));
-        result.with_context(|| format!("metadata server {server} did not answer {request:?}"))
-    }
 }
 
 impl Drop for Testbed {
     fn drop(&mut self) {
         kill_all_servers(&self.cluster);
     }
-}
-
-fn to_addresses(servers: MetadataServerSet) -> Vec<ServerAddress> {
-    servers.iter().map(ServerAddress::from).collect()
 }
 
 fn kill_all_servers(cluster: &LocalCluster) {

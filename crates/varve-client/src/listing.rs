@@ -16,6 +16,9 @@ use crate::client::StartedCall;
 use crate::engine::{CallRequest, Engine};
 use crate::{Client, Error};
 
+/// Lost snapshots after which `collect_entries` fails.
+const MAX_RESTART_COUNT: usize = 16;
+
 /// The snapshot of one large stripe.
 struct Stripe {
     listing: ListingId,
@@ -195,17 +198,35 @@ impl DirectoryReader {
         poll_fn(|context| self.poll_entry(context)).await
     }
 
-    /// Returns all remaining entries.
+    /// Returns all remaining entries. If none has been read yet, a lost snapshot restarts the
+    /// listing, so the result is still that of one instant.
     pub async fn collect_entries(mut self) -> Result<Vec<DirectoryEntry>, Error> {
         if self.stripes.is_empty() {
             self.small_entries.drain(..self.small_index);
             return Ok(std::mem::take(&mut self.small_entries));
         }
         let mut entries = Vec::new();
-        while let Some(entry) = self.read_entry().await? {
-            entries.push(entry);
+        let is_unread = matches!(self.cursor, ListingCursor::AtHash(0));
+        let mut remaining_restarts = if is_unread { MAX_RESTART_COUNT } else { 0 };
+        loop {
+            match self.read_entry().await {
+                Ok(Some(entry)) => entries.push(entry),
+                Ok(None) => return Ok(entries),
+                Err(error) if error == Errno::ESTALE && remaining_restarts > 0 => {
+                    remaining_restarts -= 1;
+                    entries.clear();
+                    self.cursor = ListingCursor::AtHash(0);
+                    self.request_snapshot()?;
+                }
+                Err(error) => return Err(error),
+            }
         }
-        Ok(entries)
+    }
+
+    fn request_snapshot(&mut self) -> Result<(), Error> {
+        let directory = self.stripes[0].listing.directory;
+        self.reopening = Some(start_query(&self.client, Query::OpenListing { directory })?);
+        Ok(())
     }
 
     fn poll_entry(
@@ -216,9 +237,7 @@ impl DirectoryReader {
             ready!(self.poll_reopening(context))?;
             match ready!(self.poll_merge(context)) {
                 Err(error) if error == Errno::ESTALE && self.is_resumable => {
-                    let directory = self.stripes[0].listing.directory;
-                    self.reopening =
-                        Some(start_query(&self.client, Query::OpenListing { directory })?);
+                    self.request_snapshot()?
                 }
                 Ok(Some(entry)) => {
                     self.cursor = ListingCursor::After(entry.name.clone());

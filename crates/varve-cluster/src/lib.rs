@@ -3,8 +3,9 @@
 //! All state is in the cluster's directory, so any process can control the cluster. The functions
 //! block, and may be called from within an async runtime.
 
+mod admin;
 mod creation;
-mod disks;
+pub mod faults;
 mod growth;
 mod local_cluster;
 mod mounts;
@@ -13,6 +14,7 @@ mod probe;
 mod process;
 mod redundancy;
 mod startup;
+#[cfg(feature = "test-support")]
 pub mod testing;
 
 pub use creation::{ClusterSpecification, DEFAULT_BASE_PORT};

@@ -1,5 +1,6 @@
 //! The files of a one-machine cluster, and control of its running processes.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use rustix::process::Signal;
 use varve_net::{CLUSTER_FILE_NAME, ClusterConfig, ServerAddress, ServerKind};
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::process::{EXIT_TIMEOUT, ServerProcess};
 
@@ -24,6 +26,8 @@ pub struct LocalCluster {
     pub metadata_server_arguments: Vec<OsString>,
     /// Added to the environment of the processes that this value starts.
     pub environment: Vec<(OsString, OsString)>,
+    /// The servers that run in another network namespace, with its path.
+    pub(crate) network_namespaces: HashMap<ServerAddress, String>,
     /// Canonical, because the arguments that identify a server's process contain it.
     directory: PathBuf,
 }
@@ -42,8 +46,14 @@ impl LocalCluster {
     pub fn open(program: impl Into<PathBuf>, directory: &Path) -> anyhow::Result<Self> {
         let directory = (directory.canonicalize())
             .with_context(|| format!("cluster directory {}", directory.display()))?;
-        let (metadata_server_arguments, environment) = Default::default();
-        Ok(Self { program: program.into(), metadata_server_arguments, environment, directory })
+        let (metadata_server_arguments, environment, network_namespaces) = Default::default();
+        Ok(Self {
+            program: program.into(),
+            metadata_server_arguments,
+            environment,
+            network_namespaces,
+            directory,
+        })
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -75,6 +85,28 @@ impl LocalCluster {
     /// Returns the servers of the cluster file that are not removed, metadata servers first.
     pub fn list_servers(&self) -> anyhow::Result<Vec<ServerAddress>> {
         Ok(list_configured_servers(&self.load_config()?))
+    }
+
+    pub fn list_metadata_servers(&self) -> anyhow::Result<MetadataServerSet> {
+        let servers = self.list_servers()?.into_iter().filter(|it| it.kind == ServerKind::Metadata);
+        Ok(servers.map(|server| MetadataServerId(server.index as u8)).collect())
+    }
+
+    /// Fails if one of `servers` has exited by itself, which a restart would otherwise hide.
+    pub fn check_running(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
+        let Some(server) = servers.iter().find(|&it| self.get_pid(it).is_none()) else {
+            return Ok(());
+        };
+        bail!(
+            "metadata server {server} exited by itself; see {}",
+            self.get_log_path(server).display()
+        )
+    }
+
+    /// Like [`Self::kill_servers`], after [`Self::check_running`].
+    pub fn kill_running_servers(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
+        self.check_running(servers)?;
+        self.kill_servers(&Vec::from_iter(servers.iter().map(Into::into)))
     }
 
     /// Returns the process ID of `server`, if it is running.

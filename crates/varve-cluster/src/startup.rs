@@ -12,7 +12,7 @@ use varve_net::{
     AdminConnection, AdminRequest, AdminResponse, ClusterConfig, Role, ServerAddress, ServerKind,
     TlsCredentials,
 };
-use varve_proto::MetadataServerId;
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::local_cluster::run_for_each_server;
 use crate::probe::probe_server;
@@ -126,6 +126,22 @@ impl LocalCluster {
         })
     }
 
+    pub fn start_metadata_servers(&self, servers: MetadataServerSet) -> anyhow::Result<()> {
+        self.start_servers(&Vec::from_iter(servers.iter().map(Into::into)))
+    }
+
+    /// Starts the stopped `server`, and returns as soon as its process can be found.
+    pub(crate) fn launch_server(&self, server: ServerAddress) -> anyhow::Result<()> {
+        let StartedServer { mut child, log_offset } = self.spawn_server(server)?;
+        while self.find_process(server).is_none() {
+            if child.try_wait()?.is_some() {
+                bail!("cannot start {server}: {}", self.read_exit_cause(server, log_offset)?);
+            }
+            std::thread::sleep(PROBE_INTERVAL);
+        }
+        Ok(())
+    }
+
     fn wait_until_serving(
         &self,
         config: &ClusterConfig,
@@ -164,6 +180,10 @@ impl LocalCluster {
         let log_offset = log_file.metadata()?.len();
 
         let mut command = self.create_command();
+        if let Some(namespace_path) = self.network_namespaces.get(&server) {
+            command = Command::new("nsenter");
+            command.arg(format!("--net={namespace_path}")).arg(&self.program);
+        }
         command.args(self.create_server_arguments(server)?).current_dir("/");
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         detach_command(&mut command);
@@ -210,7 +230,7 @@ async fn probe_process(
 }
 
 /// Uses a thread of its own, because the caller may be within an async runtime.
-fn block_on_thread<F: Future<Output: Send>>(
+pub(crate) fn block_on_thread<F: Future<Output: Send>>(
     create_future: impl FnOnce() -> F + Send,
 ) -> anyhow::Result<F::Output> {
     let run_future = || Ok(create_runtime()?.block_on(create_future()));

@@ -38,11 +38,8 @@ pub(super) fn prepare_workload<'a>(recorder: &'a Recorder) -> anyhow::Result<Wor
                     sleep_randomly(4);
                     continue;
                 }
-                match tolerate_outage(list_files(select_item(&recorder.endpoints))) {
-                    // A restart loses the snapshot.
-                    Err(error) if error.raw_os_error() == Some(libc::ESTALE) => {}
-                    result => result.map(drop).context("cannot list the large directory")?,
-                }
+                tolerate_outage(list_files(select_item(&recorder.endpoints)))
+                    .context("cannot list the large directory")?;
                 sleep_randomly(100);
             }
             Ok(())

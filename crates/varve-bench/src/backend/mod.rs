@@ -18,6 +18,8 @@ use crate::operation::{Answer, Request};
 /// Outlasts a restart of the whole cluster by an operator.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 
+const SPACE_RETRY_DELAY: Duration = Duration::from_millis(100);
+
 /// How to reach a cluster.
 #[derive(Debug, clap::Args)]
 pub(crate) struct ClusterArgs {
@@ -35,6 +37,8 @@ pub(crate) enum Target {
     Cluster {
         connector: Connector,
         timeout: Duration,
+        /// Whether `ENOSPC` is retried, because the run fills disks.
+        waits_for_space: bool,
     },
     Mounts(Vec<Mount>),
     /// The library, through a mount's process.
@@ -46,7 +50,8 @@ pub(crate) enum Target {
 
 /// One client.
 pub(crate) enum Backend {
-    Library(Client),
+    /// With the time for which it retries `ENOSPC`.
+    Library(Client, Duration),
     Mount(Mount),
 }
 
@@ -67,7 +72,11 @@ impl ClusterArgs {
 
 impl Target {
     pub(crate) fn load_cluster(args: &ClusterArgs) -> anyhow::Result<Self> {
-        Ok(Self::Cluster { connector: args.load_connector()?, timeout: args.get_timeout() })
+        Ok(Self::Cluster {
+            connector: args.load_connector()?,
+            timeout: args.get_timeout(),
+            waits_for_space: false,
+        })
     }
 
     pub(crate) fn open_mounts(paths: &[PathBuf]) -> anyhow::Result<Self> {
@@ -107,13 +116,16 @@ impl Target {
     /// The client's tasks run on the current runtime.
     pub(crate) fn create_backend(&self, client_index: usize) -> anyhow::Result<Backend> {
         Ok(match self {
-            Self::Cluster { connector, timeout } => {
+            Self::Cluster { connector, timeout, waits_for_space } => {
                 let options = ClientOptions { timeout: Some(*timeout), ..ClientOptions::default() };
-                Backend::Library(connector.create_client(options))
+                Backend::Library(
+                    connector.create_client(options),
+                    if *waits_for_space { *timeout } else { Duration::ZERO },
+                )
             }
             Self::MountSocket { connector, timeout } => {
                 let options = ClientOptions { timeout: Some(*timeout), ..ClientOptions::default() };
-                Backend::Library(connector.create_client(options)?)
+                Backend::Library(connector.create_client(options)?, Duration::ZERO)
             }
             Self::Mounts(mounts) => Backend::Mount(mounts[client_index % mounts.len()].clone()),
         })
@@ -125,9 +137,16 @@ impl Backend {
     #[inline]
     pub(crate) async fn execute_request(&self, request: Request<'_>) -> anyhow::Result<Answer> {
         match self {
-            Self::Library(client) => {
-                separate_errno(library::execute_request(client, request).await)
-                    .with_context(|| request.to_string())
+            Self::Library(client, space_timeout) => {
+                let mut remaining_time = *space_timeout;
+                loop {
+                    match separate_errno(library::execute_request(client, request).await) {
+                        Ok(Err(Errno::ENOSPC)) if !remaining_time.is_zero() => {}
+                        result => return result.with_context(|| request.to_string()),
+                    }
+                    remaining_time = remaining_time.saturating_sub(SPACE_RETRY_DELAY);
+                    Box::pin(tokio::time::sleep(SPACE_RETRY_DELAY)).await;
+                }
             }
             Self::Mount(mount) => Ok(mount.execute_request(request)),
         }
@@ -138,7 +157,9 @@ impl Backend {
         path: &[u8],
     ) -> anyhow::Result<Result<Vec<Vec<u8>>, Errno>> {
         match self {
-            Self::Library(client) => Ok(separate_errno(library::list_names(client, path).await)?),
+            Self::Library(client, _) => {
+                Ok(separate_errno(library::list_names(client, path).await)?)
+            }
             Self::Mount(mount) => Ok(mount.list_names(path)),
         }
     }
@@ -152,7 +173,7 @@ impl Backend {
     }
 
     pub(crate) async fn close_sessions(&self) {
-        if let Self::Library(client) = self {
+        if let Self::Library(client, _) = self {
             client.close().await;
         }
     }

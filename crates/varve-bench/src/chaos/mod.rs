@@ -1,6 +1,5 @@
 //! `varve chaos`: records a contended load while servers fail, and checks the record.
 
-mod injector;
 mod mount_load;
 mod recorded_load;
 
@@ -9,14 +8,14 @@ use std::fmt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use indicatif::HumanCount;
 use serde::Serialize;
 use varve_check::history::History;
 use varve_check::linearizability::{CheckOptions, CheckReport, check_history};
 use varve_client::Connector;
+use varve_cluster::faults::{FaultKind, FaultSchedule, ScheduleOptions};
 
-use self::injector::{FaultInjector, FaultKind};
 use self::mount_load::MountGroup;
 use self::recorded_load::RecordedLoad;
 use crate::arguments::{parse_duration, parse_rate};
@@ -45,6 +44,13 @@ pub struct ChaosArgs {
     /// old copies, and made to hang
     #[arg(long, value_name = "R", default_value = "1")]
     replicas: u8,
+    /// Start with one server, and grow to N servers and R replicas during the faults
+    #[arg(long, conflicts_with = "external_faults")]
+    grow: bool,
+    /// Also drain servers, change the replica count, recover shards, fill disks, damage stores and
+    /// slow their copies. Needs five servers and three replicas
+    #[arg(long, conflicts_with_all = ["external_faults", "mounts"])]
+    administration: bool,
     /// Groups of four contending callers, each with its own history
     #[arg(long, value_name = "N", default_value = "8")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
@@ -72,6 +78,21 @@ pub struct ChaosArgs {
     cluster: ClusterArgs,
 }
 
+impl ChaosArgs {
+    fn create_schedule_options(&self) -> ScheduleOptions<'static> {
+        use FaultKind::*;
+        let mut options = ScheduleOptions::default();
+        if self.administration {
+            options.administration =
+                vec![FullDisk, BadBlocks, SlowCopy, SetReplicas, Drain, Recover];
+        }
+        if self.grow {
+            options.growth_target = Some((self.metadata_servers.into(), self.replicas.into()));
+        }
+        options
+    }
+}
+
 #[derive(Debug, Default, Serialize)]
 struct ChaosReport {
     seed: u64,
@@ -88,14 +109,18 @@ struct ChaosReport {
 
 /// Runs the load, checks its history and prints the report. Fails on any broken promise.
 pub fn run_chaos(args: ChaosArgs) -> anyhow::Result<()> {
+    ensure!(
+        !args.administration || args.metadata_servers >= 5 && args.replicas >= 3,
+        "--administration needs --metadata-servers 5 and --replicas 3, or more"
+    );
     let seed = args.seed.unwrap_or_else(generate_seed);
     let result = if args.external_faults {
         run_and_check_load(&args, seed, args.cluster.load_connector()?, None)
     } else {
         let testbed = Testbed::start_cluster(
             &args.testbed,
-            args.metadata_servers.into(),
-            args.replicas.into(),
+            if args.grow { 1 } else { args.metadata_servers.into() },
+            if args.grow { 1 } else { args.replicas.into() },
         )?;
         let result = run_and_check_load(&args, seed, testbed.connector.clone(), Some(&testbed));
         testbed.finish_run(result)
@@ -110,7 +135,11 @@ fn run_and_check_load(
     testbed: Option<&Testbed>,
 ) -> anyhow::Result<ChaosReport> {
     let timeout = args.cluster.get_timeout();
-    let target = Target::Cluster { connector: connector.clone(), timeout };
+    let target = Target::Cluster {
+        connector: connector.clone(),
+        timeout,
+        waits_for_space: args.administration,
+    };
     let counts = (CLIMATE_PROCESS_COUNT, CLIMATE_CLIENT_COUNT);
     let plan =
         LoadPlan { seed, ..LoadPlan::create_open_ended("climate", target, counts, args.rate) };
@@ -121,13 +150,14 @@ fn run_and_check_load(
         eprintln!("varve: the load is running; faults may start");
     }
 
-    let mut injector = testbed.map(|testbed| FaultInjector::new(testbed, seed));
+    let mut schedule = testbed
+        .map(|testbed| FaultSchedule::new(&testbed.cluster, args.create_schedule_options(), seed));
     let end_seconds = climate.get_elapsed_seconds() + args.duration.as_secs_f64();
     climate.set_expected_duration(end_seconds);
     let mut run_faults = || {
         while climate.wait_until(0.0) && climate.get_elapsed_seconds() < end_seconds {
-            match &mut injector {
-                Some(injector) => injector.run_round()?,
+            match &mut schedule {
+                Some(schedule) => schedule.run_round()?,
                 None => drop(climate.wait_until(end_seconds)),
             }
         }
@@ -147,11 +177,15 @@ fn run_and_check_load(
         mount_history.as_ref().map_or(0, |history| history.changes.len() + history.queries.len());
     let histories = load.collect_histories();
     if let Some(testbed) = testbed {
-        testbed.check_running(testbed.get_servers())?;
+        testbed.cluster.check_running(testbed.cluster.list_metadata_servers()?)?;
     }
     let directory = testbed.map_or(Path::new("."), |testbed| testbed.cluster.get_directory());
     let histories: Vec<_> = histories?.into_iter().chain(mount_history).collect();
-    let check_reports = check_histories(&histories, directory)?;
+    let check_reports = check_histories(
+        &histories,
+        &CheckOptions { allows_full_disk: args.administration, ..Default::default() },
+        directory,
+    )?;
     let measurements = measurements?;
     measurements.mismatches.check_empty()?;
     testbed.map(Testbed::verify_cluster).transpose()?;
@@ -160,8 +194,8 @@ fn run_and_check_load(
         |get_count: fn(&CheckReport) -> usize| check_reports.iter().map(get_count).sum();
     Ok(ChaosReport {
         seed,
-        in_doubt_at_restart_count: injector.as_ref().map_or(0, |injector| injector.in_doubt_count),
-        faults: injector.map(|injector| injector.fault_counts).unwrap_or_default(),
+        in_doubt_at_restart_count: schedule.as_ref().map_or(0, |schedule| schedule.in_doubt_count),
+        faults: schedule.map(|schedule| schedule.fault_counts).unwrap_or_default(),
         checked_operation_count: sum_reports(|report| report.operation_count),
         mount_operation_count,
         unknown_outcome_count: sum_reports(|report| report.unknown_count),
@@ -174,6 +208,7 @@ fn run_and_check_load(
 /// Saves the first history that does not pass in `output_directory`.
 fn check_histories(
     histories: &[History],
+    options: &CheckOptions,
     output_directory: &Path,
 ) -> anyhow::Result<Vec<CheckReport>> {
     let (mut progress, mut reports) = (Progress::new(), Vec::<CheckReport>::new());
@@ -184,7 +219,7 @@ fn check_histories(
             reports.len() as f64 / histories.len() as f64,
             operation_count,
         );
-        match check_history(history, &CheckOptions::default()) {
+        match check_history(history, options) {
             Ok(report) => reports.push(report),
             Err(error) => {
                 let path = output_directory.join(format!("history-{}.json", std::process::id()));

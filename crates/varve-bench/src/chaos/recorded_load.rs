@@ -11,8 +11,8 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use varve_check::history::{History, Recorder};
 use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
-use varve_client::{Client, ClientOptions, Connector};
-use varve_proto::Name;
+use varve_client::{Client, ClientOptions, Connector, Error};
+use varve_proto::{Errno, Name};
 
 use crate::names::{derive_key, generate_random_key};
 use crate::threads::{ThreadGroup, choose_thread_count, reserve_descriptors};
@@ -111,7 +111,20 @@ async fn run_groups(shared: Arc<SharedState>, thread_index: usize) -> anyhow::Re
         while let Some(group) = groups.last()
             && run_callers(&shared, group, &clients).await
         {
-            groups.push(create_group(&setup_client, derive_key(*key, groups.len() as u64)).await?);
+            let deadline = Instant::now() + shared.timeout;
+            let seed = derive_key(*key, groups.len() as u64);
+            let group = loop {
+                match create_group(&setup_client, seed).await {
+                    Err(error)
+                        if error.downcast_ref() == Some(&Error::Errno(Errno::ENOSPC))
+                            && Instant::now() < deadline =>
+                    {
+                        tokio::time::sleep(RETRY_DELAY).await;
+                    }
+                    result => break result?,
+                }
+            };
+            groups.push(group);
         }
         let deadline = Instant::now() + shared.timeout;
         for group in groups {

@@ -35,9 +35,9 @@ fn crash_servers(
     let (mut killed_count, mut in_doubt_counts) = (0, Vec::new());
     for _ in 0..crash_count {
         let killed_servers = choose_servers_to_kill(testbed.get_servers(), &mut random);
-        testbed.kill_servers(killed_servers)?;
+        testbed.cluster.kill_running_servers(killed_servers)?;
         load.wait_for(MAX_DOWN_SECONDS * random.f64())?;
-        testbed.start_servers(killed_servers)?;
+        testbed.cluster.start_metadata_servers(killed_servers)?;
         in_doubt_counts
             .push(testbed.sum_statuses(killed_servers, |it| it.counters.in_doubt_at_start_count)?);
         killed_count += killed_servers.len() as u64;

@@ -44,7 +44,7 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
 
     let start = load.get_time();
     let end = start + experiment.args.duration.as_secs_f64().max(2.0 * UNBLOCKING_SECONDS);
-    testbed.kill_servers(dead_servers)?;
+    testbed.cluster.kill_running_servers(dead_servers)?;
     let resolution_seconds = measure_resolution_time(testbed, healthy_servers, &mut load, start)?;
     let blocked_count = count_blocked_directories(testbed, &directories)?;
     let mut measure_at_fraction = |fraction: f64| {
@@ -58,7 +58,7 @@ pub(super) fn run_dead_server(experiment: &Experiment) -> anyhow::Result<Finding
     // Under load some key is always locked, so this count needs the load to have stopped.
     std::thread::sleep(PROBE_TIMEOUT);
     let locked_count = testbed.sum_statuses(healthy_servers, |status| status.locked_key_count)?;
-    testbed.start_servers(dead_servers)?;
+    testbed.cluster.start_metadata_servers(dead_servers)?;
     let measurements = load.finish_load()?;
 
     let early = IsolationSummary::new(&measurements, start + 1.5, start + UNBLOCKING_SECONDS);

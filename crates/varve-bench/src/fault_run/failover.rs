@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use varve_cluster::Signal;
-use varve_net::{Faults, LinkDelay};
+use varve_cluster::faults::Fault;
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::figures::Figure;
@@ -82,26 +81,20 @@ pub(super) fn run_failover(
 fn inject_fault(experiment: &Experiment, fault: FailoverFault) -> anyhow::Result<()> {
     let Experiment { testbed, server, .. } = *experiment;
     let all_servers = testbed.get_servers();
-    let delay_syncs =
-        |fsync_delay| testbed.set_faults(server, Faults { fsync_delay, ..Faults::default() });
+    let inject_fault = |fault: Fault| fault.inject_into(&testbed.cluster, server);
     match fault {
-        FailoverFault::Kill => testbed.kill_servers(server.into()),
+        FailoverFault::Kill => inject_fault(Fault::Kill),
         FailoverFault::KillTwo => {
             let next_server = MetadataServerId(((server.to_index() + 1) % all_servers.len()) as u8);
-            testbed.kill_servers([server, next_server].into_iter().collect())
+            testbed.cluster.kill_running_servers([server, next_server].into_iter().collect())
         }
-        FailoverFault::Pause => testbed.cluster.signal_server(server, Signal::STOP),
-        FailoverFault::Partition => {
-            let delay = LinkDelay { peers: all_servers, delay: Duration::MAX };
-            let faults =
-                Faults { incoming_delay: delay, outgoing_delay: delay, ..Faults::default() };
-            testbed.set_faults(server, faults)
-        }
-        FailoverFault::HungDisk => delay_syncs(Duration::from_secs(3600)),
-        FailoverFault::SlowDisk => delay_syncs(Duration::from_millis(200)),
+        FailoverFault::Pause => inject_fault(Fault::Pause),
+        FailoverFault::Partition => inject_fault(Fault::Partition(all_servers)),
+        FailoverFault::HungDisk => inject_fault(Fault::HungDisk),
+        FailoverFault::SlowDisk => inject_fault(Fault::SlowDisk(Duration::from_millis(200))),
         FailoverFault::KillAll => {
-            testbed.kill_servers(all_servers)?;
-            testbed.start_servers(all_servers - server.into())
+            testbed.cluster.kill_running_servers(all_servers)?;
+            testbed.cluster.start_metadata_servers(all_servers - server.into())
         }
         FailoverFault::RollingRestart => all_servers.iter().try_for_each(|server| {
             testbed.cluster.stop_server(server)?;
@@ -114,7 +107,7 @@ fn inject_fault(experiment: &Experiment, fault: FailoverFault) -> anyhow::Result
 fn repair_fault(experiment: &Experiment, fault: FailoverFault) -> anyhow::Result<()> {
     let Experiment { testbed, server, .. } = *experiment;
     if fault != FailoverFault::KillTwo {
-        testbed.check_running(testbed.get_servers() - server.into())?;
+        testbed.cluster.check_running(testbed.get_servers() - server.into())?;
     }
     if fault == FailoverFault::Drain {
         run_drain_command(experiment, &["--cancel"])?;

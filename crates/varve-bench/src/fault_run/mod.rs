@@ -162,7 +162,11 @@ impl Experiment<'_> {
     }
 
     fn create_target(&self) -> Target {
-        Target::Cluster { connector: self.testbed.connector.clone(), timeout: DEFAULT_TIMEOUT }
+        Target::Cluster {
+            connector: self.testbed.connector.clone(),
+            timeout: DEFAULT_TIMEOUT,
+            waits_for_space: false,
+        }
     }
 
     /// Starts the load, and returns at the end of the baseline.

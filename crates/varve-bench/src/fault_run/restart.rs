@@ -29,23 +29,23 @@ pub(super) fn run_restart(
     let mut load = experiment.start_load(WorkloadName::Climate, dead_servers, DEFAULT_COUNTS)?;
     let mut baseline = (0.0, BASELINE_SECONDS);
     if !dead_servers.is_empty() {
-        testbed.kill_servers(dead_servers)?;
+        testbed.cluster.kill_running_servers(dead_servers)?;
         load.wait_for(BASELINE_SECONDS)?;
         baseline = (load.get_time() - BASELINE_SECONDS + 1.0, load.get_time());
     }
     withhold_outcomes(experiment, &mut load, in_doubt_count)?;
-    testbed.kill_servers(server.into())?;
+    testbed.cluster.kill_running_servers(server.into())?;
     load.wait_for(experiment.args.duration.as_secs_f64())?;
 
     let start = load.get_time();
-    testbed.start_servers(server.into())?;
+    testbed.cluster.start_metadata_servers(server.into())?;
     let answer_seconds = load.get_time() - start;
     let replayed_count =
         testbed.sum_statuses(server.into(), |it| it.counters.in_doubt_at_start_count)?;
     load.wait_until(start + answer_seconds + OBSERVATION_SECONDS)?;
     let remaining_count = testbed.sum_statuses(server.into(), |status| status.in_doubt_count)?;
     load.end_timed_window();
-    testbed.start_servers(dead_servers)?;
+    testbed.cluster.start_metadata_servers(dead_servers)?;
     let measurements = load.finish_load()?;
 
     let baseline_rate = get_rate(&measurements, baseline);
@@ -79,7 +79,9 @@ fn withhold_outcomes(
     required_count: u64,
 ) -> anyhow::Result<()> {
     let Experiment { testbed, server, .. } = *experiment;
-    testbed.set_faults(server, Faults { is_withholding_outcomes: true, ..Faults::default() })?;
+    testbed
+        .cluster
+        .set_faults(server, Faults { is_withholding_outcomes: true, ..Faults::default() })?;
     let deadline = load.get_time() + WITHHOLDING_TIMEOUT_SECONDS;
     loop {
         let count = testbed.sum_statuses(server.into(), |status| status.undecided_count)?;

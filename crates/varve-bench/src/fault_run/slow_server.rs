@@ -6,8 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use varve_client::{ClientOptions, Connector};
-use varve_cluster::Signal;
-use varve_net::Faults;
+use varve_cluster::faults::Fault;
 
 use super::figures::{Figure, summarize_isolation};
 use super::{DEFAULT_COUNTS, Experiment, Findings, WorkloadName};
@@ -26,35 +25,24 @@ const READ_INTERVAL: Duration = Duration::from_millis(20);
 const READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) fn run_pause(experiment: &Experiment) -> anyhow::Result<Findings> {
-    measure_isolation(experiment, |is_faulty| {
-        let signal = if is_faulty { Signal::STOP } else { Signal::CONT };
-        experiment.testbed.cluster.signal_server(experiment.server, signal)
-    })
+    measure_isolation(experiment, Fault::Pause)
 }
 
 pub(super) fn run_slow_disk(experiment: &Experiment) -> anyhow::Result<Findings> {
-    measure_isolation(experiment, |is_faulty| {
-        let fsync_delay = if is_faulty { FSYNC_DELAY } else { Duration::ZERO };
-        experiment
-            .testbed
-            .set_faults(experiment.server, Faults { fsync_delay, ..Faults::default() })
-    })
+    measure_isolation(experiment, Fault::SlowDisk(FSYNC_DELAY))
 }
 
-fn measure_isolation(
-    experiment: &Experiment,
-    set_fault: impl Fn(bool) -> anyhow::Result<()>,
-) -> anyhow::Result<Findings> {
+fn measure_isolation(experiment: &Experiment, fault: Fault) -> anyhow::Result<Findings> {
     let faulty_servers = experiment.server.into();
     let mut load = experiment.start_load(WorkloadName::Climate, faulty_servers, DEFAULT_COUNTS)?;
     let start = load.get_time();
-    set_fault(true)?;
+    fault.inject_into(&experiment.testbed.cluster, experiment.server)?;
     let readers = start_directory_readers(experiment.testbed.connector.clone())?;
     load.wait_for(experiment.args.duration.as_secs_f64())?;
     let end = load.get_time();
     load.wait_for(COMPLETION_SECONDS)?;
     drop(readers);
-    set_fault(false)?;
+    fault.remove_from(&experiment.testbed.cluster, experiment.server)?;
     load.wait_for(RECOVERY_SECONDS)?;
     let measurements = load.finish_load()?;
     let mut figures = summarize_isolation(&measurements, start, end);
@@ -96,8 +84,9 @@ pub(super) fn run_broken_connections(experiment: &Experiment) -> anyhow::Result<
     let end = load.get_time() + experiment.args.duration.as_secs_f64();
     while load.get_time() < end {
         let disconnected_peers = testbed.get_servers() - server.into();
-        testbed.set_faults(server, Faults { disconnected_peers, ..Faults::default() })?;
-        testbed.set_faults(server, Faults::default())?;
+        let fault = Fault::Disconnect(disconnected_peers);
+        fault.inject_into(&testbed.cluster, server)?;
+        fault.remove_from(&testbed.cluster, server)?;
         break_count += disconnected_peers.len() as u64;
         load.wait_for(0.2 + 0.2 * random.f64())?;
     }

@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 use serde_json::Value;
 use varve_cluster::ClusterSpecification;
 use varve_cluster::testing::{CommandOutput, TestCluster, wait_until};
-use varve_net::{AdminConnection, AdminRequest, Faults, Role};
+use varve_net::{AdminRequest, Faults};
 use varve_proto::MetadataServerId;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
@@ -54,13 +54,7 @@ pub(crate) fn start_faulty_cluster(
 }
 
 pub(crate) fn send_admin_request(cluster: &TestCluster, server: u8, request: AdminRequest) {
-    let config = cluster.load_config().unwrap();
-    let credentials = config.load_credentials(Role::Server).unwrap();
-    block_on(async {
-        let connection =
-            AdminConnection::connect_server(&config, &credentials, MetadataServerId(server));
-        connection.await.unwrap().send_request(&request).await.unwrap();
-    });
+    cluster.send_admin_request(MetadataServerId(server).into(), &request).unwrap();
 }
 
 pub(crate) fn set_faults(cluster: &TestCluster, server: u8, faults: Faults) {

@@ -1,16 +1,10 @@
 //! A real ext4 file system on a loop device, for power loss, a full disk and write errors.
 
 use std::fs;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use varve_cluster::testing::{CommandOutput, report_skip};
-
-/// `EXT4_IOC_SHUTDOWN`, and its flag that writes nothing more, not even the file system's journal.
-const SHUTDOWN_REQUEST: libc::c_ulong = 0x8004_587d;
-const SHUTDOWN_WITHOUT_FLUSH: u32 = 2;
 
 fn run_successfully(command: &mut Command) {
     CommandOutput::capture(command).expect_success();
@@ -77,15 +71,7 @@ impl LoopDisk {
     /// Discards everything that has not reached the device. No process may be using the disk.
     pub(crate) fn cut_power(&self) {
         let path = &self.mount.0;
-        let directory = fs::File::open(path).unwrap();
-        let parent_device = fs::metadata(path.parent().unwrap()).unwrap().dev();
-        assert_ne!(directory.metadata().unwrap().dev(), parent_device, "{path:?} is not mounted");
-        // SAFETY: the request reads one `u32` through the pointer.
-        let status = unsafe {
-            libc::ioctl(directory.as_raw_fd(), SHUTDOWN_REQUEST, &SHUTDOWN_WITHOUT_FLUSH)
-        };
-        assert_eq!(status, 0, "{}", std::io::Error::last_os_error());
-        drop(directory);
+        varve_cluster::faults::cut_disk_power(path).unwrap();
         // Another test's child process may briefly hold a copy of the descriptor.
         varve_cluster::testing::wait_until("the disk is unmounted", || {
             CommandOutput::capture(Command::new("umount").arg(path)).exit_code == Some(0)

@@ -3,9 +3,10 @@
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use varve_cluster::faults::Fault;
 use varve_cluster::testing::TestCluster;
-use varve_cluster::{ClusterSpecification, Redundancy, Signal};
-use varve_net::{AdminRequest, Faults, LinkDelay};
+use varve_cluster::{ClusterSpecification, Redundancy};
+use varve_net::AdminRequest;
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use crate::support::*;
@@ -15,32 +16,20 @@ const VICTIM: MetadataServerId = MetadataServerId(0);
 const FILE_COUNT: usize = 10_000;
 
 /// Checks that all jobs continue while `VICTIM` is faulty, and that it rejoins once repaired.
-fn check_failover(
-    cluster: &TestCluster,
-    inject_fault: impl Fn(&TestCluster),
-    repair_fault: impl Fn(&TestCluster),
-) {
+fn check_failover(cluster: &TestCluster, fault: Fault) {
     let load = Load::start_jobs(cluster);
-    inject_fault(cluster);
+    fault.inject_into(cluster, VICTIM).unwrap();
     load.wait_for_progress();
     wait_for_redundancy(cluster, "the server has left all shards", |redundancy| {
         redundancy.map.groups.iter().all(|entry| !entry.has_member(VICTIM))
     });
     cluster.run_command(["status", "--check"]).expect_failure(1, &["not healthy"]);
     cluster.run_successfully(["fsck"]);
-    repair_fault(cluster);
+    fault.remove_from(cluster, VICTIM).unwrap();
     wait_for_redundancy(cluster, "the server leads again", |redundancy| {
         redundancy.is_settled() && redundancy.map.groups.iter().any(|entry| entry.leader == VICTIM)
     });
     load.verify_jobs(cluster);
-}
-
-fn check_injected_fault(faults: Faults) {
-    check_failover(
-        &start_cluster(4),
-        |cluster| set_faults(cluster, VICTIM, faults),
-        |cluster| set_faults(cluster, VICTIM, Faults::default()),
-    );
 }
 
 fn kill_victim(cluster: &TestCluster) {
@@ -53,7 +42,7 @@ fn start_victim(cluster: &TestCluster) {
 
 #[test]
 fn killed_server_fails_no_call() {
-    check_failover(&start_cluster(4), kill_victim, start_victim);
+    check_failover(&start_cluster(4), Fault::Kill);
 }
 
 #[test]
@@ -64,52 +53,34 @@ fn killed_server_with_several_shards_fails_no_call() {
         shard_count: Some(12),
         ..Default::default()
     });
-    check_failover(&cluster, kill_victim, start_victim);
+    check_failover(&cluster, Fault::Kill);
     let status = read_status(&cluster);
     assert_eq!(["servers", "shards"].map(|key| status[key].as_array().unwrap().len()), [4, 12]);
 }
 
 #[test]
 fn paused_server_fails_no_call() {
-    check_failover(
-        &start_cluster(4),
-        |cluster| cluster.signal_server(VICTIM, Signal::STOP).unwrap(),
-        |cluster| cluster.signal_server(VICTIM, Signal::CONT).unwrap(),
-    );
+    check_failover(&start_cluster(4), Fault::Pause);
 }
 
 #[test]
 fn partitioned_server_fails_no_call() {
-    let delay = LinkDelay { peers: MetadataServerSet::from_count(4), delay: Duration::MAX };
-    check_injected_fault(Faults {
-        incoming_delay: delay,
-        outgoing_delay: delay,
-        ..Faults::default()
-    });
+    check_failover(&start_cluster(4), Fault::Partition(MetadataServerSet::from_count(4)));
 }
 
 #[test]
 fn slow_disk_fails_no_call() {
-    check_injected_fault(Faults { fsync_delay: Duration::from_millis(200), ..Faults::default() });
+    check_failover(&start_cluster(4), Fault::SlowDisk(Duration::from_millis(200)));
 }
 
 #[test]
 fn hung_disk_fails_no_call() {
-    let faults = Faults { fsync_delay: Duration::from_secs(3600), ..Faults::default() };
-    let restart_victim = |cluster: &TestCluster| {
-        kill_victim(cluster);
-        start_victim(cluster);
-    };
-    check_failover(
-        &start_cluster(4),
-        |cluster| set_faults(cluster, VICTIM, faults),
-        restart_victim,
-    );
+    check_failover(&start_cluster(4), Fault::HungDisk);
 }
 
 #[test]
 fn empty_disk_is_refilled() {
-    check_failover(&start_cluster(4), |cluster| cluster.erase_disk(VICTIM).unwrap(), start_victim);
+    check_failover(&start_cluster(4), Fault::LostDisk);
 }
 
 #[test]

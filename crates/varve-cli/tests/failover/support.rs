@@ -13,7 +13,7 @@ use varve_client::proto::LayoutRequest;
 use varve_client::{Client, Error};
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_cluster::{ClusterSpecification, Redundancy};
-use varve_net::{AdminConnection, AdminRequest, Faults, Role};
+use varve_net::AdminRequest;
 use varve_proto::MetadataServerId;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_varve");
@@ -40,16 +40,7 @@ pub(crate) fn send_admin_request(
     server: MetadataServerId,
     request: AdminRequest,
 ) {
-    let config = cluster.load_config().unwrap();
-    let credentials = config.load_credentials(Role::Server).unwrap();
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-        let connection = AdminConnection::connect_server(&config, &credentials, server);
-        connection.await.unwrap().send_request(&request).await.unwrap();
-    });
-}
-
-pub(crate) fn set_faults(cluster: &TestCluster, server: MetadataServerId, faults: Faults) {
-    send_admin_request(cluster, server, AdminRequest::SetFaults(faults));
+    cluster.send_admin_request(server.into(), &request).unwrap();
 }
 
 pub(crate) fn read_status(cluster: &TestCluster) -> Value {

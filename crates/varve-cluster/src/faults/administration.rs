@@ -1,0 +1,130 @@
+//! An administrator's commands during a fault run, and the checks that the cluster makes progress.
+
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use varve_proto::{MetadataServerId, MetadataServerSet};
+
+use super::FaultKind;
+use crate::LocalCluster;
+use crate::local_cluster::run_command;
+
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Administration {
+    SetReplicas(usize),
+    Drain(MetadataServerId),
+    CancelDrain(MetadataServerId),
+}
+
+impl Administration {
+    pub(super) fn get_kind(self) -> FaultKind {
+        match self {
+            Self::SetReplicas(_) => FaultKind::SetReplicas,
+            Self::Drain(_) | Self::CancelDrain(_) => FaultKind::Drain,
+        }
+    }
+
+    fn format_arguments(self) -> String {
+        match self {
+            Self::SetReplicas(count) => format!("set-replicas {count}"),
+            Self::Drain(server) => format!("drain-server {server}"),
+            Self::CancelDrain(server) => format!("drain-server {server} --cancel"),
+        }
+    }
+
+    pub(super) fn start_command(self, cluster: &LocalCluster) -> std::io::Result<Child> {
+        let mut command = cluster.create_command();
+        command
+            .args(self.format_arguments().split(' '))
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+    }
+
+    pub(super) fn run_command(self, cluster: &LocalCluster) -> anyhow::Result<()> {
+        cluster.start_all()?;
+        run_line(cluster, &self.format_arguments())
+    }
+}
+
+fn run_line(cluster: &LocalCluster, arguments: &str) -> anyhow::Result<()> {
+    let mut command = Command::new("timeout");
+    command.arg(PROGRESS_TIMEOUT.as_secs().to_string()).arg(&cluster.program);
+    command.args(arguments.split(' ')).env("VARVE_CONFIG", cluster.get_config_path());
+    run_command(&mut command).with_context(|| format!("`varve {arguments}` failed"))
+}
+
+/// Kills all servers, and restarts them without the other members of one of `survivor`'s shards.
+/// The survivor was in sync, so `varve recover` must lose nothing. Then the others return.
+pub(super) fn recover_after_power_loss(
+    cluster: &LocalCluster,
+    survivor: MetadataServerId,
+) -> anyhow::Result<()> {
+    let servers = cluster.list_metadata_servers()?;
+    let shards = cluster.fetch_redundancy()?.context("no server replicates")?.list_shards();
+    let shard = shards.into_iter().find(|shard| shard.in_sync.contains(&survivor));
+    let members: MetadataServerSet = shard.into_iter().flat_map(|shard| shard.in_sync).collect();
+    cluster.kill_running_servers(servers)?;
+    cluster.start_metadata_servers(servers - (members - survivor.into()))?;
+    run_line(cluster, "recover --accept-data-loss")?;
+    check_progress(cluster)?;
+    cluster.start_metadata_servers(servers)
+}
+
+/// Makes and removes a striped directory.
+pub(super) fn check_progress(cluster: &LocalCluster) -> anyhow::Result<()> {
+    // The servers notice only after a moment that a disk is no longer full.
+    let mut result = Ok(());
+    let _ = wait_until(|| {
+        result = run_line(cluster, "mkdir --stripe-count=-1 varve:/progress-check");
+        Ok(!result.as_ref().is_err_and(|error| format!("{error:#}").contains("ENOSPC")))
+    })?;
+    result.and_then(|()| run_line(cluster, "rmdir varve:/progress-check"))
+}
+
+/// Also requires that each of `voters` may vote, which a new disk may not at first.
+pub(super) fn has_all_copies(
+    cluster: &LocalCluster,
+    voters: impl IntoIterator<Item = MetadataServerId>,
+) -> anyhow::Result<bool> {
+    Ok(cluster.fetch_redundancy()?.is_some_and(|redundancy| {
+        redundancy.has_all_copies()
+            && voters.into_iter().all(|server| {
+                redundancy.statuses[server.to_index()].as_ref().is_ok_and(|it| it.is_voter_repaired)
+            })
+    }))
+}
+
+pub(super) fn wait_for_copies(cluster: &LocalCluster) -> anyhow::Result<()> {
+    if cluster.load_config()?.replica_count == 1 {
+        return Ok(());
+    }
+    let servers = cluster.list_metadata_servers()?;
+    let is_repaired = wait_until(|| {
+        cluster.check_running(servers)?;
+        let redundancy = cluster.fetch_redundancy()?.filter(|redundancy| redundancy.is_settled());
+        redundancy.map_or(Ok(false), |redundancy| has_all_copies(cluster, redundancy.map.voters))
+    })?;
+    ensure!(
+        is_repaired,
+        "copies are missing or misplaced {PROGRESS_TIMEOUT:?} after the last fault: {:?}",
+        cluster.fetch_redundancy()?.map(|redundancy| redundancy.list_shards())
+    );
+    Ok(())
+}
+
+/// Returns whether `condition` held within the timeout.
+fn wait_until(mut condition: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<bool> {
+    let deadline = Instant::now() + PROGRESS_TIMEOUT;
+    while !condition()? {
+        if Instant::now() > deadline {
+            return Ok(false);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(true)
+}

@@ -1,0 +1,402 @@
+//! Random rounds of overlapping faults. Each round ends with all servers running.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use fastrand::Rng;
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use varve_net::AdminRequest;
+use varve_proto::{MetadataServerId, MetadataServerSet};
+
+use super::administration::{self, Administration};
+use super::{Fault, Machines};
+use crate::LocalCluster;
+
+const MAX_FAULTS_PER_ROUND: usize = 3;
+/// Spans the lease term and the timeouts after which servers treat a peer as silent.
+const FAULT_MILLISECONDS: Range<u64> = 20..2500;
+const HEALTHY_MILLISECONDS: Range<u64> = 0..800;
+/// One round in this many kills all servers at once.
+const TOTAL_CRASH_PERIOD: u32 = 12;
+/// With three replicas, one round in this many has a disk fault and no other.
+const DISK_FAULT_PERIOD: u32 = 3;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    /// Killed, and killed again as soon as it has restarted.
+    KillDuringRecovery,
+    KillAll,
+    Pause,
+    SlowDisk,
+    FailedFsync,
+    Disconnect,
+    CutIncoming,
+    CutOutgoing,
+    SlowLinks,
+    LostDisk,
+    OldDisk,
+    HungDisk,
+    FullDisk,
+    BadBlocks,
+    /// A lost disk whose copy takes longer than the leaders keep their logs in memory.
+    SlowCopy,
+    Grow,
+    SetReplicas,
+    Drain,
+    Recover,
+    PowerLoss,
+    Partition,
+    PartialPartition,
+    PauseClient,
+}
+
+const SINGLE_SERVER_FAULTS: [FaultKind; 11] = {
+    use FaultKind::*;
+    [
+        Kill,
+        Kill,
+        Kill,
+        KillDuringRecovery,
+        Pause,
+        SlowDisk,
+        FailedFsync,
+        Disconnect,
+        CutIncoming,
+        CutOutgoing,
+        SlowLinks,
+    ]
+};
+
+/// What a schedule may do, beyond the faults of processes, disks and links.
+#[derive(Default)]
+pub struct ScheduleOptions<'a> {
+    /// Each round is one of these kinds, in shuffled order, with the usual faults beside or after
+    /// it. The kinds are those from `FullDisk` to `Recover` except `Grow`, and need three replicas.
+    pub administration: Vec<FaultKind>,
+    /// The counts of metadata servers and of replicas to which the first rounds grow the cluster.
+    pub growth_target: Option<(usize, usize)>,
+    /// With these, the usual faults are those of whole machines, on the machines of these servers.
+    pub machines: Option<(&'a Machines, MetadataServerSet)>,
+    /// Client processes that the faults of machines include pauses of.
+    pub client_pids: Vec<Pid>,
+}
+
+/// Appends each fault to `faults.log` in the cluster's directory.
+pub struct FaultSchedule<'a> {
+    cluster: &'a LocalCluster,
+    options: ScheduleOptions<'a>,
+    random: Rng,
+    /// The administration that has not had its turn yet.
+    pending_kinds: Vec<FaultKind>,
+    /// The server whose disk was replaced, until the cluster has repaired that.
+    unrepaired_server: Option<MetadataServerId>,
+    pub fault_counts: BTreeMap<FaultKind, u64>,
+    /// Transactions without an outcome in the logs of restarted servers.
+    pub in_doubt_count: u64,
+}
+
+impl<'a> FaultSchedule<'a> {
+    pub fn new(cluster: &'a LocalCluster, options: ScheduleOptions<'a>, seed: u64) -> Self {
+        Self {
+            cluster,
+            options,
+            random: Rng::with_seed(seed),
+            pending_kinds: Vec::new(),
+            unrepaired_server: None,
+            fault_counts: BTreeMap::new(),
+            in_doubt_count: 0,
+        }
+    }
+
+    /// After a round with administration, every shard must serve and regain all its copies.
+    pub fn run_round(&mut self) -> anyhow::Result<()> {
+        let config = self.cluster.load_config()?;
+        let server_count = config.metadata_servers.len();
+        match self.options.growth_target {
+            Some((target_count, _)) if server_count < target_count => {
+                let server_count = self.random.usize(server_count + 1..=target_count);
+                self.record_fault(FaultKind::Grow, server_count)?;
+                self.cluster.grow_cluster(server_count, config.data_servers.len())?;
+                self.run_usual_faults()?;
+            }
+            Some((_, replica_count)) if config.replica_count < replica_count => {
+                self.run_beside_faults(Administration::SetReplicas(replica_count))?;
+            }
+            _ if self.options.administration.is_empty() => return self.run_usual_round(),
+            _ => {
+                if self.pending_kinds.is_empty() {
+                    self.pending_kinds = self.options.administration.clone();
+                    self.random.shuffle(&mut self.pending_kinds);
+                    self.run_usual_round()?;
+                    administration::wait_for_copies(self.cluster)?;
+                }
+                self.unrepaired_server = None;
+                let kind = self.pending_kinds.pop().expect("the list was just filled");
+                self.run_administration(kind, config.replica_count)?;
+            }
+        }
+        administration::check_progress(self.cluster)?;
+        administration::wait_for_copies(self.cluster)
+    }
+
+    pub fn record_fault(
+        &mut self,
+        kind: FaultKind,
+        subject: impl std::fmt::Debug,
+    ) -> anyhow::Result<()> {
+        *self.fault_counts.entry(kind).or_default() += 1;
+        let path = self.cluster.get_directory().join("faults.log");
+        let mut log = std::fs::File::options().create(true).append(true).open(path)?;
+        Ok(writeln!(
+            log,
+            "{} {kind:?} {subject:?}",
+            humantime::format_rfc3339_millis(SystemTime::now())
+        )?)
+    }
+
+    fn run_administration(&mut self, kind: FaultKind, replica_count: usize) -> anyhow::Result<()> {
+        let (cluster, servers) = (self.cluster, self.shuffle_servers()?);
+        let server = servers[0];
+        match kind {
+            FaultKind::SetReplicas => {
+                let other_count = self.random.usize(1..replica_count);
+                self.run_beside_faults(Administration::SetReplicas(other_count))?;
+                self.run_beside_faults(Administration::SetReplicas(replica_count))
+            }
+            FaultKind::Drain => {
+                self.run_beside_faults(Administration::Drain(server))?;
+                self.run_beside_faults(Administration::CancelDrain(server))
+            }
+            FaultKind::Recover => {
+                self.record_fault(kind, server)?;
+                administration::recover_after_power_loss(cluster, server)?;
+                self.run_usual_faults()
+            }
+            FaultKind::FullDisk => {
+                let servers = &servers[..self.random.usize(1..=servers.len())];
+                self.record_fault(kind, servers)?;
+                servers.iter().try_for_each(|&it| Fault::FullDisk.inject_into(cluster, it))?;
+                self.run_usual_faults()?;
+                cluster.start_servers(&cluster.list_servers()?)?;
+                servers.iter().try_for_each(|&it| Fault::FullDisk.remove_from(cluster, it))
+            }
+            FaultKind::BadBlocks => {
+                // Damage can stay unread, so it is always on the same servers: one copy is intact.
+                let servers = MetadataServerSet::from_count(replica_count - 1);
+                self.record_fault(kind, servers)?;
+                cluster.send_admin_request(servers, &AdminRequest::WriteCheckpoint)?;
+                for server in servers.iter() {
+                    Fault::BadBlocks { seed: self.random.u64(..) }.inject_into(cluster, server)?;
+                }
+                self.restart_servers(servers)?;
+                self.run_usual_faults()
+            }
+            FaultKind::SlowCopy => {
+                self.record_fault(kind, server)?;
+                Fault::LostDisk.inject_into(cluster, server)?;
+                Fault::LostDisk.remove_from(cluster, server)?;
+                self.unrepaired_server = Some(server);
+                servers.iter().try_for_each(|&it| Fault::SlowCopies.inject_into(cluster, it))?;
+                self.run_usual_faults()?;
+                administration::wait_for_copies(cluster)?;
+                servers.iter().try_for_each(|&it| Fault::SlowCopies.remove_from(cluster, it))
+            }
+            _ => anyhow::bail!("{kind:?} is not a kind of administration"),
+        }
+    }
+
+    /// The faults may make the command fail. Repeating it afterwards must succeed.
+    fn run_beside_faults(&mut self, administration: Administration) -> anyhow::Result<()> {
+        self.record_fault(administration.get_kind(), administration)?;
+        let mut command = administration.start_command(self.cluster)?;
+        let result = self.run_usual_faults();
+        command.kill().and_then(|()| command.wait())?;
+        result.and_then(|()| administration.run_command(self.cluster))
+    }
+
+    fn run_usual_round(&mut self) -> anyhow::Result<()> {
+        if let Some((machines, faulty_servers)) = self.options.machines {
+            return self.run_machine_fault(machines, faulty_servers);
+        }
+        self.sleep_randomly(HEALTHY_MILLISECONDS);
+        self.cluster.check_running(self.cluster.list_metadata_servers()?)?;
+        if self.cluster.load_config()?.replica_count >= 3
+            && self.random.u32(..DISK_FAULT_PERIOD) == 0
+        {
+            return self.run_disk_fault();
+        }
+        self.run_usual_faults()
+    }
+
+    /// Injects faults that lose no disk into distinct servers, and removes them in another order.
+    fn run_usual_faults(&mut self) -> anyhow::Result<()> {
+        if let Some((machines, faulty_servers)) = self.options.machines {
+            return self.run_machine_fault(machines, faulty_servers);
+        }
+        if self.random.u32(..TOTAL_CRASH_PERIOD) == 0 {
+            let servers = self.cluster.list_metadata_servers()?;
+            self.record_fault(FaultKind::KillAll, servers)?;
+            self.cluster.kill_running_servers(servers)?;
+            return self.restart_servers(servers);
+        }
+        let mut servers = self.shuffle_servers()?;
+        servers.truncate(self.random.usize(1..=MAX_FAULTS_PER_ROUND));
+        let mut faults = Vec::new();
+        for server in servers {
+            let kind = SINGLE_SERVER_FAULTS[self.random.usize(..SINGLE_SERVER_FAULTS.len())];
+            faults.push((server, kind, self.inject_fault(server, kind)?));
+            self.sleep_randomly(0..100);
+        }
+        self.sleep_randomly(FAULT_MILLISECONDS);
+        self.random.shuffle(&mut faults);
+        for (server, kind, fault) in faults {
+            self.remove_fault(server, fault)?;
+            if kind == FaultKind::KillDuringRecovery {
+                fault.inject_into(self.cluster, server)?;
+                self.remove_fault(server, fault)?;
+            }
+            self.sleep_randomly(0..200);
+        }
+        Ok(())
+    }
+
+    /// Replaces a disk only while no other is unrepaired, which is what the cluster tolerates.
+    fn run_disk_fault(&mut self) -> anyhow::Result<()> {
+        self.cluster.start_all()?;
+        let mut kind = FaultKind::HungDisk;
+        if administration::has_all_copies(self.cluster, self.unrepaired_server)? {
+            self.unrepaired_server = None;
+            kind = [FaultKind::LostDisk, FaultKind::OldDisk][self.random.usize(..2)];
+        }
+        let servers = self.list_eligible_servers()?;
+        let server = servers[self.random.usize(..servers.len())];
+        let fault = self.inject_fault(server, kind)?;
+        self.sleep_randomly(FAULT_MILLISECONDS);
+        if fault == Fault::HungDisk {
+            self.remove_fault(server, fault)
+        } else {
+            self.cluster.start_all()
+        }
+    }
+
+    fn run_machine_fault(
+        &mut self,
+        machines: &Machines,
+        faulty_servers: MetadataServerSet,
+    ) -> anyhow::Result<()> {
+        use FaultKind::*;
+        let kinds = [Kill, PowerLoss, PowerLoss, Pause, Partition, PartialPartition, PauseClient];
+        let client_pid = self.random.choice(&self.options.client_pids).copied();
+        let kind = kinds[self.random.usize(..kinds.len() - usize::from(client_pid.is_none()))];
+        let victim_count = [1, 1, 2, 3, 6][self.random.usize(..5)];
+        let victims = self.random.choose_multiple(faulty_servers.iter(), victim_count);
+        self.record_fault(kind, &victims)?;
+        let signal_client = |signal| client_pid.map_or(Ok(()), |pid| kill_process(pid, signal));
+        match kind {
+            Kill => machines.kill_servers(&victims)?,
+            PowerLoss => machines.cut_power(&victims)?,
+            Pause => machines.send_signal(&victims, Signal::STOP)?,
+            PauseClient => signal_client(Signal::STOP)?,
+            _ => {
+                for (victim, peer) in victims
+                    .iter()
+                    .flat_map(|it| (0..=machines.get_count()).map(|peer| (it.0, peer)))
+                {
+                    for (source, destination) in [(victim, peer), (peer, victim)] {
+                        if kind == Partition || self.random.u8(..3) == 0 {
+                            machines.drop_packets(source, destination)?;
+                        }
+                    }
+                }
+            }
+        }
+        self.sleep_around_timeouts();
+        match kind {
+            Kill | PowerLoss => machines.start_servers(&victims)?,
+            Pause => machines.send_signal(&victims, Signal::CONT)?,
+            PauseClient => signal_client(Signal::CONT)?,
+            _ => machines.repair_network()?,
+        }
+        self.sleep_around_timeouts();
+        Ok(())
+    }
+
+    fn inject_fault(&mut self, server: MetadataServerId, kind: FaultKind) -> anyhow::Result<Fault> {
+        let all_servers = self.cluster.list_metadata_servers()?;
+        let has_all_peers = self.random.bool();
+        let peers = (all_servers - server.into())
+            .iter()
+            .filter(|_| has_all_peers || self.random.bool())
+            .collect();
+        let delay = Duration::from_millis(self.random.u64(5..400));
+        let fault = match kind {
+            FaultKind::Kill | FaultKind::KillDuringRecovery => Fault::Kill,
+            FaultKind::Pause => Fault::Pause,
+            FaultKind::FailedFsync => Fault::FailedFsync,
+            FaultKind::LostDisk => Fault::LostDisk,
+            FaultKind::OldDisk => Fault::OldDisk,
+            FaultKind::HungDisk => Fault::HungDisk,
+            FaultKind::SlowDisk => Fault::SlowDisk(delay),
+            FaultKind::Disconnect => Fault::Disconnect(peers),
+            FaultKind::CutIncoming => Fault::CutIncoming(peers),
+            FaultKind::CutOutgoing => Fault::CutOutgoing(peers),
+            FaultKind::SlowLinks => Fault::SlowLinks(peers, delay),
+            _ => unreachable!("{kind:?} is not a fault of one server"),
+        };
+        self.record_fault(kind, (server.0, fault))?;
+        self.cluster.check_running(server.into())?;
+        if fault == Fault::OldDisk {
+            self.cluster.save_disk(server)?;
+            self.cluster.start_all()?;
+            self.sleep_randomly(FAULT_MILLISECONDS);
+            // After a crash of all servers, only the comparison of logs can reveal the old disk.
+            let killed_servers = if self.random.bool() { all_servers } else { server.into() };
+            self.cluster.kill_running_servers(killed_servers)?;
+        }
+        fault.inject_into(self.cluster, server).map(|()| fault)
+    }
+
+    fn remove_fault(&mut self, server: MetadataServerId, fault: Fault) -> anyhow::Result<()> {
+        fault.remove_from(self.cluster, server)?;
+        if fault.ends_with_restart() { self.count_in_doubt(server.into()) } else { Ok(()) }
+    }
+
+    fn restart_servers(&mut self, servers: MetadataServerSet) -> anyhow::Result<()> {
+        self.cluster.start_metadata_servers(servers)?;
+        self.count_in_doubt(servers)
+    }
+
+    fn count_in_doubt(&mut self, servers: MetadataServerSet) -> anyhow::Result<()> {
+        let statuses = self.cluster.fetch_statuses(servers)?;
+        self.in_doubt_count +=
+            statuses.iter().map(|it| it.counters.in_doubt_at_start_count).sum::<u64>();
+        Ok(())
+    }
+
+    /// Leaves out an unrepaired server, because each restart would begin its repair again.
+    fn list_eligible_servers(&self) -> anyhow::Result<Vec<MetadataServerId>> {
+        let servers = self.cluster.list_metadata_servers()?.iter();
+        Ok(servers.filter(|&server| self.unrepaired_server != Some(server)).collect())
+    }
+
+    fn shuffle_servers(&mut self) -> anyhow::Result<Vec<MetadataServerId>> {
+        let mut servers = self.list_eligible_servers()?;
+        self.random.shuffle(&mut servers);
+        Ok(servers)
+    }
+
+    /// Sleeps mostly for less than the clients' timeouts, and sometimes for more.
+    fn sleep_around_timeouts(&mut self) {
+        let limit = if self.random.u8(..3) == 0 { 5000 } else { 1200 };
+        self.sleep_randomly(0..limit);
+    }
+
+    fn sleep_randomly(&mut self, milliseconds: Range<u64>) {
+        std::thread::sleep(Duration::from_millis(self.random.u64(milliseconds)));
+    }
+}
