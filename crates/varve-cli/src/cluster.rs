@@ -95,11 +95,15 @@ fn start_cluster(args: StartArgs) -> anyhow::Result<()> {
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let cluster = args.location.open_cluster()?;
     let metadata_server_count = args.metadata_server_count.unwrap_or(DEFAULT_METADATA_SERVER_COUNT);
+    let data_server_count = args.data_server_count.unwrap_or(DEFAULT_DATA_SERVER_COUNT);
     let selected_ports = cluster.create_files(ClusterSpecification {
         metadata_server_count,
         replica_count: args.replication.get_replica_count(metadata_server_count),
         shard_count: args.replication.shard_count,
-        data_server_count: args.data_server_count.unwrap_or(DEFAULT_DATA_SERVER_COUNT),
+        data_server_count,
+        data_replica_count: args
+            .replication
+            .get_data_replica_count(metadata_server_count, data_server_count),
         base_port: args.base_port,
         root_squash: args.root_squash,
     })?;
@@ -150,6 +154,7 @@ fn check_options(args: &StartArgs, config: &ClusterConfig) -> anyhow::Result<()>
         ("--metadata-servers", args.metadata_server_count, config.metadata_servers.len()),
         ("--data-servers", args.data_server_count, config.data_servers.len()),
         ("--replicas", args.replication.replica_count, config.replica_count),
+        ("--data-replicas", args.replication.data_replica_count, config.data_replica_count),
         ("--shards", args.replication.shard_count, config.get_shard_count()),
         ("--base-port", args.base_port.map(usize::from), first_port.parse()?),
     ] {

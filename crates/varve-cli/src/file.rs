@@ -3,6 +3,7 @@
 mod attributes;
 mod change_runner;
 mod create;
+mod data_layout;
 mod inspect;
 mod layout;
 pub(crate) mod mode;

@@ -59,6 +59,9 @@ pub(crate) fn run_init(args: InitArgs) -> anyhow::Result<()> {
         create_entries(&args.data_servers)?,
     );
     config.root_squash = args.root_squash;
+    config.data_replica_count = args
+        .replication
+        .get_data_replica_count(config.metadata_servers.len(), config.data_servers.len());
     config.replica_count = args.replication.get_replica_count(config.metadata_servers.len());
     config.initial_shard_count = args.replication.shard_count;
     let config = config.create_files(&args.config)?;

@@ -74,7 +74,8 @@ impl Changed {
     pub(crate) fn into_file(self) -> Result<Created<FileHandle>, Error> {
         let participant_count = self.participant_count;
         match self.output {
-            ChangeOutput::Created { node: Node::File(handle), permissions, time } => {
+            ChangeOutput::Created { node: Node::File(handle), permissions, time }
+            | ChangeOutput::CreatedWithPolicy { file: handle, permissions, time, .. } => {
                 Ok(Created { handle, permissions, time, participant_count })
             }
             output => Err(Error::from_unexpected_reply(output)),

@@ -31,6 +31,8 @@ pub struct ClusterSpecification {
     pub root_squash: bool,
     /// Copies of each metadata shard.
     pub replica_count: usize,
+    /// Copies of file contents.
+    pub data_replica_count: usize,
     /// `None` gives each metadata server one shard.
     pub shard_count: Option<usize>,
 }
@@ -43,6 +45,7 @@ impl Default for ClusterSpecification {
             base_port: None,
             root_squash: false,
             replica_count: 1,
+            data_replica_count: 1,
             shard_count: None,
         }
     }
@@ -71,6 +74,7 @@ impl ClusterSpecification {
         let mut config = ClusterConfig::new(metadata_servers, servers.collect());
         config.root_squash = self.root_squash;
         config.replica_count = self.replica_count;
+        config.data_replica_count = self.data_replica_count;
         config.initial_shard_count = self.shard_count;
         Ok(config)
     }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, QueueReason, ShardSet,
-    Timestamp,
+    DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node, Permissions, QueueReason,
+    ShardSet, Timestamp,
 };
 use varve_txn::{LockKey, LockMode, LockSet};
 
@@ -98,6 +98,8 @@ pub enum Action {
         id: InodeId,
         change: Box<FileLockChange>,
     },
+    /// Like `CreateDirectory`, with the policy that the directory inherits.
+    CreateDirectoryWithPolicy(NewDirectory, DataPolicy),
 }
 
 /// An action, and the shards that each perform it on their own state.
@@ -180,6 +182,10 @@ impl Action {
             | Self::CreateDirectory(NewDirectory {
                 handle: DirectoryHandle { inode, .. }, ..
             })
+            | Self::CreateDirectoryWithPolicy(
+                NewDirectory { handle: DirectoryHandle { inode, .. }, .. },
+                _,
+            )
             | Self::RemoveDirectory { directory: DirectoryHandle { inode, .. } }
             | Self::SetDirectoryAttributes { directory: inode, .. }
             | Self::SetDirectoryXattrs { directory: inode, .. } => {
@@ -235,6 +241,7 @@ impl Action {
             | Self::SetQueueEntry { .. }
             | Self::RemoveInode { .. }
             | Self::CreateDirectory(_)
+            | Self::CreateDirectoryWithPolicy(..)
             | Self::RemoveDirectory { .. }
             | Self::RequireOwner { .. } => None,
         }

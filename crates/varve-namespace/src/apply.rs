@@ -9,7 +9,9 @@ use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, Timestamp, Tr
 pub use self::applicability::ApplyError;
 use crate::action::mix_bits;
 use crate::cache::{EntryKey, InodeKey, QueueKey, StripeKey};
-use crate::{Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, Stripe};
+use crate::{
+    Action, Inode, MAX_INLINE_ENTRY_COUNT, Namespace, NewDirectory, ParentLink, Stripe, Xattrs,
+};
 
 impl Inode {
     #[inline]
@@ -71,7 +73,12 @@ impl Namespace {
                 self.cache.get_value_mut(InodeKey(file.inode)).change_link_count(1, time)
             }
             Action::DropLink { file } => self.drop_link(*file, time),
-            Action::CreateDirectory(directory) => self.create_stripe(directory, time),
+            Action::CreateDirectory(directory) => {
+                self.create_stripe(directory, Xattrs::default(), time)
+            }
+            Action::CreateDirectoryWithPolicy(directory, policy) => {
+                self.create_stripe(directory, policy.to_xattrs(), time)
+            }
             Action::RemoveDirectory { directory } => {
                 self.counts.directory_count -= u64::from(directory.inode.get_home() == self.shard);
                 self.cache.put_value(StripeKey(directory.inode), None, true);
@@ -186,9 +193,9 @@ impl Namespace {
         }
     }
 
-    fn create_stripe(&mut self, directory: &NewDirectory, time: Timestamp) {
+    fn create_stripe(&mut self, directory: &NewDirectory, xattrs: Xattrs, time: Timestamp) {
         let NewDirectory { handle, parent, parent_rank_bound, .. } = *directory;
-        let mut stripe = Stripe::from_template(directory, time);
+        let mut stripe = Stripe { xattrs, ..Stripe::from_template(directory, time) };
         if handle.inode.get_home() == self.shard {
             self.counts.directory_count += 1;
             stripe.position = Some(ParentLink {

@@ -60,6 +60,7 @@ impl Action {
                 repair => get_directory_keys(repair.get_inode()),
             },
             Self::CreateDirectory(_)
+            | Self::CreateDirectoryWithPolicy(..)
             | Self::MoveDirectory { .. }
             | Self::LowerRank { .. }
             | Self::RequireOwner { .. }

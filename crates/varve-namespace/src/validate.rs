@@ -134,7 +134,9 @@ impl Namespace {
                     return Err(Errno::ENOENT.into());
                 }
             }
-            Action::CreateDirectory(_) => context.check_space()?,
+            Action::CreateDirectory(_) | Action::CreateDirectoryWithPolicy(..) => {
+                context.check_space()?
+            }
             Action::RemoveDirectory { directory } => {
                 if self.get_stripe(directory)?.entry_count != 0 {
                     return Err(Errno::ENOTEMPTY.into());

@@ -223,6 +223,13 @@ pub enum ChangeOutput {
     BarrierRaised,
     /// A commit was refused, because its writes may have missed a copy. The sender repeats them.
     StaleEpoch,
+    /// Like `Created`, for a file that is opened in a directory with a `policy`.
+    CreatedWithPolicy {
+        file: FileHandle,
+        permissions: Permissions,
+        time: Timestamp,
+        policy: DataPolicy,
+    },
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

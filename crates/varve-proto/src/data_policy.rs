@@ -3,7 +3,14 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{DataCopy, DataServerId, DataStripe, MAX_DATA_COPY_COUNT, MAX_DATA_STRIPE_COUNT};
+use crate::{
+    DataCopy, DataServerId, DataStripe, Errno, MAX_DATA_COPY_COUNT, MAX_DATA_STRIPE_COUNT,
+    XattrChange, Xattrs,
+};
+
+/// The extended attributes of a directory that hold its [`DataPolicy`], as decimal numbers.
+pub const COPY_COUNT_XATTR: &[u8] = b"user.varve.data_replica_count";
+pub const STRIPE_COUNT_XATTR: &[u8] = b"user.varve.data_stripe_count";
 
 /// The settings of a file's contents, which a directory passes on. A count of 0 is unset.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,9 +22,35 @@ pub struct DataPolicy {
 }
 
 impl DataPolicy {
-    pub fn is_valid(self) -> bool {
-        self.copy_count <= MAX_DATA_COPY_COUNT
-            && usize::from(self.stripe_count) <= MAX_DATA_STRIPE_COUNT
+    /// An invalid value, which disk format 2 could store, counts as unset.
+    #[inline]
+    pub fn from_xattrs(xattrs: &Xattrs) -> Self {
+        let read_count = |name| Self::parse_count(name, xattrs.find_value(name)?).ok();
+        Self {
+            copy_count: read_count(COPY_COUNT_XATTR).unwrap_or(0),
+            stripe_count: read_count(STRIPE_COUNT_XATTR).unwrap_or(0),
+        }
+    }
+
+    pub fn to_xattrs(self) -> Xattrs {
+        let mut xattrs = Xattrs::default();
+        let counts = [(COPY_COUNT_XATTR, self.copy_count), (STRIPE_COUNT_XATTR, self.stripe_count)];
+        for (name, count) in counts.into_iter().filter(|(_, count)| *count > 0) {
+            let change = XattrChange::Set(count.to_string().into());
+            xattrs.apply_change(name, &change).expect("two numbers are within the size limits");
+        }
+        xattrs
+    }
+
+    /// Parses the `value` of [`COPY_COUNT_XATTR`] or [`STRIPE_COUNT_XATTR`].
+    pub fn parse_count(name: &[u8], value: &[u8]) -> Result<u8, Errno> {
+        let max_count = if name == COPY_COUNT_XATTR {
+            MAX_DATA_COPY_COUNT
+        } else {
+            MAX_DATA_STRIPE_COUNT as u8
+        };
+        let count = str::from_utf8(value).ok().and_then(|text| text.trim().parse().ok());
+        count.filter(|count| (1..=max_count).contains(count)).ok_or(Errno::EINVAL)
     }
 }
 

@@ -27,6 +27,11 @@ impl Xattrs {
         self.0.binary_search_by(|(known_name, _)| known_name.as_slice().cmp(name))
     }
 
+    #[inline]
+    pub(crate) fn find_value(&self, name: &[u8]) -> Option<&[u8]> {
+        Some(&self.0[self.find_index(name).ok()?].1)
+    }
+
     /// Returns the value of `name` on `node`, whose owner and mode are `permissions`.
     pub fn get_value(
         &self,
@@ -36,7 +41,7 @@ impl Xattrs {
         name: &[u8],
     ) -> Result<&[u8], Errno> {
         check_xattr_access(caller, node, permissions, name, ACCESS_READ)?;
-        Ok(&self.0[self.find_index(name).map_err(|_| Errno::ENODATA)?].1)
+        self.find_value(name).ok_or(Errno::ENODATA)
     }
 
     /// Returns the names that `caller` may see, each followed by NUL.

@@ -10,6 +10,7 @@ use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{AttributeChanges, Change, LayoutKind, Node, ShardId};
 
 use super::change_runner::{ChangeArgs, StepRunner};
+use super::data_layout::{DataLayoutArgs, DataLayoutReport};
 use crate::operand::{Operand, OperandResolver};
 use crate::text::{join_servers, write_json, write_stdout};
 
@@ -27,6 +28,9 @@ pub(crate) struct LayoutArgs {
     #[arg(long, value_name = "N", allow_negative_numbers = true, value_parser = parse_stripe_count)]
     set_default_stripe_count: Option<i16>,
     #[command(flatten)]
+    #[serde(flatten)]
+    data: DataLayoutArgs,
+    #[command(flatten)]
     #[serde(skip)]
     change: ChangeArgs,
 }
@@ -39,6 +43,8 @@ struct Layout<'a> {
     servers: Vec<ShardId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     default_stripe_count: Option<i16>,
+    #[serde(flatten)]
+    data: DataLayoutReport,
 }
 
 pub(super) fn parse_stripe_count(text: &str) -> Result<i16, String> {
@@ -64,9 +70,11 @@ pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
             };
             (step.apply_change(plan).await)
                 .with_context(|| format!("cannot set the default stripe count of '{path}'"))?;
-            if !args.json {
-                return Ok(());
-            }
+        }
+        let has_changed =
+            args.data.apply_changes(step, path).await? || args.set_default_stripe_count.is_some();
+        if has_changed && !args.json {
+            return Ok(());
         }
         let layout = (read_layout(client, resolver, path).await)
             .with_context(|| format!("cannot read the layout of '{path}'"))?;
@@ -84,16 +92,30 @@ async fn read_layout<'a>(
     let node = client.resolve_path(cluster_path, Symlinks::Follow).await?;
     let Node::Directory(directory) = node else {
         let servers = vec![node.get_inode().get_home()];
-        return Ok(Layout { path, kind: LayoutKind::Single, servers, default_stripe_count: None });
+        return Ok(Layout {
+            path,
+            kind: LayoutKind::Single,
+            servers,
+            default_stripe_count: None,
+            data: DataLayoutReport::read_node(client, node).await?,
+        });
     };
     // The parent's entry holds the layout, so it is shown also while a stripe's server is down.
     let attribute_client = client.with_timeout(client.get_timeout().min(Some(ATTRIBUTE_TIMEOUT)));
-    let default_stripe_count = match attribute_client.get_attributes_of(node).await {
+    let (attributes, data) = futures::join!(
+        attribute_client.get_attributes_of(node),
+        DataLayoutReport::read_node(&attribute_client, node)
+    );
+    let data = match data {
+        Err(error) if error.is_retryable() => DataLayoutReport::default(),
+        result => result?,
+    };
+    let default_stripe_count = match attributes {
         Err(error) if error.is_retryable() => None,
         result => Some(result?.default_stripe_count),
     };
     let (kind, servers) = (directory.get_layout_kind(), directory.shards.iter().collect());
-    Ok(Layout { path, kind, servers, default_stripe_count })
+    Ok(Layout { path, kind, servers, default_stripe_count, data })
 }
 
 fn format_layout(layout: &Layout<'_>) -> String {
@@ -102,5 +124,5 @@ fn format_layout(layout: &Layout<'_>) -> String {
     text.extend(
         layout.default_stripe_count.map(|count| format!("default_stripe_count: {count}\n")),
     );
-    text
+    text + &layout.data.format_lines()
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use varve_proto::{
-    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, ContentState, DataChange,
-    DirectoryHandle, Errno, FileGeneration, FileHandle, FileKind, FileState, MonotonicTime, Name,
-    NewFile, Node,
+    ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
+    DataChange, DataPolicy, DirectoryHandle, Errno, FileGeneration, FileHandle, FileKind,
+    FileState, MonotonicTime, Name, NewFile, Node,
 };
 
 use super::File;
@@ -115,8 +115,14 @@ pub(crate) async fn create_file(
         }
         false => NewFile::OpenRegular { layout },
     };
-    let data = new_file.create_data_state(Default::default()).expect("the file is regular");
-    let created = client.create_at(parent, name, new_file, mode).await?;
+    let changed =
+        client.change(Change::Create { parent, name, file: new_file.clone(), mode }).await?;
+    let policy = match changed.output {
+        ChangeOutput::CreatedWithPolicy { policy, .. } => policy,
+        _ => DataPolicy::default(),
+    };
+    let data = new_file.create_data_state(policy).expect("the file is regular");
+    let created = changed.into_file()?;
     let time = created.time;
     let contents = ContentState::Stable(data.generation);
     let data = Some(data);

@@ -140,7 +140,10 @@ impl<'a> GrantBuilder<'a> {
                 Action::PutInode { id, inode, .. } => self.add_file(*id, inode),
                 Action::AddLink { file } => self.add_relinked_file(*file, 1, record),
                 Action::DropLink { file } => self.add_relinked_file(*file, -1, record),
-                Action::CreateDirectory(directory) if self.admit_stripe(directory.handle.inode) => {
+                Action::CreateDirectory(directory)
+                | Action::CreateDirectoryWithPolicy(directory, _)
+                    if self.admit_stripe(directory.handle.inode) =>
+                {
                     self.grants.push(Stripe::from_template(directory, record.time).create_grant());
                 }
                 _ => {}

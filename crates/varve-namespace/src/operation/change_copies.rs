@@ -103,7 +103,7 @@ pub(super) fn set_copy_count(
     copy_count: u8,
     is_default: bool,
 ) -> Result<(), Errno> {
-    if !(1..=MAX_DATA_COPY_COUNT).contains(&copy_count) {
+    if !(u8::from(is_default)..=MAX_DATA_COPY_COUNT).contains(&copy_count) {
         return Err(Errno::EINVAL);
     }
     if is_default {

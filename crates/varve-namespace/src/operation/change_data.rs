@@ -85,7 +85,9 @@ impl Planner<'_> {
             }
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),
             (Some(data), _) => data,
-            (None, DataChange::Initialize { .. }) => DataState::default(),
+            (None, DataChange::Initialize { .. } | DataChange::SetCopyCount { .. }) => {
+                DataState::default()
+            }
             (None, _) => return Err(Errno::EBADF.into()),
         };
         let mut update = FileUpdate {

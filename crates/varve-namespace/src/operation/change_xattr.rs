@@ -1,6 +1,9 @@
 //! setxattr and removexattr.
 
-use varve_proto::{ACCESS_WRITE, ChangeOutput, Node, XattrChange, check_xattr_access};
+use varve_proto::{
+    ACCESS_WRITE, COPY_COUNT_XATTR, ChangeOutput, DataPolicy, Errno, Node, STRIPE_COUNT_XATTR,
+    XattrChange, check_xattr_access,
+};
 
 use super::PlanResult;
 use crate::Action;
@@ -16,6 +19,11 @@ impl Planner<'_> {
         self.add_read(node.get_inode());
         let permissions = self.namespace.get_permissions(node)?;
         check_xattr_access(self.context.validation.caller, node, &permissions, name, ACCESS_WRITE)?;
+        let is_policy = [COPY_COUNT_XATTR, STRIPE_COUNT_XATTR].contains(&name);
+        if is_policy {
+            permissions.check_owner(self.context.validation.caller)?;
+            check_policy_change(node, name, change)?;
+        }
         let mut xattrs = self.namespace.get_xattrs(node)?.clone();
         xattrs.apply_change(name, change)?;
         if *change != XattrChange::Remove {
@@ -29,10 +37,28 @@ impl Planner<'_> {
                 Action::PutInode { id: file.inode, inode, is_new: false }
             }
             Node::Directory(directory) => {
+                // Each stripe creates files, so each has the policy.
+                let other_shards = directory.shards - node.get_home_shards();
+                if is_policy && !other_shards.is_empty() {
+                    let xattrs = DataPolicy::from_xattrs(&xattrs).to_xattrs();
+                    let action = Action::SetDirectoryXattrs { directory: directory.inode, xattrs };
+                    self.add_step(other_shards, action)?;
+                }
                 Action::SetDirectoryXattrs { directory: directory.inode, xattrs }
             }
         };
         self.add_step(node.get_home_shards(), action)?;
         Ok(ChangeOutput::Done)
+    }
+}
+
+fn check_policy_change(node: &Node, name: &[u8], change: &XattrChange) -> Result<(), Errno> {
+    use XattrChange::{Create, Remove, Replace, Set};
+    match change {
+        Remove => Ok(()),
+        _ if !node.is_directory() => Err(Errno::ENOTDIR),
+        Set(value) | Create(value) | Replace(value) => {
+            DataPolicy::parse_count(name, value).map(drop)
+        }
     }
 }

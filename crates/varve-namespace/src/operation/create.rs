@@ -1,8 +1,8 @@
 //! create, mknod and symlink. The inode is made on the shard of its entry.
 
 use varve_proto::{
-    CapabilitySet, ChangeOutput, DirectoryHandle, Errno, FileHandle, InodeId, MODE_MASK,
-    MODE_SETGID, Name, NewFile, Node, Permissions, check_symlink_target,
+    CapabilitySet, ChangeOutput, DataPolicy, DirectoryHandle, Errno, FileHandle, InodeId,
+    MODE_MASK, MODE_SETGID, Name, NewFile, Node, Permissions, check_symlink_target,
 };
 
 use super::PlanResult;
@@ -24,16 +24,21 @@ impl Planner<'_> {
         if mode & MODE_GROUP_EXECUTE != 0 && !caller.may_set_setgid(&permissions) {
             permissions.mode &= !MODE_SETGID;
         }
+        let policy = DataPolicy::from_xattrs(&self.namespace.get_stripe(parent)?.xattrs);
+        let create_data_extension = || {
+            let data = Some(file.create_data_state(policy)?);
+            Some(Box::new(InodeExtension { data, ..Default::default() }))
+        };
         let extension = match file {
-            NewFile::Regular | NewFile::Fifo | NewFile::Socket => None,
+            NewFile::Fifo | NewFile::Socket => None,
+            NewFile::Regular => create_data_extension(),
             NewFile::OpenRegular { layout } | NewFile::LeasedRegular { layout, .. } => {
                 if !layout.is_valid() {
                     return Err(Errno::EINVAL.into());
                 } else if let NewFile::LeasedRegular { holder, .. } = file {
                     self.namespace.holds.renew_open_leases(*holder, &[]);
                 }
-                let data = file.create_data_state(Default::default());
-                Some(Box::new(InodeExtension { data, ..Default::default() }))
+                create_data_extension()
             }
             NewFile::Symlink { target } => {
                 check_symlink_target(target)?;
@@ -63,6 +68,11 @@ impl Planner<'_> {
         self.add_step(shard.into(), Action::PutInode { id, inode, is_new: true })?;
         if reason.is_some() {
             self.add_step(id.get_home().into(), Action::SetQueueEntry { id, reason })?;
+        }
+        let is_opened = matches!(file, NewFile::OpenRegular { .. } | NewFile::LeasedRegular { .. });
+        if is_opened && policy != DataPolicy::default() {
+            let file = FileHandle { inode: id, kind };
+            return Ok(ChangeOutput::CreatedWithPolicy { file, permissions, time, policy });
         }
         Ok(ChangeOutput::Created { node, permissions, time })
     }

@@ -1,8 +1,8 @@
 //! mkdir. One transaction creates the entry and every stripe.
 
 use varve_proto::{
-    ChangeOutput, DirectoryHandle, Errno, InodeId, LayoutRequest, MODE_SETGID, MODE_STICKY, Name,
-    Node, ShardSet,
+    ChangeOutput, DataPolicy, DirectoryHandle, Errno, InodeId, LayoutRequest, MODE_SETGID,
+    MODE_STICKY, Name, Node, ShardSet,
 };
 
 use super::PlanResult;
@@ -38,7 +38,12 @@ impl Planner<'_> {
             parent: parent.inode,
             parent_rank_bound: parent.initial_rank,
         };
-        self.add_step(shards, Action::CreateDirectory(directory))?;
+        let policy = DataPolicy::from_xattrs(&self.namespace.get_stripe(parent)?.xattrs);
+        let action = match policy == DataPolicy::default() {
+            true => Action::CreateDirectory(directory),
+            false => Action::CreateDirectoryWithPolicy(directory, policy),
+        };
+        self.add_step(shards, action)?;
         Ok(ChangeOutput::Created { node, permissions, time })
     }
 

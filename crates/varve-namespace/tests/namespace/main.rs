@@ -1,5 +1,6 @@
 //! Tests of planning, validation, updates and the cache, without a commit protocol.
 
 mod cache;
+mod copies;
 mod planning;
 mod shard;
