@@ -44,8 +44,22 @@ fn answer_query(query: &Query) -> QueryOutput {
     }
 }
 
-fn answer_frame(shard: ShardId, sequence: u64, mut frame: &[u8], output: &mut Vec<u8>) {
+/// Appends one section to `output`.
+fn answer_frame(shard: ShardId, sequence: u64, frame: &[u8], output: &mut Vec<u8>) {
     let attachment = Attachment { incarnation: ShardIncarnation(1), connection: 1 };
+    let (header, mut frame) = ChannelHeader::split_frame(frame).unwrap();
+    let kind = if header.kind == SectionKind::Open { SectionKind::Opened } else { header.kind };
+    ChannelHeader { kind, ..header }.append_encoded(output);
+    if kind == SectionKind::Renewal {
+        let timer = TimerRenewal { attachment, last_revocation: 0, term_milliseconds: 1000 };
+        let renewal = Renewal {
+            request: decode_next(&mut frame).unwrap(),
+            hold_microseconds: 0,
+            queue_delay_milliseconds: 0,
+            shards: vec![(shard, Some(timer))],
+        };
+        append_encoded(&renewal, output);
+    }
     let create_update = |tag, grants| ShardMessage::Leased {
         tag: Some(tag),
         update: LeaseUpdate {
@@ -87,10 +101,6 @@ fn answer_frame(shard: ShardId, sequence: u64, mut frame: &[u8], output: &mut Ve
             ClientMessage::OpenSession { tag } => {
                 ShardMessage::SessionOpened { tag, session: SessionId(1) }
             }
-            ClientMessage::RenewLease { tag } => {
-                append_encoded(&create_update(tag, Vec::new()), output);
-                ShardMessage::LeaseRenewed { tag }
-            }
             ClientMessage::Attach { .. } => ShardMessage::Attached(attachment),
             _ => continue,
         };
@@ -126,7 +136,12 @@ fn measure_calls(call: &impl AsyncFn(&Client, &str, &str)) -> Duration {
             while engine.take_frame(connection, &mut request) {
                 let shard_start = Instant::now();
                 frame_count += 1;
-                answer_frame(connection.shard, frame_count, &request, &mut reply);
+                answer_frame(
+                    connection.server.to_unreplicated_shard(),
+                    frame_count,
+                    &request,
+                    &mut reply,
+                );
                 shard_time += shard_start.elapsed();
                 engine.handle_frame(connection, &reply).unwrap();
                 request.clear();

@@ -1,21 +1,26 @@
 //! The engine's driver on tokio and TLS: one task per client, and one per socket.
 
-mod router;
 mod socket;
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use varve_net::{ClusterConfig, ClusterFileError, ClusterId, Role, ServerTable};
-use varve_proto::{Credentials, MonotonicTime};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{Credentials, MetadataServerId, MonotonicTime, ShardSet};
 
-use self::router::Router;
+use self::socket::run_socket;
 use crate::data_transport::create_data_engine;
 use crate::engine::{Clock, DriverEvent, Engine, EngineConfig};
 use crate::{Client, ClientOptions};
+
+const ADDRESS_SEARCH_COUNT: u32 = 40;
+const ADDRESS_SEARCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// `CLOCK_BOOTTIME`, which also counts the time that the machine was suspended.
 #[derive(Debug, Clone, Copy, Default)]
@@ -83,10 +88,14 @@ impl Connector {
     /// Outside a tokio runtime that has I/O and time enabled.
     pub fn create_client(&self, options: ClientOptions) -> Client {
         let cluster = self.servers.get_config();
+        let shards = ShardSet::from_count(MAX_SHARD_COUNT).iter();
         let config = EngineConfig {
             cluster_id: cluster.cluster_id.0,
-            initial_shard_count: cluster.initial_server_count,
+            initial_server_count: cluster.initial_server_count,
+            server_count: cluster.metadata_servers.len(),
             shard_count: cluster.get_shard_count(),
+            first_leaders: shards.map(|shard| cluster.get_first_leader(shard)).collect(),
+            is_replicated: cluster.replica_count > 1,
             root_squash: cluster.root_squash,
             seed: ClusterId::generate_random().0,
             options: options.clone(),
@@ -99,20 +108,28 @@ impl Connector {
     }
 
     async fn drive_engine(self, engine: Arc<Engine>) {
-        let mut router = Router::new(engine.clone(), self.servers);
+        // By server: the task of its latest connection.
+        let mut sockets = BTreeMap::new();
         let mut timer = pin!(tokio::time::sleep_until(tokio::time::Instant::now()));
         poll_fn(|context| {
             engine.set_driver_waker(context.waker().clone());
-            router.poll_notifications(context);
             engine.handle_tick();
             while let Some(event) = engine.pop_event() {
                 match event {
-                    DriverEvent::Connect(id) => router.open_channel(id),
-                    DriverEvent::Disconnect(id) => router.remove_channel(id.shard),
+                    DriverEvent::Connect(id) => {
+                        let task = run_socket(id, engine.clone(), self.servers.clone());
+                        sockets.insert(id.server, tokio::spawn(task));
+                    }
+                    DriverEvent::Disconnect(id) => {
+                        sockets.remove(&id.server).inspect(|task| task.abort());
+                    }
+                    DriverEvent::FindAddress(server) => {
+                        tokio::spawn(find_address(server, self.servers.clone()));
+                    }
                     DriverEvent::Stop => return Poll::Ready(()),
                 }
             }
-            let deadline = router.handle_tick().min(engine.get_next_deadline());
+            let deadline = engine.get_next_deadline();
             if deadline != MonotonicTime::NEVER {
                 timer.as_mut().reset(tokio::time::Instant::now() + (deadline - engine.get_time()));
                 if timer.as_mut().poll(context).is_ready() {
@@ -122,6 +139,16 @@ impl Connector {
             Poll::Pending
         })
         .await;
+    }
+}
+
+/// Repeats the search, because servers learn of an added one at different times.
+async fn find_address(server: MetadataServerId, servers: Arc<ServerTable>) {
+    for _ in 0..ADDRESS_SEARCH_COUNT {
+        if servers.find_address(server.into()).await.is_ok() {
+            return;
+        }
+        tokio::time::sleep(ADDRESS_SEARCH_INTERVAL).await;
     }
 }
 

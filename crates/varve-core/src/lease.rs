@@ -10,6 +10,7 @@ mod holder;
 mod registry;
 mod relay;
 mod table;
+mod timer;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use varve_namespace::Action;
 use varve_proto::limits::{LEASE_TERM, add_drift_margin};
 use varve_proto::{
     Attachment, ClientId, ConnectionGeneration, Grant, GrantId, LeaseKey, LeaseUpdate,
-    MonotonicTime, Revocation, ShardId, ShardIncarnation, ShardMessage,
+    MonotonicTime, Revocation, ShardId, ShardIncarnation, ShardMessage, TimerRenewal,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{PrefetchStage, SendPolicy, WaiterId};
@@ -29,6 +30,8 @@ use self::holder::{Holder, HolderIndex, Holders};
 use self::registry::HolderRegistry;
 pub(crate) use self::relay::EncodedLeaseUpdate;
 use self::table::GrantTable;
+use self::timer::GrantLimit;
+pub use self::timer::LeaseTimer;
 use crate::outbox::Outbox;
 use crate::{ConnectionId, ProtocolError, TransactionRecord};
 
@@ -54,13 +57,14 @@ pub(crate) struct Leases {
     /// The number of the latest grant or revocation.
     last_sequence: u64,
     holders: Holders,
+    /// The timers of new holders, which the host has not taken yet.
+    new_timers: Vec<(ConnectionId, LeaseTimer)>,
     table: GrantTable,
     contention: Contention,
     /// Evicted keys that are not revoked yet, counted once for each holder.
     eviction_batch_size: usize,
     pub(crate) registry: HolderRegistry,
-    /// No client's timer may run beyond this time.
-    leader_lease_end: MonotonicTime,
+    grant_limit: GrantLimit,
     revocation_count: u64,
 }
 
@@ -75,13 +79,22 @@ impl Holder {
         woken.extend(self.waiters.drain(..));
     }
 
-    fn send_revocation(&mut self, revocation: Revocation, outbox: &mut Outbox) {
-        self.last_revocation = revocation.sequence;
+    /// Returns until when the holder may use its leases without applying `revocation`, which needs a
+    /// confirmation only before that time.
+    fn send_revocation(
+        &self,
+        mut revocation: Revocation,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) -> MonotonicTime {
+        let expiry = self.timer.record_revocation(revocation.sequence);
+        revocation.needs_confirmation &= now < expiry;
         outbox.send_to_client(
             self.connection,
             &ShardMessage::Revoke(revocation),
             SendPolicy::Immediate,
         );
+        expiry
     }
 }
 
@@ -93,11 +106,12 @@ impl Leases {
             incarnation: ShardIncarnation(0),
             last_sequence: 0,
             holders: Holders::default(),
+            new_timers: Vec::new(),
             table: GrantTable::new(capacity),
             contention: Contention::default(),
             eviction_batch_size: 0,
             registry: HolderRegistry::default(),
-            leader_lease_end: MonotonicTime::NEVER,
+            grant_limit: GrantLimit::new(),
             revocation_count: 0,
         }
     }
@@ -114,11 +128,11 @@ impl Leases {
     }
 
     pub(crate) fn set_leader_lease(&mut self, deadline: MonotonicTime) {
-        self.leader_lease_end = deadline;
+        self.grant_limit.set_time(deadline);
     }
 
     pub(crate) fn get_leader_lease_end(&self) -> MonotonicTime {
-        self.leader_lease_end
+        self.grant_limit.get_time()
     }
 
     pub(crate) fn get_revocation_count(&self) -> u64 {
@@ -146,14 +160,20 @@ impl Leases {
         }
         self.registry.mark_attached(client);
         let first_sequence = self.allocate_sequence();
-        self.holders.add_holder(connection, client, generation, first_sequence);
         let attachment = Attachment { incarnation: self.incarnation, connection: connection.0 };
+        let timer = LeaseTimer::new(attachment, self.grant_limit.clone());
+        self.new_timers.push((connection, timer.clone()));
+        self.holders.add_holder(connection, client, generation, first_sequence, timer);
         outbox.send_to_client(
             connection,
             &ShardMessage::Attached(attachment),
             SendPolicy::Immediate,
         );
         Ok(())
+    }
+
+    pub(crate) fn pop_new_timer(&mut self) -> Option<(ConnectionId, LeaseTimer)> {
+        self.new_timers.pop()
     }
 
     /// Ends the leases of an attachment that its client has replaced.
@@ -197,30 +217,6 @@ impl Leases {
         self.last_sequence
     }
 
-    /// Answers `ClientMessage::RenewLease`.
-    pub(crate) fn renew_lease(
-        &mut self,
-        connection: ConnectionId,
-        tag: u64,
-        now: MonotonicTime,
-        outbox: &mut Outbox,
-    ) {
-        if let Some(holder) = self.find_holder(connection) {
-            // The request is also a probe, so its reply does not wait for the log.
-            if let (update, SendPolicy::Immediate) =
-                self.create_update(holder, Vec::new(), LEASE_TERM, now, outbox)
-            {
-                let message = ShardMessage::Leased { tag: Some(tag), update };
-                outbox.send_to_client(connection, &message, SendPolicy::Immediate);
-            }
-        }
-        outbox.send_to_client(
-            connection,
-            &ShardMessage::LeaseRenewed { tag },
-            SendPolicy::Immediate,
-        );
-    }
-
     #[inline]
     fn is_renewal_due(&self, index: HolderIndex, now: MonotonicTime) -> bool {
         self.holders.get_holder(index).is_some_and(|holder| now >= holder.renewal_time)
@@ -241,26 +237,24 @@ impl Leases {
             self.table.add_grant(grant.get_key(), index, sequence);
         }
         let holder = self.holders.get_holder_mut(index).expect("the holder is connected");
-        let term = term.min(self.leader_lease_end - now);
-        holder.expiry = holder.expiry.max(now + add_drift_margin(term));
+        let TimerRenewal { attachment, last_revocation, term_milliseconds } =
+            holder.timer.renew_from_shard(now, term);
         if !grants.is_empty() || holder.renewal_time != MonotonicTime::NEVER {
-            holder.renewal_time = now + RENEWAL_INTERVAL.min(term);
+            holder.renewal_time =
+                now + RENEWAL_INTERVAL.min(Duration::from_millis(term_milliseconds.into()));
         }
         holder.has_file_leases |= !grants.iter().all(Grant::is_for_path_walks);
         let mut policy = SendPolicy::Immediate;
         if holder.has_file_leases {
-            let position = self.registry.register_client(holder.client, holder.expiry, outbox);
+            let position = self.registry.register_holder(holder, outbox);
             policy = outbox.get_send_policy(position);
         }
         let update = LeaseUpdate {
             shard: self.shard,
-            attachment: Attachment {
-                incarnation: self.incarnation,
-                connection: holder.connection.0,
-            },
+            attachment,
             sequence,
-            last_revocation: holder.last_revocation,
-            term_milliseconds: term.as_millis() as u16,
+            last_revocation,
+            term_milliseconds,
             grants,
         };
         (update, policy)
@@ -283,7 +277,7 @@ impl Leases {
         woken: &mut VecDeque<WaiterId>,
     ) {
         if let Some(holder) = self.find_holder_mut(connection) {
-            holder.confirmed_revocation = sequence.min(holder.last_revocation);
+            holder.confirmed_revocation = sequence.min(holder.timer.get_last_revocation());
             woken.extend(holder.waiters.drain(..));
         }
     }
@@ -345,17 +339,15 @@ impl Leases {
                 continue;
             }
             // A client whose timer has run out is told too, because it may renew the timer.
-            let expiry = holder.expiry;
-            let needs_confirmation = now < expiry;
             let revocation = Revocation {
                 incarnation: self.incarnation,
                 sequence,
                 keys: vec![key],
-                needs_confirmation,
+                needs_confirmation: true,
             };
-            holder.send_revocation(revocation, outbox);
+            let expiry = holder.send_revocation(revocation, now, outbox);
             self.revocation_count += 1;
-            if needs_confirmation {
+            if now < expiry {
                 pending.push(PendingRevocation { holder: index, sequence, send_time: now, expiry });
             }
         }
@@ -386,6 +378,7 @@ impl Leases {
     fn revoke_evicted_keys(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
         record_mark("leases_evicted");
         let sequence = self.allocate_sequence();
+        let mut removal_time = now + add_drift_margin(LEASE_TERM);
         for holder in self.holders.iterate_mut().filter(|holder| !holder.evicted_keys.is_empty()) {
             let keys = std::mem::take(&mut holder.evicted_keys);
             let revocation = Revocation {
@@ -394,14 +387,15 @@ impl Leases {
                 keys,
                 needs_confirmation: false,
             };
-            holder.send_revocation(revocation, outbox);
+            // The host may have renewed the timer after `now`.
+            removal_time = removal_time.max(holder.send_revocation(revocation, now, outbox));
         }
-        self.table.mark_batch_revoked(now + add_drift_margin(LEASE_TERM));
+        self.table.mark_batch_revoked(removal_time);
         self.eviction_batch_size = 0;
     }
 
     pub(crate) fn remove_expired(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
-        self.registry.remove_expired(now, outbox);
+        self.registry.remove_expired(&mut self.holders, now, outbox);
         self.holders.remove_expired(now);
         self.contention.remove_expired(&self.holders, now);
     }

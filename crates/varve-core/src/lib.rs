@@ -51,6 +51,7 @@ pub use digest::compute_state_digest;
 pub use error::{FatalError, ProtocolError, StartError};
 pub use incarnation::LogVersion;
 pub use latency::LatencyHistogram;
+pub use lease::LeaseTimer;
 pub use maintenance::{LostPeerStatus, RepairStatus, Replacement, RootCopy};
 pub use message::PeerMessage;
 pub use outbox::{ConnectionId, Destination};

@@ -146,8 +146,9 @@ impl ShardStateMachine {
     }
 
     /// States that all leases of earlier incarnations have run out, as after a takeover's wait.
+    /// Each later incarnation must start after such a wait too.
     pub fn skip_restart_wait(&mut self) {
-        self.context.leases.registry.set_earlier_leases_end(MonotonicTime::default());
+        self.context.leases.registry.disable_registration();
     }
 
     /// Returns when `handle_tick` is due or, if that is earlier, when `is_log_flush_due` becomes true.
@@ -211,6 +212,16 @@ impl ShardStateMachine {
         let connection = ConnectionId(self.last_connection);
         self.context.outbox.set_connected(Destination::Client(connection), true);
         connection
+    }
+
+    /// Returns the timer of a connection that has attached, which the driver may renew.
+    pub fn pop_lease_timer(&mut self) -> Option<(ConnectionId, crate::LeaseTimer)> {
+        self.context.leases.pop_new_timer()
+    }
+
+    /// Counts requests that the driver has answered without this state machine.
+    pub fn count_client_requests(&mut self, request_count: u64) {
+        self.context.counters.client_request_count += request_count;
     }
 
     /// Exempts `connection` from root squash. It must have presented the shard credentials.
@@ -282,17 +293,13 @@ impl ShardStateMachine {
                 }
                 context.leases.attach_client(connection, client, generation, &mut context.outbox)?
             }
-            ClientMessage::RenewLease { tag } => context.leases.renew_lease(
-                connection,
-                tag,
-                context.now.monotonic,
-                &mut context.outbox,
-            ),
             ClientMessage::ConfirmRevocation { sequence } => {
                 context.leases.confirm_revocation(connection, sequence, &mut context.tasks.woken)
             }
             ClientMessage::ReleaseLeases => {
-                context.leases.release_all(connection, &mut context.tasks.woken)
+                context.leases.release_all(connection, &mut context.tasks.woken);
+                let reply = ShardMessage::LeasesReleased;
+                context.outbox.send_to_client(connection, &reply, SendPolicy::Immediate);
             }
             ClientMessage::CloseListing { listing } => {
                 self.reads.listings.close_listing(context, &listing, 1)

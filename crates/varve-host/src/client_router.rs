@@ -1,54 +1,42 @@
 //! Routes the channels of client connections to the shards that this server leads.
+//!
+//! The host answers probes and renewals itself, so they wait behind no shard's queue.
+
+mod overflow;
+mod socket;
 
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
-use varve_core::ProtocolError;
-use varve_proto::codec::encode_value;
-use varve_proto::{ChannelHeader, SectionKind, ShardId, ShardSet};
+use varve_core::{LeaseTimer, ProtocolError};
+use varve_proto::codec::decode_value;
+use varve_proto::{ChannelHeader, RenewalRequest, SectionKind, ShardId};
 
+use self::socket::{Channel, ClientSocket};
 use crate::context::Context;
-use crate::frame_queue::FrameQueues;
-use crate::led_shards::LedShards;
+use crate::led_shards::{LedShard, LedShards};
 use crate::shard::{ChannelId, ClientEvent, Input};
 use crate::{Endpoint, SocketId};
 
-/// Replies about the cluster map that may wait for one socket. No shard's window covers them.
-const MAX_MAP_REPLY_COUNT: usize = 256;
-
-struct ClientSocket {
-    is_administrator: bool,
-    /// The shard and the number of each open channel.
-    channels: SmallVec<[(ShardId, u32); 4]>,
-    /// The shards that wait for the socket to take their frames.
-    blocked_shards: ShardSet,
-    map_reply_count: usize,
-}
-
-impl ClientSocket {
-    fn count_map_reply(&mut self) -> Result<(), ProtocolError> {
-        self.map_reply_count += 1;
-        if self.map_reply_count > MAX_MAP_REPLY_COUNT {
-            return Err(ProtocolError::LimitExceeded {
-                name: "the count of unread replies about the cluster map",
-                value: self.map_reply_count,
-                limit: MAX_MAP_REPLY_COUNT,
-            });
-        }
-        Ok(())
-    }
-
-    fn remove_channel(&mut self, shard: ShardId) -> Option<u32> {
-        self.blocked_shards.remove(shard);
-        let index = self.channels.iter().position(|&(open, _)| open == shard)?;
-        Some(self.channels.swap_remove(index).1)
-    }
-}
+/// Bytes by which events that cannot be refused may exceed the bound of a queue. A correct client
+/// sends few before it waits for a reply.
+const MAX_OVERFLOW_BYTES: usize = 16 << 20;
 
 pub(crate) struct ClientRouter {
     sockets: FxHashMap<SocketId, ClientSocket>,
     last_socket: u64,
-    /// Bound on each shard's queue of client events.
+    /// The size of a shard's queue of client events from which requests are refused.
     queue_bytes: usize,
+}
+
+fn check_overflow(led: &LedShard, queue_bytes: usize) -> Result<(), ProtocolError> {
+    let (value, limit) = (led.queued_client_bytes, queue_bytes + MAX_OVERFLOW_BYTES);
+    if value > limit {
+        return Err(ProtocolError::LimitExceeded {
+            name: "the size of a shard's queue",
+            value,
+            limit,
+        });
+    }
+    Ok(())
 }
 
 impl ClientRouter {
@@ -58,28 +46,17 @@ impl ClientRouter {
 
     pub(crate) fn add_socket(&mut self, is_administrator: bool) -> SocketId {
         self.last_socket += 1;
-        let socket = ClientSocket {
-            is_administrator,
-            channels: SmallVec::new(),
-            blocked_shards: ShardSet::EMPTY,
-            map_reply_count: 0,
-        };
-        self.sockets.insert(SocketId(self.last_socket), socket);
-        SocketId(self.last_socket)
+        let socket = SocketId(self.last_socket);
+        self.sockets.insert(socket, ClientSocket::new(socket, is_administrator));
+        socket
     }
 
     pub(crate) fn remove_socket(&mut self, socket: SocketId, shards: &mut LedShards) {
         let Some(client) = self.sockets.remove(&socket) else { return };
-        for (shard, number) in client.channels {
+        for Channel { shard, number, .. } in client.channels {
             let led = shards.get_shard(shard);
             led.push_client_event(ChannelId { socket, number }, ClientEvent::Close, &[]);
         }
-    }
-
-    /// Returns false while the queues of all led shards are full.
-    pub(crate) fn is_accepting_frames(&self, shards: &LedShards) -> bool {
-        shards.0.is_empty()
-            || shards.0.values().any(|led| led.queued_client_bytes < self.queue_bytes)
     }
 
     #[inline]
@@ -90,35 +67,44 @@ impl ClientRouter {
         shards: &mut LedShards,
         context: &mut Context,
     ) -> Result<(), ProtocolError> {
-        let (ChannelHeader { kind, shard, channel: number }, body) =
+        let (header @ ChannelHeader { kind, shard, channel: number }, body) =
             ChannelHeader::split_frame(frame)?;
         let channel = ChannelId { socket, number };
         let client = self.sockets.get_mut(&socket).expect("the client is connected");
-        let is_open = client.channels.contains(&(shard, number));
+        let is_open = client.find_channel(shard, number).is_some();
         match (kind, shards.find_shard(shard)) {
-            (SectionKind::Opened, _) => {
-                return Err(ProtocolError::Invalid("a client sent a section of kind Opened"));
+            (SectionKind::Opened | SectionKind::MapSummary, _) => {
+                return Err(ProtocolError::Invalid(
+                    "a client sent a section that only servers send",
+                ));
             }
             (SectionKind::Leaders, _) => {
-                client.count_map_reply()?;
+                client.count_unread_reply()?;
                 let hints = context.logs.replicator.get_map().list_leader_hints();
-                send_section(kind, shard, channel, &encode_value(&hints), &mut context.queues);
+                client.send_value(header, &hints, context);
             }
             (SectionKind::ReplicationStatus, _) => {
-                client.count_map_reply()?;
-                let status = context.logs.replicator.get_status();
-                send_section(kind, shard, channel, &encode_value(&status), &mut context.queues);
+                client.count_unread_reply()?;
+                client.send_value(header, &context.logs.replicator.get_status(), context);
             }
-            (SectionKind::Open, None) => send_close(shard, channel, context),
+            (SectionKind::Renewal, _) => {
+                let request: RenewalRequest = decode_value(body)?;
+                client.renewal_request = Some((request, context.now));
+                if request.is_probe {
+                    client.count_unread_reply()?;
+                    client.send_renewal(shards, context);
+                    if let Some(led) = shards.0.values_mut().next() {
+                        led.uncounted_request_count += 1;
+                    }
+                }
+            }
+            (SectionKind::Open, None) => client.send_close(shard, number, context),
             (SectionKind::Open, Some(led)) => {
+                check_overflow(led, self.queue_bytes)?;
                 if let Some(number) = client.remove_channel(shard) {
                     led.push_client_event(ChannelId { socket, number }, ClientEvent::Close, &[]);
                 }
-                if led.queued_client_bytes >= self.queue_bytes {
-                    send_close(shard, channel, context);
-                    return Ok(());
-                }
-                client.channels.push((shard, number));
+                client.channels.push(Channel { shard, number, timer: None });
                 let event = ClientEvent::Open { is_administrator: client.is_administrator };
                 led.push_client_event(channel, event, &[]);
             }
@@ -127,13 +113,16 @@ impl ClientRouter {
             {
                 led.push_client_event(channel, ClientEvent::Frame, body);
             }
-            (SectionKind::Data | SectionKind::Close, Some(led)) if is_open => {
+            (SectionKind::Data, Some(led)) if is_open => {
+                check_overflow(led, self.queue_bytes)?;
+                let refusals = overflow::refuse_requests(channel, body, led)?;
+                if !refusals.is_empty() {
+                    self.send_frame(SectionKind::Data, shard, channel, &refusals, shards, context);
+                }
+            }
+            (SectionKind::Close, Some(led)) if is_open => {
                 client.remove_channel(shard);
                 led.push_client_event(channel, ClientEvent::Close, &[]);
-                // Leaving the frame in its socket would stall the client's other shards.
-                if kind == SectionKind::Data {
-                    send_close(shard, channel, context);
-                }
             }
             // The client has not received the channel's `Close` yet.
             (SectionKind::Data | SectionKind::Close, _) => {}
@@ -141,18 +130,45 @@ impl ClientRouter {
         Ok(())
     }
 
+    /// A requested renewal follows the frame, so that it does not overtake the frame's revocations.
     #[inline]
     pub(crate) fn send_frame(
-        &self,
+        &mut self,
         kind: SectionKind,
         shard: ShardId,
         channel: ChannelId,
         body: &[u8],
-        queues: &mut FrameQueues,
+        shards: &mut LedShards,
+        context: &mut Context,
     ) {
-        let client = self.sockets.get(&channel.socket);
-        if client.is_some_and(|client| client.channels.contains(&(shard, channel.number))) {
-            send_section(kind, shard, channel, body, queues);
+        let Some(client) = self.sockets.get_mut(&channel.socket) else { return };
+        if client.find_channel(shard, channel.number).is_some() {
+            context.queues.push_frame(Endpoint::Client(channel.socket), |output| {
+                ChannelHeader { kind, shard, channel: channel.number }.append_encoded(output);
+                output.extend_from_slice(body);
+            });
+            client.send_renewal(shards, context);
+        }
+    }
+
+    pub(crate) fn set_lease_timer(
+        &mut self,
+        shard: ShardId,
+        channel: ChannelId,
+        timer: LeaseTimer,
+    ) {
+        if let Some(client) = self.sockets.get_mut(&channel.socket)
+            && let Some(channel) = client.find_channel(shard, channel.number)
+        {
+            channel.timer = Some(timer);
+        }
+    }
+
+    /// Sends the map to all clients. A client that waits for a silent server then needs no timeout
+    /// to find its successor, and an idle one learns of added servers.
+    pub(crate) fn announce_map(&mut self, context: &mut Context) {
+        for client in self.sockets.values_mut().filter(|client| client.is_following_map()) {
+            client.send_map_summary(context);
         }
     }
 
@@ -167,9 +183,9 @@ impl ClientRouter {
     #[inline]
     pub(crate) fn resume_channels(&mut self, socket: SocketId, shards: &mut LedShards) {
         let Some(client) = self.sockets.get_mut(&socket) else { return };
-        client.map_reply_count = 0;
+        client.unread_reply_count = 0;
         let blocked_shards = std::mem::take(&mut client.blocked_shards);
-        for &(shard, number) in &client.channels {
+        for &Channel { shard, number, .. } in &client.channels {
             if blocked_shards.contains(shard) {
                 let led = shards.get_shard(shard);
                 led.input.push_message(Input::ResumeChannel(ChannelId { socket, number }));
@@ -179,29 +195,10 @@ impl ClientRouter {
 
     /// Closes all channels of `shard`, which this server no longer leads.
     pub(crate) fn close_channels(&mut self, shard: ShardId, context: &mut Context) {
-        for (&socket, client) in &mut self.sockets {
+        for client in self.sockets.values_mut() {
             if let Some(number) = client.remove_channel(shard) {
-                send_close(shard, ChannelId { socket, number }, context);
+                client.send_close(shard, number, context);
             }
         }
     }
-}
-
-fn send_close(shard: ShardId, channel: ChannelId, context: &mut Context) {
-    let hint = encode_value(&context.find_leader(shard));
-    send_section(SectionKind::Close, shard, channel, &hint, &mut context.queues);
-}
-
-#[inline]
-fn send_section(
-    kind: SectionKind,
-    shard: ShardId,
-    channel: ChannelId,
-    body: &[u8],
-    queues: &mut FrameQueues,
-) {
-    queues.push_frame(Endpoint::Client(channel.socket), |output| {
-        ChannelHeader { kind, shard, channel: channel.number }.append_encoded(output);
-        output.extend_from_slice(body);
-    });
 }

@@ -293,6 +293,7 @@ impl Host {
         config.server_count = server_count;
         config.first_leaders.clone_from(&first_leaders);
         logs.replicator.extend_cluster(config.server_count, first_leaders);
+        self.clients.announce_map(&mut self.context);
     }
 
     /// An administrator has a server's credentials.
@@ -340,11 +341,6 @@ impl Host {
         {
             self.update_replicator(|replicator| replicator.disconnect_peer(peer));
         }
-    }
-
-    /// While this is false, the driver leaves clients' frames in their sockets.
-    pub fn is_accepting_client_frames(&self) -> bool {
-        self.clients.is_accepting_frames(&self.shards)
     }
 
     /// After an error, the driver closes the connection.
@@ -452,22 +448,15 @@ impl Host {
         let shard = leadership.shard;
         match message {
             Output::ChannelOpened(channel) => {
-                self.clients.send_frame(
-                    SectionKind::Opened,
-                    shard,
-                    channel,
-                    &[],
-                    &mut self.context.queues,
-                );
+                let Self { clients, shards, context, .. } = self;
+                clients.send_frame(SectionKind::Opened, shard, channel, &[], shards, context);
+            }
+            Output::ChannelAttached(channel, timer) => {
+                self.clients.set_lease_timer(shard, channel, timer)
             }
             Output::ClientFrame(channel) => {
-                self.clients.send_frame(
-                    SectionKind::Data,
-                    shard,
-                    channel,
-                    payload,
-                    &mut self.context.queues,
-                );
+                let Self { clients, shards, context, .. } = self;
+                clients.send_frame(SectionKind::Data, shard, channel, payload, shards, context);
             }
             Output::WindowFull(channel) => {
                 self.clients.block_channel(shard, channel.socket);
@@ -503,6 +492,7 @@ impl Host {
             Output::StoreRequest(request) => self.submit_store_request(leadership, request),
             Output::Serving => {
                 self.shards.get_shard(shard).is_serving = true;
+                self.clients.announce_map(&mut self.context);
                 self.context.notices.push_back(Notice::Info(format!("serving shard {shard}")));
                 self.update_replicator(|replicator| replicator.confirm_serving(to_group(shard)));
             }

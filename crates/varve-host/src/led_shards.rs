@@ -19,9 +19,13 @@ pub(crate) struct LedShard {
     pub(crate) input: MessageBatch<Input>,
     /// Bytes of client events that the shard has not handled yet.
     pub(crate) queued_client_bytes: usize,
+    /// How long a new change waits for admission.
+    pub(crate) queue_delay: Duration,
+    /// Requests that the host has answered, and that the shard's counters lack.
+    pub(crate) uncounted_request_count: u64,
     /// The values last sent to the shard.
-    durable_position: LogPosition,
-    lease: LeaderLease,
+    pub(crate) durable_position: LogPosition,
+    pub(crate) lease: LeaderLease,
 }
 
 impl LedShard {
@@ -33,6 +37,8 @@ impl LedShard {
             is_serving: false,
             input: MessageBatch::default(),
             queued_client_bytes: 0,
+            queue_delay: Duration::ZERO,
+            uncounted_request_count: 0,
             durable_position: log_end,
             lease: LeaderLease::default(),
         }
@@ -45,6 +51,10 @@ impl LedShard {
         event: ClientEvent,
         frame: &[u8],
     ) {
+        if self.uncounted_request_count > 0 {
+            let count = std::mem::take(&mut self.uncounted_request_count);
+            self.input.push_message(Input::CountRequests(count));
+        }
         self.queued_client_bytes += event.get_queue_bytes(frame);
         self.input.push_payload(Input::Client(channel, event), frame);
     }

@@ -144,6 +144,7 @@ impl Shard {
                     self.destinations.push(Destination::Client(*connection));
                 }
             }
+            Input::CountRequests(count) => self.server.count_client_requests(count),
             Input::ConnectPeer(link) => {
                 self.links[link.peer.to_index()] = Some(link.number);
                 self.server.connect_peer(link.peer);
@@ -250,6 +251,11 @@ impl Shard {
     }
 
     fn take_frames(&mut self, output: &mut MessageBatch<Output>) {
+        while let Some((connection, timer)) = self.server.pop_lease_timer() {
+            if let Some(channel) = self.channels.get(&connection) {
+                output.push_message(Output::ChannelAttached(channel.id, timer));
+            }
+        }
         self.server.take_ready_destinations(&mut self.destinations);
         for destination in self.destinations.drain(..) {
             let mut take_frame = |message| {

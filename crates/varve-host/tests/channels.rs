@@ -2,10 +2,8 @@
 
 use varve_core::Settings;
 use varve_host::{Endpoint, Host, HostConfig, HostSettings, LogRestorer, StoreId};
-use varve_proto::{
-    ChannelHeader, LogPosition, MetadataServerId, MonotonicTime, SectionKind, ShardId,
-    StoreGeneration,
-};
+use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::*;
 
 const QUEUE_BYTES: usize = 1000;
 
@@ -42,20 +40,62 @@ fn take_sections(host: &mut Host, client: Endpoint) -> Vec<(SectionKind, u8)> {
     std::iter::from_fn(take_section).map(|header| (header.kind, header.shard.0)).collect()
 }
 
-#[test]
-fn full_queue_of_one_shard_closes_its_channel_and_stalls_no_other() {
-    let (mut host, client) = start_host();
+fn create_query(tag: u64) -> Vec<u8> {
+    let query = Query::GetStatus { shard: ShardId(0) };
+    encode_value(&ClientMessage::from_query(tag, Credentials::default(), query))
+}
+
+/// Opens channels to both shards, and fills the queue of shard 0.
+fn fill_queue(host: &mut Host, client: Endpoint) {
     for shard in [0, 1] {
         host.handle_frame(client, &create_section(SectionKind::Open, shard, &[])).unwrap();
     }
-    for _ in 0..2 {
-        host.handle_frame(client, &create_section(SectionKind::Data, 0, &[0; QUEUE_BYTES]))
-            .unwrap();
-        assert!(host.is_accepting_client_frames());
+    host.handle_frame(client, &create_section(SectionKind::Data, 0, &[0; QUEUE_BYTES])).unwrap();
+}
+
+#[test]
+fn full_queue_of_one_shard_refuses_its_requests_and_closes_no_channel() {
+    let (mut host, client) = start_host();
+    fill_queue(&mut host, client);
+    for tag in [1, 2] {
+        let confirmation = encode_value(&ClientMessage::ConfirmRevocation { sequence: 1 });
+        let body = [confirmation, create_query(tag)].concat();
+        for shard in [0, 1] {
+            host.handle_frame(client, &create_section(SectionKind::Data, shard, &body)).unwrap();
+        }
+        let refusal = Refusal::QueueFull { retry_delay_milliseconds: 20 };
+        let reply = encode_value(&ShardMessage::Refused { tag, refusal });
+        let mut frame = Vec::new();
+        while host.take_frame(client, &mut frame) {}
+        assert_eq!(frame, create_section(SectionKind::Data, 0, &reply));
     }
-    host.handle_frame(client, &create_section(SectionKind::Data, 1, &[0; QUEUE_BYTES])).unwrap();
-    assert_eq!(take_sections(&mut host, client), [(SectionKind::Close, 0)]);
-    assert!(!host.is_accepting_client_frames());
+}
+
+#[test]
+fn probe_is_answered_despite_a_full_queue_and_lists_no_shard_that_is_not_serving() {
+    let (mut host, client) = start_host();
+    fill_queue(&mut host, client);
+    let request = RenewalRequest { send_nanoseconds: 5, is_probe: true };
+    host.handle_frame(client, &create_section(SectionKind::Renewal, 0, &encode_value(&request)))
+        .unwrap();
+    let [summary, renewal] = [(); 2].map(|()| {
+        let mut frame = Vec::new();
+        host.take_frame(client, &mut frame);
+        frame.split_off(ChannelHeader::BYTE_COUNT)
+    });
+    assert_eq!(decode_value(&summary), Ok(MapSummary { server_count: 1, leaders: Vec::new() }));
+    let renewal: Renewal = decode_value(&renewal).unwrap();
+    assert_eq!((renewal.request, renewal.shards), (request, Vec::new()));
+}
+
+#[test]
+fn messages_that_cannot_be_refused_are_bounded() {
+    let (mut host, client) = start_host();
+    fill_queue(&mut host, client);
+    let body =
+        encode_value(&ClientMessage::ConfirmRevocation { sequence: u64::MAX }).repeat(100_000);
+    let section = create_section(SectionKind::Data, 0, &body);
+    assert_eq!((0..100).take_while(|_| host.handle_frame(client, &section).is_ok()).count(), 16);
 }
 
 #[test]

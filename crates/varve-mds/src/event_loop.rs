@@ -152,7 +152,7 @@ impl EventLoop {
     }
 
     fn is_accepting_clients(&self) -> bool {
-        self.drain_deadline.is_none() && self.host.is_accepting_client_frames()
+        self.drain_deadline.is_none()
     }
 
     fn wait_for_input(&mut self) -> Result<()> {

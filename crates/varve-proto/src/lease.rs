@@ -139,6 +139,22 @@ pub struct LeaseUpdate {
     pub grants: Vec<Grant>,
 }
 
+/// A renewal of the client's timer for one shard. See [`LeaseUpdate`] for the fields.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimerRenewal {
+    pub attachment: Attachment,
+    pub last_revocation: u64,
+    pub term_milliseconds: u16,
+}
+
+impl LeaseUpdate {
+    #[inline]
+    pub fn get_renewal(&self) -> TimerRenewal {
+        let &Self { attachment, last_revocation, term_milliseconds, .. } = self;
+        TimerRenewal { attachment, last_revocation, term_milliseconds }
+    }
+}
+
 /// Ends the grants of `keys` that have a lower number than `sequence`, also those in flight.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {

@@ -52,16 +52,12 @@ pub enum ClientMessage<'a> {
         tag: u64,
         id: RequestId,
     },
-    /// Answered by `LeaseRenewed`. On an attached connection, a `Leased` precedes that.
-    RenewLease {
-        tag: u64,
-    },
     /// Confirms this connection's revocations up to `sequence`.
     ConfirmRevocation {
         sequence: u64,
     },
     /// States that the client uses no grant of this connection any more. Without it, a closed
-    /// connection delays revocations until its timer runs out.
+    /// connection delays revocations until its timer runs out. Answered by `LeasesReleased`.
     ReleaseLeases,
     CloseListing {
         listing: ListingId,
@@ -122,9 +118,7 @@ pub enum ShardMessage {
         tag: u64,
         session: SessionId,
     },
-    LeaseRenewed {
-        tag: u64,
-    },
+    LeasesReleased,
     Revoke(Revocation),
     Acknowledged {
         tag: u64,

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{DecodeError, append_encoded, decode_next, encode_value};
-use crate::{LeaderEpoch, MetadataServerId, ShardId};
+use crate::{LeaderEpoch, MetadataServerId, ShardId, TimerRenewal};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SectionKind {
@@ -23,6 +23,12 @@ pub enum SectionKind {
     Leaders,
     /// Likewise. The body is an encoded `varve_replica::ReplicationStatus`.
     ReplicationStatus,
+    /// A client's [`RenewalRequest`], or a server's [`Renewal`]. It needs no channel.
+    Renewal,
+    /// A [`MapSummary`], for a connection that has requested a renewal. It precedes the first
+    /// `Renewal` after the map has changed. A server sends it at once when it starts to serve a
+    /// shard or learns of a new server.
+    MapSummary,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +42,12 @@ pub struct ChannelHeader {
 
 impl ChannelHeader {
     pub const BYTE_COUNT: usize = 6;
+
+    /// Returns the header of a section that needs no channel.
+    #[inline]
+    pub fn from_kind(kind: SectionKind) -> Self {
+        Self { kind, shard: ShardId(0), channel: 0 }
+    }
 
     #[inline]
     pub fn append_encoded(&self, output: &mut Vec<u8>) {
@@ -61,6 +73,35 @@ impl ChannelHeader {
 pub struct LeaderHint {
     pub server: MetadataServerId,
     pub epoch: LeaderEpoch,
+}
+
+/// What a client needs of the cluster map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapSummary {
+    pub server_count: usize,
+    /// Indexed by shard. It is empty if the cluster is not replicated.
+    pub leaders: Vec<LeaderHint>,
+}
+
+/// Requests one [`Renewal`] for all channels of the connection. It replaces an unanswered request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewalRequest {
+    /// The client's clock, which the server only repeats.
+    pub send_nanoseconds: u64,
+    /// A probe is answered at once. Otherwise the answer accompanies the next `Data` section.
+    pub is_probe: bool,
+}
+
+/// A server's statement of which shards it serves, and the renewal of their lease timers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub request: RenewalRequest,
+    /// From the arrival of `request` to this answer, which is no part of the round trip.
+    pub hold_microseconds: u64,
+    /// How long a new change waits for admission on this server.
+    pub queue_delay_milliseconds: u16,
+    /// The shards of the connection's channels that the server serves under a valid leader lease.
+    pub shards: Vec<(ShardId, Option<TimerRenewal>)>,
 }
 
 #[cfg(test)]

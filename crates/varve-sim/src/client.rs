@@ -10,8 +10,8 @@ use futures::executor::LocalPool;
 use futures::task::LocalSpawnExt;
 use varve_client::Client;
 use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
-use varve_proto::codec::decode_value;
-use varve_proto::{ChannelHeader, LeaderHint, MetadataServerId, MonotonicTime, SectionKind};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{MetadataServerId, MonotonicTime};
 
 use crate::data_client::DataClient;
 use crate::environment::Environment;
@@ -31,8 +31,6 @@ pub(crate) struct ClientMachine {
     data_client: Option<DataClient>,
     tasks: LocalPool,
     sockets: BTreeMap<SocketId, ConnectionId>,
-    /// By shard: the server to which the next connection goes.
-    routes: Vec<MetadataServerId>,
     tick_time: SimulatedTime,
     pub(crate) is_paused: bool,
 }
@@ -44,6 +42,10 @@ impl ClientMachine {
         let config = EngineConfig {
             options: environment.config.client_options[index].clone(),
             shard_count: environment.config.get_shard_count(),
+            first_leaders: (0..MAX_SHARD_COUNT)
+                .map(|index| MetadataServerId((index % environment.config.server_count) as u8))
+                .collect(),
+            is_replicated: environment.config.replica_count > 1,
             ..EngineConfig::new(environment.config.server_count, seed)
         };
         let shared_time = monotonic_time.clone();
@@ -68,9 +70,6 @@ impl ClientMachine {
             engine,
             tasks: LocalPool::new(),
             sockets: BTreeMap::new(),
-            routes: (0..environment.config.get_shard_count())
-                .map(|index| MetadataServerId((index % environment.config.server_count) as u8))
-                .collect(),
             tick_time: SimulatedTime::NEVER,
             is_paused: false,
         }
@@ -128,27 +127,15 @@ impl ClientMachine {
         let now = environment.scheduler.get_time();
         while let Some(packet) = environment.network.receive_packet(socket, now) {
             environment.trace_packet(
-                Machine::Server(connection.shard.to_unreplicated_server()),
+                Machine::Server(connection.server),
                 Machine::Client(self.index),
                 &packet,
             );
             match packet {
                 Packet::Connect => unreachable!("a server does not connect to clients"),
-                Packet::Accept => {
-                    environment.send_frame(socket, start_section(SectionKind::Open, connection));
-                    self.engine.handle_connected(connection, Waker::noop().clone());
-                }
+                Packet::Accept => self.engine.handle_connected(connection, Waker::noop().clone()),
                 Packet::Frame(frame) => {
-                    let (header, body) =
-                        ChannelHeader::split_frame(&frame).expect("a valid header");
-                    if header.kind == SectionKind::Close {
-                        self.close_connection(socket, environment);
-                        let hint: Option<LeaderHint> = decode_value(body).expect("a valid hint");
-                        self.routes[header.shard.to_index()] = hint.expect("a known shard").server;
-                    }
-                    if header.kind == SectionKind::Data
-                        && let Err(error) = self.engine.handle_frame(connection, body)
-                    {
+                    if let Err(error) = self.engine.handle_frame(connection, &frame) {
                         panic!("client {} rejected a frame of {connection:?}: {error}", self.index);
                     }
                 }
@@ -201,16 +188,11 @@ impl ClientMachine {
     }
 
     fn handle_driver_events(&mut self, environment: &mut Environment) {
-        let Environment { scheduler, network, config, .. } = environment;
+        let Environment { scheduler, network, .. } = environment;
         while let Some(event) = self.engine.pop_event() {
             match event {
                 DriverEvent::Connect(connection) => {
-                    let route = &mut self.routes[connection.shard.to_index()];
-                    let destination = Machine::Server(*route);
-                    // Unless this server names the leader, the next attempt asks another.
-                    if config.replica_count > 1 {
-                        route.0 = (route.0 + 1) % config.server_count as u8;
-                    }
+                    let destination = Machine::Server(connection.server);
                     let socket =
                         network.connect(Machine::Client(self.index), destination, scheduler);
                     self.sockets.insert(socket, connection);
@@ -221,7 +203,7 @@ impl ClientMachine {
                         network.close_socket(socket, scheduler);
                     }
                 }
-                DriverEvent::Stop => {}
+                DriverEvent::FindAddress(_) | DriverEvent::Stop => {}
             }
         }
     }
@@ -232,17 +214,12 @@ impl ClientMachine {
             data_client.handle_outputs(&self.tasks.spawner(), environment)
         });
         for (&socket, &connection) in &self.sockets {
-            let mut frame = start_section(SectionKind::Data, connection);
+            let mut frame = Vec::new();
             while self.engine.take_frame(connection, &mut frame) {
-                let next_frame = start_section(SectionKind::Data, connection);
-                environment.send_frame(socket, std::mem::replace(&mut frame, next_frame));
+                environment.send_frame(socket, std::mem::take(&mut frame));
                 has_sent = true;
             }
         }
         has_sent
     }
-}
-
-fn start_section(kind: SectionKind, connection: ConnectionId) -> Vec<u8> {
-    ChannelHeader { kind, shard: connection.shard, channel: 0 }.encode_section(&[])
 }

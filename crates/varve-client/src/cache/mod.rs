@@ -9,13 +9,15 @@ mod reader;
 mod shard;
 mod value;
 
+use std::time::Duration;
+
 use indexmap::IndexMap;
 use indexmap::map::Entry;
 use rustc_hash::FxBuildHasher;
 use varve_proto::{
     Attachment, Change, DirectoryEntry, DirectoryHandle, Grant, GrantId, InodeId, LeaseGeneration,
     LeaseKey, LeaseRequest, LeaseScope, LeaseUpdate, ListingId, MonotonicTime, Name, Node, Query,
-    Revocation, ShardId, ShardSet,
+    Revocation, ShardId, ShardSet, TimerRenewal,
 };
 
 pub(crate) use self::policy::GrantOrigin;
@@ -126,21 +128,28 @@ impl Cache {
         self.shards.get_mut(shard.to_index())?.as_deref_mut()
     }
 
-    /// `send_time` is that of the request that `update` answers, if it names one.
-    pub(crate) fn apply_update(
+    /// `send_time` is that of the request that `renewal` answers. A hit in the last `margin` of the
+    /// timer requests the next renewal.
+    #[inline]
+    pub(crate) fn renew_timer(
         &mut self,
-        update: LeaseUpdate,
-        origin: GrantOrigin,
-        send_time: Option<MonotonicTime>,
+        shard: ShardId,
+        renewal: TimerRenewal,
+        send_time: MonotonicTime,
+        margin: Duration,
     ) {
+        if let Some(shard) = self.find_shard(shard) {
+            shard.renew_timer(renewal, send_time);
+            shard.renewal_margin = margin;
+        }
+    }
+
+    pub(crate) fn insert_grants(&mut self, update: LeaseUpdate, origin: GrantOrigin) {
         let Some(shard) = self.find_shard(update.shard) else { return };
         if shard.attachment != update.attachment {
             return;
         }
-        if let Some(send_time) = send_time {
-            shard.renew_timer(&update, send_time);
-        }
-        let is_in_order = shard.has_applied_revocations(&update);
+        let is_in_order = shard.has_applied_revocations(update.last_revocation);
         let mut grants = update.grants;
         grants.retain(|grant| !shard.is_grant_void(grant.get_key(), update.sequence));
         for grant in grants {

@@ -1,7 +1,5 @@
 //! Answering queries from the leases that are valid at one instant.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, Attributes, Credentials, DirectoryEntry, DirectoryHandle, Errno,
@@ -12,10 +10,6 @@ use varve_proto::{
 
 use super::value::{CachedStripe, Value};
 use super::{Cache, GrantOrigin};
-
-/// A hit requests a renewal if less than this is left of the timer. It is short, because most
-/// timers are renewed in time by the reply to some other request.
-const RENEWAL_MARGIN: Duration = Duration::from_millis(60);
 
 /// A valid lease on a file's inode.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,6 +39,8 @@ pub(crate) struct CacheReader<'a> {
     pub(crate) renewal_shards: ShardSet,
     /// Shards with a lease that was needed, but whose timer has run out.
     lapsed_shards: ShardSet,
+    /// The leases of `lapsed_shards` are used too.
+    ignores_timers: bool,
     /// Of the last lease that was used and that path walks do not need.
     origin: Option<GrantOrigin>,
     pub(crate) hit_count: u64,
@@ -58,6 +54,7 @@ impl<'a> CacheReader<'a> {
             now,
             renewal_shards: ShardSet::EMPTY,
             lapsed_shards: ShardSet::EMPTY,
+            ignores_timers: false,
             origin: None,
             hit_count: 0,
         }
@@ -71,12 +68,13 @@ impl<'a> CacheReader<'a> {
     #[inline]
     fn find_value(&mut self, shard: ShardId, key: LeaseKey) -> Option<&Value> {
         let lease = self.cache.leases.get_mut(&(shard, key)).filter(|lease| !lease.is_suspended)?;
-        let expiry = self.cache.shards[shard.to_index()].as_ref()?.expiry;
-        if self.now >= expiry {
+        let timer = self.cache.shards[shard.to_index()].as_ref()?;
+        if self.now >= timer.expiry {
             self.lapsed_shards.insert(shard);
-            return None;
-        }
-        if self.now + RENEWAL_MARGIN > expiry {
+            if !self.ignores_timers {
+                return None;
+            }
+        } else if self.now + timer.renewal_margin > timer.expiry {
             self.renewal_shards.insert(shard);
         }
         lease.is_referenced = true;
@@ -253,6 +251,26 @@ impl<'a> CacheReader<'a> {
             self.cache.policy.record_hit(origin);
         }
         Some(result)
+    }
+
+    /// Like [`Self::answer_query`], but also uses leases whose timer has run out, and returns their
+    /// shards. The result is valid only if there are none.
+    #[inline]
+    pub(crate) fn answer_without_timers(
+        mut self,
+        caller: &Credentials,
+        query: &Query,
+    ) -> Option<(Result<QueryOutput, Errno>, ShardSet)> {
+        self.ignores_timers = true;
+        let result = match self.evaluate_query(caller, query) {
+            Ok(output) => Ok(output),
+            Err(ReadError::Errno(errno)) => Err(errno),
+            Err(ReadError::Miss) => return None,
+        };
+        if let Some(origin) = self.origin.filter(|_| self.lapsed_shards.is_empty()) {
+            self.cache.policy.record_hit(origin);
+        }
+        Some((result, self.lapsed_shards))
     }
 
     fn evaluate_query(

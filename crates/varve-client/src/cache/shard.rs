@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use varve_proto::{Attachment, GrantId, LeaseKey, LeaseUpdate, MonotonicTime};
+use varve_proto::{Attachment, GrantId, LeaseKey, MonotonicTime, TimerRenewal};
 
 const TOMBSTONE_COUNT: usize = 64;
 /// Further releases are not sent. The shard revokes or evicts those grants itself.
@@ -14,6 +14,8 @@ pub(super) struct ShardLease {
     pub(super) attachment: Attachment,
     /// The shard's grants are usable before this time.
     pub(super) expiry: MonotonicTime,
+    /// A hit requests a renewal if less than this is left of the timer.
+    pub(super) renewal_margin: Duration,
     /// The number of the latest revocation that was applied.
     pub(super) last_revocation: u64,
     /// By key hash, the highest number of a revocation or an ended grant. A grant up to that number
@@ -32,21 +34,24 @@ impl ShardLease {
         Self {
             attachment,
             expiry: MonotonicTime::default(),
+            renewal_margin: Duration::ZERO,
             last_revocation: 0,
             tombstones: [0; TOMBSTONE_COUNT],
             queued_releases: Vec::new(),
         }
     }
 
-    /// A relayed update can overtake a revocation, which travels on the shard's own connection.
-    pub(super) fn has_applied_revocations(&self, update: &LeaseUpdate) -> bool {
-        self.last_revocation >= update.last_revocation
+    /// A renewal from the host or from another shard can overtake a revocation.
+    pub(super) fn has_applied_revocations(&self, last_revocation: u64) -> bool {
+        self.last_revocation >= last_revocation
     }
 
-    /// `send_time` is that of the request that caused `update`.
-    pub(super) fn renew_timer(&mut self, update: &LeaseUpdate, send_time: MonotonicTime) {
-        if self.has_applied_revocations(update) {
-            let term = Duration::from_millis(update.term_milliseconds.into());
+    /// `send_time` is that of the request that caused `renewal`.
+    pub(super) fn renew_timer(&mut self, renewal: TimerRenewal, send_time: MonotonicTime) {
+        if renewal.attachment == self.attachment
+            && self.has_applied_revocations(renewal.last_revocation)
+        {
+            let term = Duration::from_millis(renewal.term_milliseconds.into());
             self.expiry = self.expiry.max(send_time + term);
         }
     }

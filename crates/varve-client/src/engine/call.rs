@@ -78,6 +78,8 @@ pub(super) struct Call {
     /// A connection ended with an unanswered transmission.
     pub(super) has_unacknowledged_send: bool,
     pub(super) retry_time: MonotonicTime,
+    /// The shards whose renewals the query waits for, instead of being sent.
+    pub(super) awaited_renewals: ShardSet,
     /// The grants that the change has released. They leave the cache with the call.
     pub(super) suspended_grants: Vec<GrantId>,
     pub(super) refusals: Option<Refusals>,
@@ -160,6 +162,7 @@ impl Call {
             reply_deadline: MonotonicTime::NEVER,
             has_unacknowledged_send: false,
             retry_time: MonotonicTime::NEVER,
+            awaited_renewals: ShardSet::EMPTY,
             suspended_grants: Vec::new(),
             refusals: None,
         })
@@ -243,6 +246,12 @@ impl Calls {
     #[inline]
     pub(super) fn find_sent_call(&mut self, index: usize, shard: ShardId) -> Option<&mut Call> {
         self.calls.get_mut(index).filter(|call| call.sent_on.contains(shard))
+    }
+
+    /// Returns `None` unless there is a call `index` that waits for renewals.
+    pub(super) fn find_awaited_renewals(&self, index: usize) -> Option<ShardSet> {
+        let call = self.calls.get(index).filter(|call| call.is_waiting())?;
+        Some(call.awaited_renewals).filter(|shards| !shards.is_empty())
     }
 
     pub(super) fn find_waiting_calls(&self, is_selected: impl Fn(&Call) -> bool) -> Vec<usize> {

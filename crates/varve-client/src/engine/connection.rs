@@ -1,254 +1,198 @@
-//! The output of one connection to a shard: its queues, and the encoding of their contents.
+//! One connection to one server, or the attempt at one: its output order, its probe and its timer.
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::task::Waker;
 use std::time::Duration;
 
 use varve_proto::codec::append_encoded;
-use varve_proto::{ClientMessage, MonotonicTime, Query, RequestId, ShardId};
+use varve_proto::{ChannelHeader, MonotonicTime, Renewal, RenewalRequest, SectionKind, ShardId};
 
-use super::CallRequest;
-use super::call::Call;
+use super::ConnectionId;
 use super::driver::Driver;
-use super::pacing::{ReplyLatency, is_frame_due};
-use super::session::Sessions;
-use crate::cache::Cache;
+use super::latency::Latency;
 
-pub(super) const PROBE_TAG: u64 = 0;
-pub(super) const SESSION_TAG: u64 = 1;
-/// A probe whose reply shows that the shard has handled the closing messages before it.
-pub(super) const CLOSE_TAG: u64 = 2;
-pub(super) const FIRST_CALL_TAG: u64 = 3;
+/// Requests carry a renewal request if the last one is this old.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The result of `Connection::encode_call`.
-pub(super) enum Transmission {
-    Sent,
-    /// The call is queued again once a session is open.
-    AwaitsSession,
-    /// The result of a `CallRequest::Prepare`, which needs no message.
-    Prepared(RequestId),
+enum State {
+    Connecting,
+    /// The server's machine has accepted the attempt. It has no timeout, because a new handshake
+    /// would add to the load that delays this one.
+    Handshaking,
+    Established {
+        send_waker: Waker,
+    },
 }
 
-/// The state that ends with a connection. It collects output before the connection is open.
-#[derive(Default)]
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Probe {
+    Absent,
+    Requested,
+    Sent,
+}
+
+/// The result of [`Connection::take_section`].
+pub(super) enum NextSection {
+    Appended,
+    /// The caller appends a `Data` section of this shard.
+    Data(ShardId),
+}
+
 pub(super) struct Connection {
-    send_waker: Option<Waker>,
+    pub(super) id: ConnectionId,
+    state: State,
+    silence_timeout: Duration,
+    /// When the attempt, or the connection whose probe is unanswered, is given up.
+    silence_deadline: MonotonicTime,
     /// The send waker was woken, and the output has not been drained since.
-    has_output: bool,
-    /// When the last frame was taken.
-    send_time: MonotonicTime,
-    /// When queued calls that wait for a fuller frame are sent regardless.
-    flush_time: Option<MonotonicTime>,
-    pub(super) reply_latency: ReplyLatency,
-    /// Calls to transmit. They are encoded at transmission, so a queued call is surely not sent.
-    queue: VecDeque<usize>,
-    /// Calls that wait for `SessionOpened`.
-    session_waiters: Vec<usize>,
-    /// Encoded messages that belong to no call.
-    messages: Vec<u8>,
-    /// Messages whose reply is outstanding.
-    unanswered_count: usize,
-    needs_probe: bool,
-    /// The send time of the unanswered probe.
-    probe_time: Option<MonotonicTime>,
+    is_sender_woken: bool,
+    /// The `Open` and `Close` sections to send.
+    headers: VecDeque<ChannelHeader>,
+    /// The shards whose channel has output, which take turns.
+    ready_shards: VecDeque<ShardId>,
+    probe: Probe,
+    /// From when on the next request carries a renewal request.
+    renewal_time: MonotonicTime,
+    pub(super) latency: Latency,
+    pub(super) has_received_frame: bool,
 }
 
 impl Connection {
-    /// `attach` precedes the messages that are already queued.
-    pub(super) fn start_output(&mut self, send_waker: Waker, attach: &ClientMessage<'_>) {
-        self.send_waker = Some(send_waker);
-        let queued_messages = std::mem::take(&mut self.messages);
-        self.push_message(attach);
-        self.messages.extend(queued_messages);
-    }
-
-    #[inline]
-    pub(super) fn has_output(&self) -> bool {
-        self.has_output
-    }
-
-    pub(super) fn has_queued_work(&self) -> bool {
-        !self.queue.is_empty() || !self.messages.is_empty()
-    }
-
-    #[inline]
-    pub(super) fn expects_reply(&self) -> bool {
-        self.unanswered_count > 0
-    }
-
-    pub(super) fn has_queued_messages(&self) -> bool {
-        !self.messages.is_empty()
-    }
-
-    #[inline]
-    pub(super) fn get_flush_time(&self) -> Option<MonotonicTime> {
-        self.flush_time
-    }
-
-    pub(super) fn get_probe_time(&self) -> Option<MonotonicTime> {
-        self.probe_time
-    }
-
-    pub(super) fn push_message(&mut self, message: &ClientMessage<'_>) {
-        append_encoded(message, &mut self.messages);
-    }
-
-    pub(super) fn push_close_probe(&mut self) {
-        self.push_message(&ClientMessage::RenewLease { tag: CLOSE_TAG });
-        self.unanswered_count += 1;
-    }
-
-    #[inline]
-    pub(super) fn push_call(&mut self, index: usize) {
-        self.queue.push_back(index);
-    }
-
-    #[inline]
-    pub(super) fn pop_call(&mut self) -> Option<usize> {
-        self.queue.pop_front()
-    }
-
-    pub(super) fn into_queued_calls(self) -> impl Iterator<Item = usize> {
-        self.session_waiters.into_iter().chain(self.queue)
-    }
-
-    /// Adds a probe to the next frame, unless one is unanswered. Returns whether it did.
-    pub(super) fn request_probe(&mut self) -> bool {
-        self.needs_probe = self.probe_time.is_none();
-        self.needs_probe
-    }
-
-    #[inline]
-    pub(super) fn wake_sender(&mut self, driver: &mut Driver) {
-        if !std::mem::replace(&mut self.has_output, true) {
-            self.flush_time = None;
-            driver.add_due_wakers(self.send_waker.clone());
+    pub(super) fn new(id: ConnectionId, silence_timeout: Duration, now: MonotonicTime) -> Self {
+        Self {
+            id,
+            state: State::Connecting,
+            silence_timeout,
+            silence_deadline: now + silence_timeout,
+            is_sender_woken: false,
+            headers: VecDeque::new(),
+            ready_shards: VecDeque::new(),
+            probe: Probe::Absent,
+            renewal_time: now,
+            latency: Latency::default(),
+            has_received_frame: false,
         }
     }
 
-    /// Returns until when the queued calls wait for a fuller frame, or `None` if they do not.
+    pub(super) fn get_silence_deadline(&self) -> MonotonicTime {
+        self.silence_deadline
+    }
+
+    pub(super) fn has_unanswered_probe(&self) -> bool {
+        self.probe != Probe::Absent
+    }
+
     #[inline]
-    pub(super) fn delay_frame(
+    pub(super) fn is_renewal_due(&self, now: MonotonicTime) -> bool {
+        now >= self.renewal_time
+    }
+
+    pub(super) fn handle_accepted(&mut self) {
+        if let State::Connecting = self.state {
+            self.state = State::Handshaking;
+            self.silence_deadline = MonotonicTime::NEVER;
+        }
+    }
+
+    pub(super) fn handle_connected(
         &mut self,
-        max_delay: Duration,
+        send_waker: Waker,
+        now: MonotonicTime,
+        driver: &mut Driver,
+    ) {
+        self.state = State::Established { send_waker };
+        self.restart_silence_timer(now, driver);
+        self.wake_sender(driver);
+    }
+
+    #[inline]
+    fn restart_silence_timer(&mut self, now: MonotonicTime, driver: &mut Driver) {
+        let State::Established { .. } = self.state else { return };
+        self.silence_deadline = MonotonicTime::NEVER;
+        if self.has_unanswered_probe() {
+            let latency = self.latency.get_current(now);
+            self.silence_deadline = now + latency.extend_silence_timeout(self.silence_timeout);
+            driver.schedule_tick(self.silence_deadline);
+        }
+    }
+
+    #[inline]
+    fn wake_sender(&mut self, driver: &mut Driver) {
+        if let State::Established { send_waker } = &self.state
+            && !std::mem::replace(&mut self.is_sender_woken, true)
+        {
+            driver.add_due_wakers([send_waker.clone()]);
+        }
+    }
+
+    pub(super) fn send_header(&mut self, header: ChannelHeader, driver: &mut Driver) {
+        self.headers.push_back(header);
+        self.wake_sender(driver);
+    }
+
+    /// Does nothing if a probe is unanswered.
+    pub(super) fn send_probe(&mut self, now: MonotonicTime, driver: &mut Driver) {
+        if self.probe == Probe::Absent {
+            self.probe = Probe::Requested;
+            self.restart_silence_timer(now, driver);
+            self.wake_sender(driver);
+        }
+    }
+
+    #[inline]
+    pub(super) fn add_ready_shard(&mut self, shard: ShardId, driver: &mut Driver) {
+        self.ready_shards.push_back(shard);
+        self.wake_sender(driver);
+    }
+
+    pub(super) fn remove_ready_shard(&mut self, shard: ShardId) {
+        self.ready_shards.retain(|ready| *ready != shard);
+    }
+
+    /// Returns `None` once the output is drained.
+    #[inline]
+    pub(super) fn take_section(
+        &mut self,
+        output: &mut Vec<u8>,
         get_time: impl Fn() -> MonotonicTime,
-    ) -> Option<MonotonicTime> {
-        if self.has_output || is_frame_due(self.queue.len(), self.unanswered_count) {
+    ) -> Option<NextSection> {
+        if !self.is_sender_woken {
             return None;
         }
-        if self.flush_time.is_none() {
-            let flush_time = self.send_time + self.reply_latency.get_frame_delay().min(max_delay);
-            self.flush_time = (get_time() < flush_time).then_some(flush_time);
+        if let Some(header) = self.headers.pop_front() {
+            header.append_encoded(output);
+            return Some(NextSection::Appended);
         }
-        self.flush_time
-    }
-
-    /// Appends the messages that belong to no call.
-    #[inline]
-    pub(super) fn start_frame(&mut self, output: &mut Vec<u8>, now: MonotonicTime) {
-        output.append(&mut self.messages);
-        if std::mem::take(&mut self.needs_probe) {
-            self.encode_request(&ClientMessage::RenewLease { tag: PROBE_TAG }, output);
-            self.probe_time = Some(now);
+        let is_probe = self.probe == Probe::Requested;
+        if !is_probe && self.ready_shards.is_empty() {
+            self.is_sender_woken = false;
+            return None;
         }
-    }
-
-    #[inline]
-    pub(super) fn finish_frame(&mut self, now: MonotonicTime) {
-        self.has_output = !self.queue.is_empty();
-        self.send_time = now;
-    }
-
-    #[inline]
-    fn encode_request(&mut self, message: &ClientMessage<'_>, output: &mut Vec<u8>) {
-        append_encoded(message, output);
-        self.unanswered_count += 1;
+        let now = get_time();
+        if !is_probe && !self.is_renewal_due(now) {
+            return self.ready_shards.pop_front().map(NextSection::Data);
+        }
+        if is_probe {
+            self.probe = Probe::Sent;
+        }
+        self.renewal_time = now + RENEWAL_INTERVAL;
+        ChannelHeader::from_kind(SectionKind::Renewal).append_encoded(output);
+        append_encoded(&RenewalRequest { send_nanoseconds: now.0, is_probe }, output);
+        Some(NextSection::Appended)
     }
 
     #[inline]
-    pub(super) fn encode_call(
-        &mut self,
-        index: usize,
-        call: &mut Call,
-        sessions: &mut Sessions,
-        frame: &mut FrameContext<'_>,
-    ) -> Transmission {
-        let FrameContext { shard, now, cache, body_buffer, output } = frame;
-        let tag = index as u64 + FIRST_CALL_TAG;
-        if let CallRequest::Change { change, id } = &mut call.request {
-            *id = id.or_else(|| sessions.allocate_id(*now));
-            if id.is_some() && cache.is_enabled() {
-                cache.suspend_affected_leases(change, &mut call.suspended_grants);
-            }
-        }
-        let credentials = Cow::Borrowed(&*call.credentials);
-        let message = match &call.request {
-            CallRequest::Change { id: None, .. } => return self.wait_for_session(index, output),
-            CallRequest::Change { change, id: Some(id) } | CallRequest::Submit { change, id } => {
-                body_buffer.clear();
-                // The encoding of `ChangeBody`.
-                append_encoded(&(credentials, change), body_buffer);
-                let lease = cache.create_change_request(*shard, change, &call.suspended_grants);
-                ClientMessage::Change { tag, id: *id, body: body_buffer, lease }
-            }
-            CallRequest::Query(query) => {
-                let lease = cache.create_query_request(*shard, query, *now);
-                ClientMessage::Query { tag, credentials, query: Cow::Borrowed(query), lease }
-            }
-            &CallRequest::Probe(shard) => {
-                let query = Cow::Owned(Query::GetStatus { shard });
-                ClientMessage::Query { tag, credentials, query, lease: None }
-            }
-            CallRequest::Prepare(_) => {
-                return match sessions.allocate_prepared_id(*now) {
-                    Some(id) => Transmission::Prepared(id),
-                    None => self.wait_for_session(index, output),
-                };
-            }
-            &CallRequest::Acknowledge { id, .. } => ClientMessage::Acknowledge { tag, id },
-        };
-        self.encode_request(&message, output);
-        Transmission::Sent
-    }
-
-    #[cold]
-    fn wait_for_session(&mut self, index: usize, output: &mut Vec<u8>) -> Transmission {
-        if self.session_waiters.is_empty() {
-            self.encode_request(&ClientMessage::OpenSession { tag: SESSION_TAG }, output);
-        }
-        self.session_waiters.push(index);
-        Transmission::AwaitsSession
+    pub(super) fn record_frame(&mut self, now: MonotonicTime, driver: &mut Driver) {
+        self.has_received_frame = true;
+        self.restart_silence_timer(now, driver);
     }
 
     #[inline]
-    pub(super) fn count_reply(&mut self) {
-        self.unanswered_count -= 1;
-    }
-
-    /// Queues the calls that waited for a session. Returns false if none was requested.
-    pub(super) fn accept_session_reply(&mut self) -> bool {
-        if self.session_waiters.is_empty() {
-            return false;
+    pub(super) fn record_renewal(&mut self, renewal: &Renewal, now: MonotonicTime) {
+        self.latency.record_renewal(renewal, now);
+        if renewal.request.is_probe {
+            self.probe = Probe::Absent;
+            self.silence_deadline = MonotonicTime::NEVER;
         }
-        self.count_reply();
-        for index in self.session_waiters.drain(..).rev() {
-            self.queue.push_front(index);
-        }
-        true
     }
-
-    /// Returns the probe's send time, or `None` if no probe is unanswered.
-    pub(super) fn accept_probe_reply(&mut self) -> Option<MonotonicTime> {
-        self.probe_time.take().inspect(|_| self.count_reply())
-    }
-}
-
-/// What the calls of one frame share.
-pub(super) struct FrameContext<'a> {
-    pub(super) shard: ShardId,
-    pub(super) now: MonotonicTime,
-    pub(super) cache: &'a mut Cache,
-    pub(super) body_buffer: &'a mut Vec<u8>,
-    pub(super) output: &'a mut Vec<u8>,
 }

@@ -1,5 +1,7 @@
 //! Moves calls between the engine's parts: from the caller to a link, and back after a failure.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -9,23 +11,22 @@ use varve_proto::{
 };
 
 use super::call::{Call, CallResult, CallState, Calls, Refusals};
-use super::connection::{FrameContext, Transmission};
-use super::driver::Driver;
+use super::channel::{FrameContext, Transmission};
+use super::connection::NextSection;
 use super::link::{Link, LinkState};
+use super::links::Links;
+use super::renewal::{resume_waiters, wait_for_renewals};
 use super::retry::{plan_retry, shorten_backoff};
-use super::routing::Links;
+use super::router::{ChannelEvent, Router};
 use super::{
-    CallRequest, CallResponse, ClientCounters, ConnectionId, Disconnection, DriverEvent,
-    EngineConfig, NoticeHandler,
+    CallRequest, CallResponse, ClientCounters, ConnectionId, Disconnection, EngineConfig,
+    NoticeHandler,
 };
 use crate::cache::{Cache, CacheReader};
 use crate::{Cause, Error};
 
 /// A frame takes no further call once it has this size.
 const FRAME_TARGET_BYTES: usize = 64 << 10;
-/// Time without a reply after which a read that several shards can answer goes to a second one.
-/// It is multiplied by 4 for each further shard.
-const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Above the time for which a healthy shard lets a request wait for locks, leases and recovery.
 const MAX_SERVICE_TIME: Duration = Duration::from_secs(5);
 /// Bound on the wait for shards to confirm that the client has closed.
@@ -35,7 +36,10 @@ pub(super) struct Dispatcher {
     pub(super) calls: Calls,
     pub(super) links: Links,
     pub(super) cache: Cache,
-    pub(super) driver: Driver,
+    pub(super) router: Router,
+    /// Includes the calls that wait for renewals.
+    pub(super) renewal_waiters: BTreeSet<usize>,
+    pub(super) root_squash: bool,
     pub(super) counters: ClientCounters,
     pub(super) notice_handler: NoticeHandler,
     client: ClientId,
@@ -53,7 +57,9 @@ impl Dispatcher {
             calls: Calls::new(),
             links: Links::new(config.options.clone(), root_replica),
             cache: Cache::new(config.options.cache_capacity),
-            driver: Driver::new(),
+            router: Router::new(config),
+            renewal_waiters: BTreeSet::new(),
+            root_squash: config.root_squash,
             counters: ClientCounters::default(),
             notice_handler: Arc::new(|_, _| {}),
             client: config.get_client_id(),
@@ -69,8 +75,7 @@ impl Dispatcher {
     }
 
     pub(super) fn get_counters(&self) -> ClientCounters {
-        let attempt_counts = self.links.iter().map(|link| link.get_connection_id().generation.0);
-        ClientCounters { connect_attempt_count: attempt_counts.sum(), ..self.counters }
+        ClientCounters { connect_attempt_count: self.router.connection_count, ..self.counters }
     }
 
     #[inline]
@@ -83,7 +88,7 @@ impl Dispatcher {
         let result = read(&mut reader);
         self.counters.cache_hit_count += reader.hit_count;
         for shard in reader.renewal_shards.iter() {
-            self.links.get_or_create_link(shard).renew_lease(now, &mut self.driver);
+            self.router.renew_early(shard, now);
         }
         result
     }
@@ -95,7 +100,7 @@ impl Dispatcher {
         now: MonotonicTime,
     ) {
         if !self.is_closing() && !ShardSet::from(shard).is_empty() {
-            self.links.get_or_create_link(shard).send_message(message, now, &mut self.driver);
+            self.links.get_or_create_link(shard).send_message(message, now, &mut self.router);
         }
     }
 
@@ -106,30 +111,37 @@ impl Dispatcher {
         if self.is_closing() || self.links.have_all_failed(shards) {
             self.fail_call(index);
         } else {
-            self.calls.schedule_scan(deadline, &mut self.driver);
-            self.dispatch_call(index, get_time);
+            self.calls.schedule_scan(deadline, &mut self.router.driver);
+            if !wait_for_renewals(self, index, &get_time) {
+                self.dispatch_call(index, get_time);
+            }
         }
         index
     }
 
     /// Queues the call `index` for one more of the shards that can answer it.
     #[inline]
-    fn dispatch_call(&mut self, index: usize, get_time: impl Fn() -> MonotonicTime) {
+    pub(super) fn dispatch_call(&mut self, index: usize, get_time: impl Fn() -> MonotonicTime) {
         let call = &mut self.calls[index];
         call.retry_time = MonotonicTime::NEVER;
+        call.awaited_renewals = ShardSet::EMPTY;
         let active_shards = call.get_active_shards();
         let candidates = call.shards - active_shards;
-        let mut shard = candidates.get_first();
-        if candidates.len() > 1 {
-            shard = self.links.choose_shard(candidates, &mut self.random);
-            let delay = HEDGE_DELAY * 4u32.pow(active_shards.len().min(3) as u32);
-            self.calls.set_retry_time(index, get_time() + delay, &mut self.driver);
-        }
+        let shard = match candidates.len() {
+            0 | 1 => candidates.get_first(),
+            _ => self.links.choose_shard(candidates, &mut self.random),
+        };
         let Some(shard) = shard else { return };
+        if candidates.len() > 1 {
+            let now = get_time();
+            let factor = 4u32.pow(active_shards.len().min(3) as u32);
+            let delay = self.router.get_latency(shard, now).get_hedge_delay() * factor;
+            self.calls.set_retry_time(index, now + delay, &mut self.router.driver);
+        }
         self.calls[index].queued_on.insert(shard);
         let link = self.links.get_or_create_link(shard);
-        link.connection.push_call(index);
-        link.request_paced_output(get_time, &mut self.driver);
+        link.channel.push_call(index);
+        link.request_paced_output(get_time, &mut self.router);
     }
 
     /// After a failure, a call that has a choice goes to two shards at once.
@@ -142,9 +154,9 @@ impl Dispatcher {
 
     /// Handles a refusal of the waiting call `index` that names `blocker`.
     pub(super) fn retry_call(&mut self, index: usize, blocker: ShardId, now: MonotonicTime) {
-        let Self { calls, links, random, driver, .. } = self;
-        match plan_retry(&mut calls[index], blocker, links, random, now, driver) {
-            Some(retry_time) => calls.set_retry_time(index, retry_time, driver),
+        let Self { calls, links, random, router, .. } = self;
+        match plan_retry(&mut calls[index], blocker, links, random, now, router) {
+            Some(retry_time) => calls.set_retry_time(index, retry_time, &mut router.driver),
             None => self.fail_call(index),
         }
     }
@@ -153,19 +165,19 @@ impl Dispatcher {
     pub(super) fn postpone_call(&mut self, index: usize, delay: Duration, now: MonotonicTime) {
         // The random part spreads the retries of the calls that were refused together.
         let retry_time = now + delay.mul_f64(1.0 + self.random.f64() / 2.0);
-        self.calls.set_retry_time(index, retry_time, &mut self.driver);
+        self.calls.set_retry_time(index, retry_time, &mut self.router.driver);
     }
 
     /// Brings forward the retries of the calls that `blocker` has blocked.
     #[cold]
     pub(super) fn shorten_backoffs(&mut self, blocker: ShardId, now: MonotonicTime) {
-        let Self { calls, links, random, driver, .. } = self;
+        let Self { calls, random, router, .. } = self;
         for index in calls.find_waiting_calls(|call| {
             call.retry_time != MonotonicTime::NEVER
                 && call.refusals.is_some_and(|refusals| refusals.blocker == blocker)
         }) {
-            let retry_time = shorten_backoff(&mut calls[index], links, random, now);
-            calls.set_retry_time(index, retry_time, driver);
+            let retry_time = shorten_backoff(&mut calls[index], router, random, now);
+            calls.set_retry_time(index, retry_time, &mut router.driver);
         }
     }
 
@@ -173,7 +185,7 @@ impl Dispatcher {
     #[inline]
     pub(super) fn finish_call(&mut self, index: usize, result: CallResult, now: MonotonicTime) {
         if self.calls[index].is_waiting() {
-            self.calls.set_result(index, result, &mut self.driver);
+            self.calls.set_result(index, result, &mut self.router.driver);
         } else {
             self.discard_result(index, result, now);
         }
@@ -197,7 +209,7 @@ impl Dispatcher {
         } else {
             Error::NotApplied { shard, cause }
         };
-        self.calls.set_result(index, Err(error), &mut self.driver);
+        self.calls.set_result(index, Err(error), &mut self.router.driver);
     }
 
     /// Returns the call's waker, so that it is dropped outside the mutex.
@@ -246,19 +258,34 @@ impl Dispatcher {
         output: &mut Vec<u8>,
         get_time: impl Fn() -> MonotonicTime,
     ) -> bool {
-        let link = self.links.find_open_link(connection);
-        let Some(link) = link.filter(|link| link.connection.has_output()) else { return false };
-        let shard = connection.shard;
-        let now = get_time();
+        let (start, time) = (output.len(), LazyCell::new(get_time));
+        while let Some(section) = self.router.take_section(connection, output, || *time) {
+            let NextSection::Data(shard) = section else { return true };
+            if self.append_channel_output(shard, output, *time) {
+                self.counters.sent_frame_count += 1;
+                return true;
+            }
+            output.truncate(start);
+        }
+        false
+    }
+
+    /// Returns whether the channel to `shard` had any message.
+    #[inline]
+    fn append_channel_output(
+        &mut self,
+        shard: ShardId,
+        output: &mut Vec<u8>,
+        now: MonotonicTime,
+    ) -> bool {
         let start = output.len();
-        link.start_frame(output, now);
+        self.links.get_or_create_link(shard).channel.start_frame(output);
         while output.len() - start < FRAME_TARGET_BYTES
-            && let Some(index) = self.links.get_or_create_link(shard).connection.pop_call()
+            && let Some(index) = self.links.get_or_create_link(shard).channel.pop_call()
         {
             self.transmit_call(shard, index, output, now);
         }
-        self.links.get_or_create_link(shard).finish_frame(now, &mut self.driver);
-        self.counters.sent_frame_count += u64::from(output.len() > start);
+        self.links.get_or_create_link(shard).finish_frame(now, &mut self.router);
         output.len() > start
     }
 
@@ -270,7 +297,7 @@ impl Dispatcher {
         output: &mut Vec<u8>,
         now: MonotonicTime,
     ) {
-        let Self { calls, links, cache, body_buffer, driver, .. } = self;
+        let Self { calls, links, cache, body_buffer, router, .. } = self;
         let call = &mut calls[index];
         call.queued_on.remove(shard);
         if !call.is_waiting() {
@@ -278,84 +305,87 @@ impl Dispatcher {
         }
         let link = links.get_or_create_link(shard);
         let mut frame = FrameContext { shard, now, cache, body_buffer, output };
-        match link.connection.encode_call(index, call, &mut link.sessions, &mut frame) {
+        match link.channel.encode_call(index, call, &mut link.sessions, &mut frame) {
             Transmission::AwaitsSession => call.queued_on.insert(shard),
             Transmission::Prepared(id) => {
-                calls.set_result(index, Ok(CallResponse::Prepared(id)), driver)
+                calls.set_result(index, Ok(CallResponse::Prepared(id)), &mut router.driver)
             }
             Transmission::Sent => {
                 call.record_send(shard, now);
                 self.counters.sent_request_count += 1;
                 // A coordinator that cannot decide a transaction answers probes, but not its request.
                 if let Some(timeout) = links.get_options().unreachable_timeout {
-                    let reply_deadline = now + MAX_SERVICE_TIME + timeout;
+                    let queue_delay = router.get_latency(shard, now).get_queue_delay();
+                    let reply_deadline = now + MAX_SERVICE_TIME + queue_delay + timeout;
                     call.reply_deadline = reply_deadline;
-                    calls.schedule_scan(reply_deadline, driver);
+                    calls.schedule_scan(reply_deadline, &mut router.driver);
                 }
             }
         }
     }
 
-    pub(super) fn handle_accepted(&mut self, connection: ConnectionId) {
-        if let Some(link) = self.links.find_open_link(connection) {
-            link.handle_accepted();
+    /// Records evidence that `shard` is being served.
+    #[inline]
+    pub(super) fn confirm_shard(&mut self, shard: ShardId, now: MonotonicTime) {
+        if self.links.get_or_create_link(shard).confirm_shard(now, &mut self.router) {
+            self.shorten_backoffs(shard, now);
         }
     }
 
-    pub(super) fn handle_connected(
-        &mut self,
-        connection: ConnectionId,
-        send_waker: Waker,
-        now: MonotonicTime,
-    ) {
-        if let Some(link) = self.links.find_open_link(connection) {
-            link.handle_connected(self.client, send_waker, now, &mut self.driver);
+    /// Must follow each input to the router.
+    #[inline]
+    pub(super) fn handle_channel_events(&mut self, now: MonotonicTime) {
+        while let Some((shard, event)) = self.router.pop_event() {
+            let link = self.links.get_or_create_link(shard);
+            match event {
+                ChannelEvent::Opened => link.handle_opened(self.client, now, &mut self.router),
+                ChannelEvent::Closed(cause) => self.end_channel(shard, Some(cause), now),
+                ChannelEvent::LeaderChanged => {
+                    if link.get_state() == LinkState::Open {
+                        self.end_channel(shard, None, now);
+                    }
+                    if !self.is_closing() {
+                        self.links.get_or_create_link(shard).end_backoff(now, &mut self.router);
+                        self.shorten_backoffs(shard, now);
+                    }
+                }
+            }
         }
     }
 
-    pub(super) fn handle_disconnected(
-        &mut self,
-        connection: ConnectionId,
-        cause: Disconnection,
-        now: MonotonicTime,
-    ) {
-        let Some(link) = self.links.find_open_link(connection) else { return };
-        if link.get_state() == LinkState::Connected {
-            // A reset usually means a restart, which the old process's load must not delay.
-            link.reset_congestion();
-        }
-        self.end_connection(connection.shard, cause, now);
+    /// Ends the channel to `shard` on the engine's initiative.
+    pub(super) fn close_channel(&mut self, shard: ShardId, reason: &str, now: MonotonicTime) {
+        self.router.close_channel(shard);
+        self.end_channel(shard, Some(Disconnection::Failed(reason.into())), now);
     }
 
-    /// Ends a connection on the engine's initiative.
-    pub(super) fn abort_connection(&mut self, shard: ShardId, reason: &str, now: MonotonicTime) {
-        let connection = self.links.get_or_create_link(shard).get_connection_id();
-        self.driver.push_event(DriverEvent::Disconnect(connection));
-        self.end_connection(shard, Disconnection::Failed(reason.into()), now);
-    }
-
-    fn end_connection(&mut self, shard: ShardId, cause: Disconnection, now: MonotonicTime) {
+    /// Without a `cause`, the shard has moved to another server.
+    fn end_channel(&mut self, shard: ShardId, cause: Option<Disconnection>, now: MonotonicTime) {
         self.cache.detach_shard(shard);
-        let (Disconnection::Failed(reason) | Disconnection::Rejected(reason)) = &cause;
         let link = self.links.get_or_create_link(shard);
-        let was_connected = link.get_state() == LinkState::Connected;
-        let connection = link.end_connection(reason, &mut self.random, now, &mut self.driver);
-        if was_connected {
+        let was_open = link.get_state() == LinkState::Open;
+        let failure =
+            cause.as_ref().map(|(Disconnection::Failed(it) | Disconnection::Rejected(it))| it);
+        let channel = link.end_channel(failure, &mut self.random, now, &mut self.router);
+        if was_open {
             (self.notice_handler)(shard, None);
         }
         let sent_calls =
-            if connection.expects_reply() { self.calls.mark_sends_lost(shard) } else { Vec::new() };
-        for index in sent_calls.into_iter().chain(connection.into_queued_calls()) {
+            if channel.expects_reply() { self.calls.mark_sends_lost(shard) } else { Vec::new() };
+        for index in sent_calls.into_iter().chain(channel.into_queued_calls()) {
             let call = &mut self.calls[index];
             call.queued_on.remove(shard);
             match (&cause, &call.request) {
                 _ if !call.is_waiting() => self.remove_call_if_unreferenced(index),
-                (Disconnection::Rejected(_), _) if !call.get_active_shards().is_empty() => {}
-                (Disconnection::Rejected(_), _) => self.reject_call(index, shard, reason),
-                (_, CallRequest::Probe(_)) if !was_connected => self.fail_call(index),
+                (Some(Disconnection::Rejected(_)), _) if !call.get_active_shards().is_empty() => {}
+                (Some(Disconnection::Rejected(reason)), _) => {
+                    self.reject_call(index, shard, reason)
+                }
+                (_, CallRequest::Probe(_)) if !was_open => self.fail_call(index),
                 _ => self.resend_call(index, now),
             }
         }
+        resume_waiters(self, None, now);
         self.stop_if_closed();
     }
 
@@ -363,22 +393,25 @@ impl Dispatcher {
         if self.calls[index].is_outcome_unknown() {
             return self.fail_call(index);
         }
-        let message = format!("cannot connect to metadata server {shard}: {reason}");
-        self.calls.set_result(index, Err(Error::Rejected(message.into())), &mut self.driver);
+        let server = self.router.get_leader(shard);
+        let message = format!("cannot connect to metadata server {server}: {reason}");
+        self.calls.set_result(index, Err(Error::Rejected(message.into())), &mut self.router.driver);
     }
 
     pub(super) fn handle_tick(&mut self, now: MonotonicTime) {
-        if now < self.driver.get_next_deadline() {
+        if now < self.router.driver.get_next_deadline() {
             return;
         }
         if let Some(deadline) = self.close_deadline {
             for shard in self.links.get_shards().iter() {
-                if now >= deadline && self.links.get_or_create_link(shard).is_open() {
-                    self.abort_connection(shard, "closed", now);
+                if now >= deadline && self.links.get_or_create_link(shard).has_channel() {
+                    self.close_channel(shard, "closed", now);
                 }
             }
-            return self.driver.finish_tick(deadline);
+            return self.router.driver.finish_tick(deadline);
         }
+        self.router.handle_timeouts(now);
+        self.handle_channel_events(now);
         self.links.get_shards().iter().for_each(|shard| self.tick_link(shard, now));
         if self.calls.is_scan_due(now) {
             self.fail_overdue_calls(now);
@@ -386,27 +419,28 @@ impl Dispatcher {
         while let Some(index) = self.calls.pop_due_retry(now) {
             self.resend_call(index, now);
         }
+        let router_deadline = self.router.search_leaders(self.links.get_suspect_shards(), now);
+        let deadline = router_deadline.min(self.calls.get_next_deadline());
         let link_deadlines = self.links.iter().map(Link::get_next_deadline);
-        self.driver.finish_tick(link_deadlines.fold(self.calls.get_next_deadline(), Ord::min));
+        self.router.driver.finish_tick(link_deadlines.fold(deadline, Ord::min));
     }
 
     fn tick_link(&mut self, shard: ShardId, now: MonotonicTime) {
         let link = self.links.get_or_create_link(shard);
         let had_failed = link.has_failed();
-        let is_timed_out = link.handle_tick(now, &mut self.driver);
+        let is_timed_out = link.handle_tick(now, &mut self.router);
         if link.has_failed() && !had_failed {
-            self.calls.schedule_scan(now, &mut self.driver);
+            self.calls.schedule_scan(now, &mut self.router.driver);
         }
         if !is_timed_out {
             return;
         }
-        let state = link.get_state();
-        let reason = format!("no reply within {:?}", self.links.get_options().silence_timeout);
-        if state == (LinkState::Connecting { is_accepted: true }) {
-            self.end_connection(shard, Disconnection::Failed(reason.into()), now);
-            self.links.get_or_create_link(shard).extend_handshake_deadline(now);
+        let reason = self.router.describe_silence();
+        if link.get_state() == LinkState::Opening {
+            self.end_channel(shard, Some(Disconnection::Failed(reason.into())), now);
+            self.links.get_or_create_link(shard).continue_opening(now, &mut self.router);
         } else {
-            self.abort_connection(shard, &reason, now);
+            self.close_channel(shard, &reason, now);
         }
     }
 
@@ -429,9 +463,9 @@ impl Dispatcher {
         let call = &self.calls[index];
         let mut is_confirmed = false;
         for shard in call.sent_on.iter() {
-            let link = self.links.get_or_create_link(shard);
-            link.send_probe(now, &mut self.driver);
-            is_confirmed |= link.get_answered_probe_time() >= call.reply_deadline;
+            self.router.send_probe(shard, now);
+            is_confirmed |=
+                self.links.get_or_create_link(shard).renewal_time >= call.reply_deadline;
         }
         is_confirmed
     }
@@ -441,7 +475,7 @@ impl Dispatcher {
             return;
         }
         self.close_deadline = Some(now + CLOSE_TIMEOUT);
-        self.driver.schedule_tick(now + CLOSE_TIMEOUT);
+        self.router.driver.schedule_tick(now + CLOSE_TIMEOUT);
         let has_leases = self.cache.is_enabled();
         self.cache.disable_caching();
         for index in self.calls.find_waiting_calls(|_| true) {
@@ -449,16 +483,16 @@ impl Dispatcher {
         }
         for shard in self.links.get_shards().iter() {
             let link = self.links.get_or_create_link(shard);
-            if link.is_open() && !link.start_close(has_leases, &mut self.driver) {
-                self.abort_connection(shard, "closed", now);
+            if link.has_channel() && !link.start_close(has_leases, now, &mut self.router) {
+                self.close_channel(shard, "closed", now);
             }
         }
         self.stop_if_closed();
     }
 
     fn stop_if_closed(&mut self) {
-        if self.is_closing() && !self.links.iter().any(Link::is_open) {
-            self.driver.stop_driver();
+        if self.is_closing() && !self.links.iter().any(Link::has_channel) {
+            self.router.stop_driver();
         }
     }
 }

@@ -1,25 +1,24 @@
-//! The sequence of connections to one shard: opening on demand, failure detection and backoff.
+//! The sequence of channels to one shard: opening on demand, failure detection and backoff.
+//!
+//! A shard is *confirmed* by any frame from it, and by any renewal in which its server states a valid
+//! leader lease. A confirmed shard will answer its requests, however long they are queued, so the
+//! client neither resends them nor replaces the channel.
 
 use std::sync::Arc;
-use std::task::Waker;
 use std::time::Duration;
 
 use varve_proto::{
     Attachment, ClientId, ClientMessage, ConnectionGeneration, MonotonicTime, ShardId,
 };
 
-use super::congestion::Congestion;
-use super::connection::Connection;
-use super::driver::Driver;
+use super::channel::Channel;
 use super::retry::Backoff;
+use super::router::Router;
 use super::session::Sessions;
-use super::{ConnectionId, DriverEvent};
 use crate::{Cause, ClientOptions};
 
 const RECONNECT_BACKOFF: Backoff =
     Backoff { minimum: Duration::from_millis(5), maximum: Duration::from_millis(200) };
-/// Time without an expected frame after which a shard is suspect and gets a probe.
-const SUSPICION_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum LinkState {
@@ -28,38 +27,43 @@ pub(super) enum LinkState {
     Backoff {
         end_time: MonotonicTime,
     },
-    /// With `is_accepted`, the shard's machine has accepted the attempt.
-    Connecting {
-        is_accepted: bool,
-    },
-    Connected,
+    Opening,
+    Open,
 }
 
-/// Everything that the client holds for one shard. Nothing here is shared between shards.
+/// The wait for a confirmation. It outlasts channels.
+#[derive(Clone, Copy)]
+struct Silence {
+    start_time: MonotonicTime,
+    /// When the server is probed or, with `is_probed`, when the shard becomes suspect.
+    check_time: MonotonicTime,
+    is_probed: bool,
+}
+
+/// Everything that the client holds for one shard.
 #[derive(Default)]
 pub(super) struct Link {
     shard: ShardId,
     options: ClientOptions,
     state: LinkState,
-    /// The count of connection attempts.
+    /// The count of attempts to open a channel.
     generation: ConnectionGeneration,
-    /// The latest that the shard has reported, possibly on an earlier connection.
+    /// The latest that the shard has reported, possibly on an earlier channel.
     attachment: Option<Attachment>,
-    pub(super) connection: Connection,
+    pub(super) channel: Channel,
     pub(super) sessions: Sessions,
-    congestion: Congestion,
-    /// Since when the client has expected a frame and received none, across connections.
-    unresponsive_since: Option<MonotonicTime>,
-    /// A connection failed or a reply is overdue, and no frame has arrived since.
+    silence: Option<Silence>,
+    confirmation_time: MonotonicTime,
+    /// The send time of the latest renewal request whose answer confirmed the shard.
+    pub(super) renewal_time: MonotonicTime,
+    /// A channel has failed or a probe has not confirmed the shard, and nothing has since.
     is_suspect: bool,
-    /// The shard has been suspect for `unreachable_timeout`.
+    /// The shard has been unconfirmed for `unreachable_timeout`.
     has_failed: bool,
-    /// When the unresponsive connection or attempt is given up.
-    disconnect_time: Option<MonotonicTime>,
-    /// Until then the client keeps connecting, because refusals name this shard.
+    /// When the unconfirmed channel or attempt counts as failed.
+    timeout_time: Option<MonotonicTime>,
+    /// Until then the client keeps opening channels, even if it has nothing to send.
     watch_end_time: MonotonicTime,
-    /// The send time of the latest probe that was answered.
-    answered_probe_time: MonotonicTime,
     failure_count: u32,
     last_failure: Option<Arc<str>>,
 }
@@ -70,17 +74,12 @@ impl Link {
     }
 
     #[inline]
-    pub(super) fn get_connection_id(&self) -> ConnectionId {
-        ConnectionId { shard: self.shard, generation: self.generation }
-    }
-
-    #[inline]
     pub(super) fn get_state(&self) -> LinkState {
         self.state
     }
 
-    pub(super) fn is_open(&self) -> bool {
-        matches!(self.state, LinkState::Connecting { .. } | LinkState::Connected)
+    pub(super) fn has_channel(&self) -> bool {
+        matches!(self.state, LinkState::Opening | LinkState::Open)
     }
 
     #[inline]
@@ -97,40 +96,27 @@ impl Link {
         self.last_failure.clone().filter(|_| self.is_suspect).map(Cause::Unreachable)
     }
 
-    pub(super) fn get_answered_probe_time(&self) -> MonotonicTime {
-        self.answered_probe_time
-    }
-
-    #[inline]
-    pub(super) fn get_congestion_delay(&self, now: MonotonicTime) -> Duration {
-        self.congestion.get_delay(self.options.unreachable_timeout, now)
-    }
-
-    pub(super) fn reset_congestion(&mut self) {
-        self.congestion = Congestion::default();
-    }
-
     pub(super) fn send_message(
         &mut self,
         message: &ClientMessage<'_>,
         now: MonotonicTime,
-        driver: &mut Driver,
+        router: &mut Router,
     ) {
-        self.connection.push_message(message);
-        self.request_output(|| now, driver);
+        self.channel.push_message(message);
+        self.request_output(|| now, router);
     }
 
-    /// Makes the driver take a frame, after connecting if necessary. `get_time` is lazy because a
-    /// call to a connected shard needs no clock reading.
+    /// Makes the driver take a frame, after opening a channel if necessary. `get_time` is lazy because
+    /// a call on an open channel needs no clock reading.
     #[inline]
     pub(super) fn request_output(
         &mut self,
         get_time: impl Fn() -> MonotonicTime,
-        driver: &mut Driver,
+        router: &mut Router,
     ) {
         match self.state {
-            LinkState::Connected => self.connection.wake_sender(driver),
-            LinkState::Idle => self.start_connection(get_time(), driver),
+            LinkState::Open if self.channel.mark_output_due() => router.wake_channel(self.shard),
+            LinkState::Idle => self.open_channel(get_time(), router),
             _ => {}
         }
     }
@@ -140,227 +126,225 @@ impl Link {
     pub(super) fn request_paced_output(
         &mut self,
         get_time: impl Fn() -> MonotonicTime,
-        driver: &mut Driver,
+        router: &mut Router,
     ) {
-        match self.connection.delay_frame(self.options.max_frame_delay, &get_time) {
-            Some(flush_time) => driver.schedule_tick(flush_time),
-            None => self.request_output(get_time, driver),
+        match self.channel.delay_frame(self.options.max_frame_delay, &get_time) {
+            Some(flush_time) => router.driver.schedule_tick(flush_time),
+            None => self.request_output(get_time, router),
         }
     }
 
-    /// Requests a frame as evidence that the shard is alive. The reply also renews the lease timer.
-    pub(super) fn send_probe(&mut self, now: MonotonicTime, driver: &mut Driver) {
-        if self.connection.request_probe() {
-            self.request_output(|| now, driver);
-        }
-    }
-
-    /// Probes the shard, and keeps connecting to it until `end_time`.
+    /// Expects a confirmation within `max_age` of the last one, and keeps a channel until `end_time`.
     pub(super) fn watch_shard(
         &mut self,
+        max_age: Duration,
         end_time: MonotonicTime,
         now: MonotonicTime,
-        driver: &mut Driver,
+        router: &mut Router,
     ) {
-        self.watch_end_time = end_time;
-        self.send_probe(now, driver);
-    }
-
-    /// Sends nothing if a reply is expected, because that carries a renewal.
-    pub(super) fn renew_lease(&mut self, now: MonotonicTime, driver: &mut Driver) {
-        if !self.connection.expects_reply() {
-            self.send_probe(now, driver);
+        self.watch_end_time = self.watch_end_time.max(end_time);
+        if self.state == LinkState::Idle {
+            self.open_channel(now, router);
+        } else if self.silence.is_none() {
+            let check_time = now.max(self.confirmation_time + max_age);
+            self.silence = Some(Silence { start_time: check_time, check_time, is_probed: false });
+            router.driver.schedule_tick(check_time);
         }
     }
 
-    fn start_connection(&mut self, now: MonotonicTime, driver: &mut Driver) {
-        self.state = LinkState::Connecting { is_accepted: false };
+    /// Starts to wait for a confirmation, unless the link already does.
+    #[inline]
+    fn expect_confirmation(&mut self, now: MonotonicTime, router: &mut Router) {
+        if self.silence.is_none() {
+            let check_time = now + router.get_latency(self.shard, now).get_probe_delay();
+            self.silence = Some(Silence { start_time: now, check_time, is_probed: false });
+            router.driver.schedule_tick(check_time);
+        }
+    }
+
+    fn open_channel(&mut self, now: MonotonicTime, router: &mut Router) {
         self.generation = self.generation.get_next();
-        self.unresponsive_since.get_or_insert(now);
-        self.disconnect_time = Some(now + self.options.silence_timeout);
-        driver.push_event(DriverEvent::Connect(self.get_connection_id()));
-        driver.schedule_tick(self.get_next_deadline());
+        router.open_channel(self.shard, self.generation.0 as u32, now);
+        self.expect_confirmation(now, router);
+        self.continue_opening(now, router);
     }
 
-    pub(super) fn handle_accepted(&mut self) {
-        if let LinkState::Connecting { is_accepted } = &mut self.state {
-            *is_accepted = true;
-        }
+    /// Waits for the router's attempt. Repeating a slow one would add to the load that delays it.
+    pub(super) fn continue_opening(&mut self, now: MonotonicTime, router: &mut Router) {
+        self.state = LinkState::Opening;
+        self.timeout_time = Some(now + self.options.silence_timeout);
+        router.driver.schedule_tick(self.get_next_deadline());
     }
 
-    pub(super) fn handle_connected(
+    pub(super) fn handle_opened(
         &mut self,
         client: ClientId,
-        send_waker: Waker,
         now: MonotonicTime,
-        driver: &mut Driver,
+        router: &mut Router,
     ) {
-        let LinkState::Connecting { .. } = self.state else { return };
-        self.state = LinkState::Connected;
-        self.disconnect_time = Some(self.compute_disconnect_time(now));
-        let attach = ClientMessage::Attach {
+        assert_eq!(self.state, LinkState::Opening, "the link to shard {}", self.shard);
+        self.state = LinkState::Open;
+        self.timeout_time = Some(self.compute_timeout_time(now, router));
+        let generation = self.generation;
+        self.channel.start_output(&ClientMessage::Attach {
             client,
-            generation: self.generation,
+            generation,
             previous: self.attachment,
-        };
-        self.connection.start_output(send_waker, &attach);
-        // A handshake does not show that the shard is serving; only a frame does.
-        self.send_probe(now, driver);
+        });
+        self.expect_confirmation(now, router);
+        self.request_output(|| now, router);
     }
 
     pub(super) fn set_attachment(&mut self, attachment: Attachment) {
         self.attachment = Some(attachment);
     }
 
-    /// Starts the backoff, and returns the connection that has ended.
-    pub(super) fn end_connection(
+    /// Starts the backoff, and returns the channel that has ended. Without a `failure`, the shard
+    /// has moved to another server.
+    pub(super) fn end_channel(
         &mut self,
-        reason: &Arc<str>,
+        failure: Option<&Arc<str>>,
         random: &mut fastrand::Rng,
         now: MonotonicTime,
-        driver: &mut Driver,
-    ) -> Connection {
-        let congestion_delay = self.get_congestion_delay(now);
-        let delay = RECONNECT_BACKOFF.draw_delay(self.failure_count, congestion_delay, random);
+        router: &mut Router,
+    ) -> Channel {
+        let delay = RECONNECT_BACKOFF.draw_delay(self.failure_count, Duration::ZERO, random);
         self.state = LinkState::Backoff { end_time: now + delay };
-        self.is_suspect = true;
-        self.disconnect_time = None;
-        self.failure_count = self.failure_count.saturating_add(1);
-        self.last_failure = Some(reason.clone());
-        let connection = std::mem::take(&mut self.connection);
-        driver.schedule_tick(self.get_next_deadline());
-        connection
+        self.timeout_time = None;
+        if failure.is_some() {
+            self.is_suspect = true;
+            self.failure_count = self.failure_count.saturating_add(1);
+            self.last_failure = failure.cloned();
+        }
+        let channel = std::mem::take(&mut self.channel);
+        router.driver.schedule_tick(self.get_next_deadline());
+        channel
     }
 
-    /// After `end_connection` for a timeout, lets the accepted attempt continue: a new handshake
-    /// would add to the load that delays this one.
-    pub(super) fn extend_handshake_deadline(&mut self, now: MonotonicTime) {
-        self.state = LinkState::Connecting { is_accepted: true };
-        self.disconnect_time = Some(now + self.options.silence_timeout);
-    }
-
-    /// Queues the messages of a closing client. Returns false if the connection can end at once.
-    pub(super) fn start_close(&mut self, has_leases: bool, driver: &mut Driver) -> bool {
+    /// Queues the messages of a closing client. Returns false if the channel can end at once.
+    pub(super) fn start_close(
+        &mut self,
+        has_leases: bool,
+        now: MonotonicTime,
+        router: &mut Router,
+    ) -> bool {
         let session = self.sessions.take_closable_session();
-        let has_messages = session.is_some() || has_leases || self.connection.has_queued_messages();
-        if self.state != LinkState::Connected || self.is_suspect || !has_messages {
+        let has_messages = session.is_some() || has_leases || self.channel.has_queued_messages();
+        if self.state != LinkState::Open || self.is_suspect || !has_messages {
             return false;
         }
         if let Some(session) = session {
-            self.connection.push_message(&ClientMessage::CloseSession { session });
+            self.channel.push_message(&ClientMessage::CloseSession { session });
         }
-        self.connection.push_message(&ClientMessage::ReleaseLeases);
-        self.connection.push_close_probe();
-        self.connection.wake_sender(driver);
+        self.send_message(&ClientMessage::ReleaseLeases, now, router);
         true
     }
 
     #[inline]
-    pub(super) fn start_frame(&mut self, output: &mut Vec<u8>, now: MonotonicTime) {
-        if self.congestion.is_probe_due(now) {
-            self.connection.request_probe();
+    pub(super) fn finish_frame(&mut self, now: MonotonicTime, router: &mut Router) {
+        if self.channel.finish_frame(now) {
+            router.wake_channel(self.shard);
         }
-        self.connection.start_frame(output, now);
-    }
-
-    #[inline]
-    pub(super) fn finish_frame(&mut self, now: MonotonicTime, driver: &mut Driver) {
-        self.connection.finish_frame(now);
-        if self.connection.expects_reply() && self.unresponsive_since.is_none() {
-            self.unresponsive_since = Some(now);
-            driver.schedule_tick(self.get_next_deadline());
+        if self.channel.expects_reply() {
+            self.expect_confirmation(now, router);
         }
     }
 
-    /// Returns false if no probe is unanswered.
-    pub(super) fn accept_probe_reply(&mut self, now: MonotonicTime) -> bool {
-        let Some(send_time) = self.connection.accept_probe_reply() else { return false };
-        self.congestion.record_round_trip(send_time, now);
-        self.answered_probe_time = send_time;
-        true
-    }
-
-    /// Call it after the messages of a frame have been handled.
+    /// Records a confirmation, and returns whether the shard was suspect.
     #[inline]
-    pub(super) fn record_received_frame(&mut self, now: MonotonicTime, driver: &mut Driver) {
-        if std::mem::take(&mut self.is_suspect) {
+    pub(super) fn confirm_shard(&mut self, now: MonotonicTime, router: &mut Router) -> bool {
+        let was_suspect = std::mem::take(&mut self.is_suspect);
+        if was_suspect {
             self.failure_count = 0;
             self.last_failure = None;
         }
         self.has_failed = false;
-        self.unresponsive_since = self.connection.expects_reply().then_some(now);
-        self.disconnect_time = None;
-        self.connection.reply_latency.end_frame(now);
-        if self.connection.get_flush_time().is_some() {
-            self.request_paced_output(|| now, driver);
+        self.confirmation_time = now;
+        self.timeout_time = None;
+        self.silence = None;
+        if self.channel.expects_reply() || self.state == LinkState::Opening {
+            self.expect_confirmation(now, router);
         }
-        driver.schedule_tick(self.get_next_deadline());
+        was_suspect
+    }
+
+    /// Call it after the messages of a frame have been handled.
+    #[inline]
+    pub(super) fn update_pacing(&mut self, now: MonotonicTime, router: &mut Router) {
+        self.channel.reply_latency.end_frame(now);
+        if self.channel.get_flush_time().is_some() {
+            self.request_paced_output(|| now, router);
+        }
     }
 
     #[inline]
     pub(super) fn get_next_deadline(&self) -> MonotonicTime {
         let state_time = match self.state {
             LinkState::Backoff { end_time } => Some(end_time),
-            _ => self.disconnect_time,
+            _ => self.timeout_time,
         };
-        let flush_time = self.connection.get_flush_time();
-        let times = [state_time, flush_time, self.get_suspicion_time(), self.get_failure_time()];
+        let check_time = self.silence.map(|silence| silence.check_time);
+        let times =
+            [state_time, self.channel.get_flush_time(), check_time, self.get_failure_time()];
         times.into_iter().flatten().min().unwrap_or(MonotonicTime::NEVER)
-    }
-
-    #[inline]
-    fn get_suspicion_time(&self) -> Option<MonotonicTime> {
-        let start = self.unresponsive_since.filter(|_| !self.is_suspect)?;
-        Some(start + SUSPICION_DELAY + self.get_congestion_delay(start))
     }
 
     /// Returns when calls that depend on this shard start to fail at once.
     #[inline]
     fn get_failure_time(&self) -> Option<MonotonicTime> {
         let timeout = self.options.unreachable_timeout?;
-        Some(self.unresponsive_since.filter(|_| self.is_suspect && !self.has_failed)? + timeout)
+        Some(self.silence.filter(|_| self.is_suspect && !self.has_failed)?.start_time + timeout)
     }
 
-    /// Returns when the connection is replaced if a probe sent `now` has no answer.
-    fn compute_disconnect_time(&self, now: MonotonicTime) -> MonotonicTime {
-        now + self.options.silence_timeout + 2 * self.get_congestion_delay(now)
+    fn compute_timeout_time(&self, now: MonotonicTime, router: &Router) -> MonotonicTime {
+        now + router
+            .get_latency(self.shard, now)
+            .extend_silence_timeout(self.options.silence_timeout)
     }
 
-    /// Returns whether the connection, or the attempt at one, has timed out.
-    pub(super) fn handle_tick(&mut self, now: MonotonicTime, driver: &mut Driver) -> bool {
+    /// Returns whether the channel, or the attempt at one, has timed out.
+    pub(super) fn handle_tick(&mut self, now: MonotonicTime, router: &mut Router) -> bool {
         let is_due = |time: Option<MonotonicTime>| time.is_some_and(|time| now >= time);
-        if is_due(self.connection.get_flush_time()) {
-            self.request_output(|| now, driver);
+        if is_due(self.channel.get_flush_time()) {
+            self.request_output(|| now, router);
         }
         self.has_failed |= is_due(self.get_failure_time());
-        if is_due(self.get_suspicion_time()) {
-            self.is_suspect = true;
-            // If this tick is late, this process was paused, which does not count against the shard.
-            let delay = SUSPICION_DELAY + self.get_congestion_delay(now);
-            let start = MonotonicTime(now.0.saturating_sub(delay.as_nanos() as u64));
-            self.unresponsive_since = Some(start);
-            self.disconnect_time = self.disconnect_time.or(Some(self.compute_disconnect_time(now)));
-            self.send_probe(now, driver);
+        if let Some(silence) = self.silence.filter(|silence| now >= silence.check_time) {
+            self.probe_server(silence, now, router);
         }
-        match self.state {
-            LinkState::Backoff { end_time } if now >= end_time => {
-                self.end_backoff(now, driver);
-                false
-            }
-            _ => self.is_open() && is_due(self.disconnect_time),
+        if matches!(self.state, LinkState::Backoff { end_time } if now >= end_time) {
+            self.end_backoff(now, router);
         }
+        self.has_channel() && is_due(self.timeout_time)
     }
 
-    /// Connects again if anything depends on the shard; otherwise forgets that it failed.
-    fn end_backoff(&mut self, now: MonotonicTime, driver: &mut Driver) {
+    fn probe_server(&mut self, silence: Silence, now: MonotonicTime, router: &mut Router) {
+        let Silence { mut start_time, check_time, is_probed } = silence;
+        if !self.is_suspect {
+            // If this tick is late, this process was paused, which does not count against the shard.
+            start_time = start_time + (now - check_time);
+        }
+        let latency = router.get_latency(self.shard, now);
+        let delay = if is_probed { latency.get_probe_delay() } else { latency.get_probe_timeout() };
+        self.silence = Some(Silence { start_time, check_time: now + delay, is_probed: true });
+        self.is_suspect |= is_probed;
+        if self.is_suspect && self.timeout_time.is_none() {
+            self.timeout_time = Some(self.compute_timeout_time(now, router));
+        }
+        router.send_probe(self.shard, now);
+    }
+
+    /// Opens a channel again if anything depends on the shard; otherwise forgets that it failed.
+    pub(super) fn end_backoff(&mut self, now: MonotonicTime, router: &mut Router) {
+        let LinkState::Backoff { .. } = self.state else { return };
         // Calls may fail at once only while the shard's state is being observed.
-        let is_observed =
-            self.options.unreachable_timeout.is_some() && self.unresponsive_since.is_some();
-        if self.connection.has_queued_work() || is_observed || now < self.watch_end_time {
-            return self.start_connection(now, driver);
+        let is_observed = self.options.unreachable_timeout.is_some() && self.silence.is_some();
+        if self.channel.has_queued_work() || is_observed || now < self.watch_end_time {
+            return self.open_channel(now, router);
         }
         self.state = LinkState::Idle;
-        self.unresponsive_since = None;
+        self.silence = None;
+        self.timeout_time = None;
         self.is_suspect = false;
         self.failure_count = 0;
     }

@@ -1,4 +1,4 @@
-//! The protocol engine: sessions, retries, timeouts, leases and the cache, without I/O.
+//! The protocol engine: routing, sessions, retries, timeouts, leases and the cache, without I/O.
 //!
 //! Given the same calls, clock readings and seed, the engine produces the same frames. A *driver*
 //! owns the connections and the timer:
@@ -14,16 +14,20 @@
 //! Inputs about a connection that has ended are ignored.
 
 mod call;
-mod congestion;
+mod channel;
 mod connection;
 mod dispatcher;
 mod driver;
+mod latency;
+mod leader_search;
 mod link;
+mod links;
 mod pacing;
 mod pending_call;
 mod receive;
+mod renewal;
 mod retry;
-mod routing;
+mod router;
 mod session;
 
 use std::sync::Arc;
@@ -33,7 +37,7 @@ use std::task::{Poll, Waker};
 use parking_lot::Mutex;
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{
-    ClientId, ClientMessage, ConnectionGeneration, DirectoryHandle, MonotonicTime, Notice, ShardId,
+    ClientId, ClientMessage, DirectoryHandle, MetadataServerId, MonotonicTime, Notice, ShardId,
     ShardSet,
 };
 
@@ -60,8 +64,14 @@ impl<F: Fn() -> MonotonicTime + Send + Sync + 'static> Clock for F {
 pub struct EngineConfig {
     /// Recorded in each [`crate::Request`], so that no other cluster receives it.
     pub cluster_id: u64,
-    pub initial_shard_count: usize,
+    /// The count of metadata servers at the cluster's creation, which fixes the root's handle.
+    pub initial_server_count: usize,
+    pub server_count: usize,
     pub shard_count: usize,
+    /// The server on which each of the `MAX_SHARD_COUNT` possible shards is formatted.
+    pub first_leaders: Arc<[MetadataServerId]>,
+    /// If false, the engine learns it from the first leader that a server names.
+    pub is_replicated: bool,
     pub root_squash: bool,
     /// The client's ID, which must be unique in the cluster. It also seeds all random choices.
     pub seed: u64,
@@ -69,12 +79,16 @@ pub struct EngineConfig {
 }
 
 impl EngineConfig {
-    /// Returns the configuration for a cluster of `shard_count` shards, with default options.
-    pub fn new(shard_count: usize, seed: u64) -> Self {
+    /// Returns the configuration for a cluster of `server_count` servers, each with one unreplicated
+    /// shard, and with default options.
+    pub fn new(server_count: usize, seed: u64) -> Self {
         Self {
             cluster_id: 0,
-            initial_shard_count: shard_count,
-            shard_count,
+            initial_server_count: server_count,
+            server_count,
+            shard_count: server_count,
+            first_leaders: (0..MAX_SHARD_COUNT as u8).map(MetadataServerId).collect(),
+            is_replicated: false,
             root_squash: false,
             seed,
             options: ClientOptions::default(),
@@ -86,11 +100,12 @@ impl EngineConfig {
     }
 }
 
-/// One connection, or attempt at one.
+/// One connection to a server, or attempt at one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId {
-    pub shard: ShardId,
-    pub generation: ConnectionGeneration,
+    pub server: MetadataServerId,
+    /// Unique among the connections of one engine.
+    pub number: u64,
 }
 
 /// What the driver has to do.
@@ -100,6 +115,8 @@ pub enum DriverEvent {
     Connect(ConnectionId),
     /// Close the connection, or cancel the attempt. The engine needs no confirmation.
     Disconnect(ConnectionId),
+    /// The cluster has grown to this server. Learn the new addresses while known servers still run.
+    FindAddress(MetadataServerId),
     /// The client is closed, and no event follows.
     Stop,
 }
@@ -142,7 +159,7 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(config: EngineConfig, clock: impl Clock) -> Arc<Self> {
-        let root = DirectoryHandle::create_root(config.initial_shard_count);
+        let root = DirectoryHandle::create_root(config.initial_server_count);
         Arc::new(Self {
             root,
             clock: Box::new(clock),
@@ -153,7 +170,7 @@ impl Engine {
     }
 
     pub fn set_driver_waker(&self, waker: Waker) {
-        self.dispatcher.lock().driver.set_waker(waker);
+        self.dispatcher.lock().router.driver.set_waker(waker);
     }
 
     pub fn set_notice_handler(&self, handler: NoticeHandler) {
@@ -161,32 +178,38 @@ impl Engine {
     }
 
     pub fn pop_event(&self) -> Option<DriverEvent> {
-        self.dispatcher.lock().driver.pop_event()
+        self.dispatcher.lock().router.driver.pop_event()
     }
 
     /// Returns [`MonotonicTime::NEVER`] while the client is idle.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        self.dispatcher.lock().driver.get_next_deadline()
+        self.dispatcher.lock().router.driver.get_next_deadline()
     }
 
     pub fn handle_tick(&self) {
         self.update_state(|state| state.handle_tick(self.get_time()));
     }
 
-    /// Reports that the shard's machine has accepted the connection. The engine then no longer
+    /// Reports that the server's machine has accepted the connection. The engine then no longer
     /// cancels the attempt, so the driver must end it if that machine fails. This call is optional.
     pub fn handle_accepted(&self, connection: ConnectionId) {
-        self.update_state(|state| state.handle_accepted(connection));
+        self.update_state(|state| state.router.handle_accepted(connection));
     }
 
     /// Reports a completed hello exchange. `send_waker` is woken when there is a frame to take:
     /// once, and again only after [`Self::take_frame`] has drained the connection.
     pub fn handle_connected(&self, connection: ConnectionId, send_waker: Waker) {
-        self.update_state(|state| state.handle_connected(connection, send_waker, self.get_time()));
+        self.update_state(|state| {
+            state.router.handle_connected(connection, send_waker, self.get_time())
+        });
     }
 
     pub fn handle_disconnected(&self, connection: ConnectionId, cause: Disconnection) {
-        self.update_state(|state| state.handle_disconnected(connection, cause, self.get_time()));
+        self.update_state(|state| {
+            let now = self.get_time();
+            state.router.handle_disconnected(connection, &cause, now);
+            state.handle_channel_events(now);
+        });
     }
 
     /// Handles one frame's payload. After an error, the engine has ended the connection.
@@ -222,9 +245,19 @@ impl Engine {
         self.shard_count.load(Ordering::Relaxed)
     }
 
-    /// Records that the cluster has at least `shard_count` metadata servers.
+    /// Records that the cluster has at least `shard_count` shards.
     pub(crate) fn raise_shard_count(&self, shard_count: usize) {
         self.shard_count.fetch_max(shard_count.min(MAX_SHARD_COUNT), Ordering::Relaxed);
+    }
+
+    /// Records that the cluster has at least `server_count` metadata servers.
+    pub fn raise_server_count(&self, server_count: usize) {
+        self.dispatcher.lock().router.raise_server_count(server_count);
+    }
+
+    /// Returns the server that this client takes for the leader of `shard`.
+    pub fn get_leader(&self, shard: ShardId) -> MetadataServerId {
+        self.dispatcher.lock().router.get_leader(shard)
     }
 
     pub(crate) fn get_counters(&self) -> ClientCounters {
@@ -255,7 +288,7 @@ impl Engine {
     }
 
     pub(crate) fn poll_closed(&self, waker: &Waker) -> Poll<()> {
-        self.dispatcher.lock().driver.poll_stopped(waker)
+        self.dispatcher.lock().router.driver.poll_stopped(waker)
     }
 
     /// Wakes tasks only after it has released the mutex.
@@ -263,7 +296,7 @@ impl Engine {
     fn update_state<T>(&self, update: impl FnOnce(&mut Dispatcher) -> T) -> T {
         let mut dispatcher = self.dispatcher.lock();
         let result = update(&mut dispatcher);
-        if let Some(wakers) = dispatcher.driver.take_due_wakers() {
+        if let Some(wakers) = dispatcher.router.driver.take_due_wakers() {
             drop(dispatcher);
             wakers.into_iter().for_each(Waker::wake);
         }

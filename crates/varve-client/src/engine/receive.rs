@@ -1,54 +1,95 @@
-//! Handling the messages from a shard.
+//! Handling the sections from a server, and the messages from its shards.
 
 use std::time::Duration;
 
-use varve_proto::codec::{DecodeError, decode_next};
+use varve_proto::codec::{DecodeError, decode_next, decode_value};
 use varve_proto::{
-    ClientMessage, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal, ShardId,
-    ShardMessage,
+    ChannelHeader, ClientMessage, Errno, LeaseUpdate, MonotonicTime, Query, QueryOutput, Refusal,
+    SectionKind, ShardId, ShardMessage,
 };
 
-use super::connection::{CLOSE_TAG, FIRST_CALL_TAG, PROBE_TAG, SESSION_TAG};
+use super::channel::{FIRST_CALL_TAG, SESSION_TAG};
 use super::dispatcher::Dispatcher;
 use super::link::{Link, LinkState};
+use super::renewal::handle_renewal;
 use super::{CallRequest, CallResponse, ConnectionId};
 use crate::Error;
 use crate::cache::GrantOrigin;
 
-/// A frame that a correct shard does not send.
+/// A frame that a correct server does not send.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
     #[error(transparent)]
     Malformed(#[from] DecodeError),
     #[error("the reply with tag {0} matches no outstanding request")]
     UnexpectedReply(u64),
+    #[error("the server sent a section of kind {0:?}, which was not requested")]
+    UnexpectedSection(SectionKind),
 }
 
 pub(super) fn handle_frame(
     dispatcher: &mut Dispatcher,
     connection: ConnectionId,
-    mut frame: &[u8],
+    frame: &[u8],
     now: MonotonicTime,
 ) -> Result<(), ProtocolError> {
-    let shard = connection.shard;
-    dispatcher.counters.received_frame_count += 1;
-    while let Some(link) = dispatcher.links.find_open_link(connection)
-        && link.get_state() == LinkState::Connected
-    {
-        if frame.is_empty() {
-            let was_suspect = link.is_suspect();
-            link.record_received_frame(now, &mut dispatcher.driver);
-            if was_suspect {
-                dispatcher.shorten_backoffs(shard, now);
-            }
-            break;
-        }
-        let result = match decode_next(&mut frame) {
-            Ok(message) => Receiver { dispatcher, shard, now }.handle_message(message),
-            Err(error) => Err(error.into()),
-        };
-        result.inspect_err(|error| dispatcher.abort_connection(shard, &error.to_string(), now))?;
+    if !dispatcher.router.accept_frame(connection, now) {
+        return Ok(());
     }
+    let result = handle_section(dispatcher, connection, frame, now);
+    if let Err(error) = &result {
+        dispatcher.router.abort_connection(connection, &error.to_string(), now);
+    }
+    dispatcher.handle_channel_events(now);
+    result
+}
+
+#[inline]
+fn handle_section(
+    dispatcher: &mut Dispatcher,
+    connection: ConnectionId,
+    frame: &[u8],
+    now: MonotonicTime,
+) -> Result<(), ProtocolError> {
+    let (header, body) = ChannelHeader::split_frame(frame)?;
+    let (router, server) = (&mut dispatcher.router, connection.server);
+    match header.kind {
+        SectionKind::Data if router.is_channel_open(server, header) => {
+            handle_messages(dispatcher, header.shard, body, now)?
+        }
+        SectionKind::Data => {}
+        SectionKind::Renewal => handle_renewal(dispatcher, connection, &decode_value(body)?, now),
+        SectionKind::Opened => router.handle_opened(server, header),
+        SectionKind::Close => router.handle_close(server, header, decode_value(body)?, now),
+        SectionKind::MapSummary => router.handle_map_summary(decode_value(body)?, now),
+        kind => return Err(ProtocolError::UnexpectedSection(kind)),
+    }
+    Ok(())
+}
+
+#[inline]
+fn handle_messages(
+    dispatcher: &mut Dispatcher,
+    shard: ShardId,
+    mut body: &[u8],
+    now: MonotonicTime,
+) -> Result<(), ProtocolError> {
+    dispatcher.counters.received_frame_count += 1;
+    let mut is_from_shard = false;
+    while !body.is_empty() {
+        let message = decode_next(&mut body)?;
+        // A host also reports the full queue of a shard that has no leader lease.
+        is_from_shard |=
+            !matches!(message, ShardMessage::Refused { refusal: Refusal::QueueFull { .. }, .. });
+        Receiver { dispatcher, shard, now }.handle_message(message)?;
+        if dispatcher.links.get_or_create_link(shard).get_state() != LinkState::Open {
+            return Ok(());
+        }
+    }
+    if is_from_shard {
+        dispatcher.confirm_shard(shard, now);
+    }
+    dispatcher.links.get_or_create_link(shard).update_pacing(now, &mut dispatcher.router);
     Ok(())
 }
 
@@ -101,20 +142,13 @@ impl Receiver<'_> {
             }
             ShardMessage::SessionOpened { tag, session } => {
                 let link = self.dispatcher.links.get_or_create_link(shard);
-                if tag != SESSION_TAG || !link.connection.accept_session_reply() {
+                if tag != SESSION_TAG || !link.channel.accept_session_reply() {
                     return Err(ProtocolError::UnexpectedReply(tag));
                 }
                 link.sessions.start_session(session, now);
-                link.request_output(|| now, &mut self.dispatcher.driver);
+                link.request_output(|| now, &mut self.dispatcher.router);
             }
-            ShardMessage::LeaseRenewed { tag: CLOSE_TAG } if self.dispatcher.is_closing() => {
-                self.dispatcher.abort_connection(shard, "closed", now);
-            }
-            ShardMessage::LeaseRenewed { tag } => {
-                if tag != PROBE_TAG || !self.get_link().accept_probe_reply(now) {
-                    return Err(ProtocolError::UnexpectedReply(tag));
-                }
-            }
+            ShardMessage::LeasesReleased => self.dispatcher.close_channel(shard, "closed", now),
             ShardMessage::Attached(attachment) => {
                 self.get_link().set_attachment(attachment);
                 self.dispatcher.cache.attach_shard(shard, attachment);
@@ -145,14 +179,14 @@ impl Receiver<'_> {
         let call = self.dispatcher.calls.find_sent_call(index, self.shard);
         let call = call.filter(|call| is_expected(&call.request));
         call.ok_or(ProtocolError::UnexpectedReply(tag))?.sent_on.remove(self.shard);
-        self.get_link().connection.count_reply();
+        self.get_link().channel.count_reply();
         Ok(index)
     }
 
     #[inline]
     fn record_reply_latency(&mut self, index: usize) {
         let send_time = self.dispatcher.calls[index].send_time;
-        self.get_link().connection.reply_latency.record_reply(send_time);
+        self.get_link().channel.reply_latency.record_reply(send_time);
     }
 
     #[inline]
@@ -190,19 +224,22 @@ impl Receiver<'_> {
         update: LeaseUpdate,
     ) -> Result<(), ProtocolError> {
         let mut origin = GrantOrigin::Query;
-        let send_time = match tag {
-            None | Some(CLOSE_TAG) => None,
-            Some(PROBE_TAG) => self.get_link().connection.get_probe_time(),
-            Some(tag) => {
-                let call = self.dispatcher.calls.find_sent_call(get_call_index(tag), self.shard);
-                let call = call.ok_or(ProtocolError::UnexpectedReply(tag))?;
-                if is_change(&call.request) {
-                    origin = GrantOrigin::Change;
-                }
-                Some(call.send_time)
+        if let Some(tag) = tag {
+            let call = self.dispatcher.calls.find_sent_call(get_call_index(tag), self.shard);
+            let call = call.ok_or(ProtocolError::UnexpectedReply(tag))?;
+            if is_change(&call.request) {
+                origin = GrantOrigin::Change;
             }
-        };
-        self.dispatcher.cache.apply_update(update, origin, send_time);
+            let margin =
+                self.dispatcher.router.get_latency(update.shard, self.now).get_renewal_margin();
+            self.dispatcher.cache.renew_timer(
+                update.shard,
+                update.get_renewal(),
+                call.send_time,
+                margin,
+            );
+        }
+        self.dispatcher.cache.insert_grants(update, origin);
         Ok(())
     }
 

@@ -66,7 +66,7 @@ impl MountConnector {
         })?;
         let config = EngineConfig {
             cluster_id: cluster.cluster_id,
-            initial_shard_count: cluster.initial_server_count,
+            initial_server_count: cluster.initial_server_count,
             root_squash: cluster.root_squash,
             options: ClientOptions { cache_capacity: 0, ..options },
             ..EngineConfig::new(cluster.server_count, 0)

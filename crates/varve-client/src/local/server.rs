@@ -115,7 +115,7 @@ impl LocalServer {
         let config = self.client.get_engine().get_config();
         ClusterDescription {
             cluster_id: config.cluster_id,
-            initial_server_count: config.initial_shard_count,
+            initial_server_count: config.initial_server_count,
             server_count: self.client.get_shard_count(),
             root_squash: config.root_squash,
             credentials,

@@ -6,7 +6,6 @@ use proptest::prelude::*;
 use varve_client::engine::{Disconnection, DriverEvent};
 use varve_client::proto::*;
 use varve_client::{ClientOptions, Error};
-use varve_proto::{ConnectionGeneration, ShardId, ShardSet};
 
 use crate::harness::*;
 
@@ -42,12 +41,12 @@ fn idle_client_has_no_timer_and_does_not_reconnect() {
 #[test]
 fn restarted_shard_gets_the_call_within_200_milliseconds() {
     let mut harness = Harness::new();
-    harness.down.insert(ShardId(2));
+    harness.down.insert(MetadataServerId(2));
     let _task = harness.start_change(create_unlink(2));
     harness.advance_milliseconds(20_000);
-    assert_eq!(harness.client.get_unreachable_shards(), harness.down);
+    assert_eq!(harness.client.get_unreachable_shards(), harness.down.to_unreplicated_shards());
     assert!(harness.client.get_counters().connect_attempt_count < 210);
-    harness.down = ShardSet::EMPTY;
+    harness.down = MetadataServerSet::EMPTY;
     harness.advance_milliseconds(200);
     harness.expect_change(2);
     assert_eq!(harness.client.get_unreachable_shards(), ShardSet::EMPTY);
@@ -59,11 +58,12 @@ fn silent_connection_is_replaced_but_a_slow_call_is_not() {
     let _task = harness.start_change(create_unlink(2));
     let (_, id) = harness.expect_change(2);
     harness.advance_milliseconds(10_000);
-    assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(1));
+    assert_eq!(harness.connections[&2].0.number, 1);
 
-    harness.silent.insert(ShardId(2));
+    harness.silent.insert(MetadataServerId(2));
     harness.advance_milliseconds(3600);
-    assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(2));
+    assert_ne!(harness.connections[&2].0.number, 1);
+    assert_eq!(harness.channels[&2].1, 2);
     let is_resent =
         |message: &_| matches!(message, Received::Change { id: resent, .. } if *resent == id);
     assert!(harness.take_messages(2).iter().any(is_resent));
@@ -76,7 +76,7 @@ fn slow_handshake_with_a_live_machine_is_not_repeated() {
     let Some(DriverEvent::Connect(id)) = harness.engine.pop_event() else { panic!() };
     harness.engine.handle_accepted(id);
     harness.advance_milliseconds(30_000);
-    assert!(harness.connections.is_empty(), "the engine started another attempt");
+    assert!(!harness.connections.contains_key(&2), "the engine started another attempt");
     let message = task.take_output().unwrap_err().to_string();
     assert_eq!(message, "not applied: metadata server 2 is unreachable: no reply within 3s");
 
@@ -121,7 +121,7 @@ fn root_read_is_hedged_and_then_prefers_the_replica_that_answered() {
 fn root_read_avoids_either_dead_replica_without_delay() {
     for dead in [0, 1] {
         let mut harness = Harness::new();
-        harness.down.insert(ShardId(dead));
+        harness.down.insert(MetadataServerId(dead));
         let task = start_root_read(&harness);
         let (tag, _) = harness.expect_query(1 - dead);
         harness.send_output(1 - dead, tag, QueryOutput::Permissions(PUBLIC));
@@ -134,7 +134,7 @@ fn calls_fail_at_once_after_the_unreachable_timeout_until_the_shard_returns() {
     let mut harness = create_mount_harness();
     let mut sent = harness.start_change(create_unlink(2));
     harness.expect_change(2);
-    harness.down.insert(ShardId(2));
+    harness.down.insert(MetadataServerId(2));
     harness.break_connection(2);
     harness.advance_milliseconds(9000);
     let unsent = harness.start_change(create_unlink(2));
@@ -151,7 +151,7 @@ fn calls_fail_at_once_after_the_unreachable_timeout_until_the_shard_returns() {
     harness.send_unavailable(3, tag, 2);
     assert_eq!(blocked.take_output().unwrap_err().get_shard(), Some(ShardId(2)));
 
-    harness.down = ShardSet::EMPTY;
+    harness.down = MetadataServerSet::EMPTY;
     harness.advance_milliseconds(200);
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
@@ -182,7 +182,7 @@ fn pause_of_the_client_is_not_taken_for_a_missing_reply() {
 #[test]
 fn blocked_call_retries_slowly_until_its_blocker_returns() {
     let mut harness = Harness::new();
-    harness.down.insert(ShardId(3));
+    harness.down.insert(MetadataServerId(3));
     let _task = harness.start_change(create_unlink(2));
     let mut refusal_count = 0;
     while refusal_count < 20 {
@@ -195,7 +195,7 @@ fn blocked_call_retries_slowly_until_its_blocker_returns() {
     }
     harness.advance_milliseconds(220);
     assert_eq!(harness.take_messages(2), []);
-    harness.down = ShardSet::EMPTY;
+    harness.down = MetadataServerSet::EMPTY;
     harness.advance_milliseconds(220);
     harness.expect_change(2);
 }
@@ -214,7 +214,7 @@ fn misconfiguration_fails_the_call_at_once_with_the_cause() {
 #[test]
 fn statfs_leaves_out_a_dead_shard_without_waiting() {
     let mut harness = Harness::new();
-    harness.down.insert(ShardId(1));
+    harness.down.insert(MetadataServerId(1));
     let client = harness.client.clone();
     let statistics = harness.run_with_shards(client.statfs(), |message| {
         let Received::Query { tag, .. } = message else { panic!() };
@@ -222,7 +222,10 @@ fn statfs_leaves_out_a_dead_shard_without_waiting() {
         Some(ShardMessage::Answered { tag, result: Ok(QueryOutput::Status(status)) })
     });
     let statistics = statistics.unwrap();
-    assert_eq!((statistics.file_count, statistics.unreachable_shards), (15, harness.down));
+    assert_eq!(
+        (statistics.file_count, statistics.unreachable_shards),
+        (15, harness.down.to_unreplicated_shards())
+    );
 }
 
 #[test]
@@ -230,7 +233,7 @@ fn close_does_not_wait_long_for_a_silent_shard() {
     let mut harness = Harness::new();
     let _task = harness.start_change(create_unlink(2));
     harness.expect_change(2);
-    harness.silent.insert(ShardId(2));
+    harness.silent.insert(MetadataServerId(2));
     let client = harness.client.clone();
     let close = Task::start_task(client.close());
     harness.advance_milliseconds(500);
@@ -243,10 +246,12 @@ proptest! {
         let mut harness = Harness::new();
         let mut task = harness.start_change(create_unlink(2));
         let (_, id) = harness.expect_change(2);
+        let header = ChannelHeader { kind: SectionKind::Data, shard: ShardId(2), channel: 1 };
+        let frame = header.encode_section(&frame);
         if harness.engine.handle_frame(harness.connections[&2].0, &frame).is_err() && !task.is_finished() {
             harness.advance_milliseconds(10);
             let (_, resent_id) = harness.expect_change(2);
-            prop_assert_eq!(harness.connections[&2].0.generation, ConnectionGeneration(2));
+            prop_assert_eq!(harness.connections[&2].0.number, 2);
             // The valid prefix of the frame may have reported that the session expired.
             prop_assert!(resent_id == id || harness.session_count == 2);
         }

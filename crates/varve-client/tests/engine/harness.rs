@@ -119,11 +119,23 @@ pub(crate) struct Harness {
     time: Arc<AtomicU64>,
     pub(crate) connections: BTreeMap<u8, (ConnectionId, Arc<WakeFlag>)>,
     inboxes: BTreeMap<u8, Vec<Received>>,
-    /// Shards that refuse connections.
-    pub(crate) down: ShardSet,
-    /// Shards that accept connections but answer nothing, not even renewals.
-    pub(crate) silent: ShardSet,
+    /// By shard: the server and the number of its open channel.
+    pub(crate) channels: BTreeMap<u8, (u8, u32)>,
+    /// By shard. The client is told only by [`Self::send_map`] and in answers to probes.
+    pub(crate) leaders: Vec<LeaderHint>,
+    /// Servers that refuse connections.
+    pub(crate) down: MetadataServerSet,
+    /// Servers that accept connections and channels but answer nothing, not even probes.
+    pub(crate) silent: MetadataServerSet,
+    /// Shards whose server reports no valid leader lease.
+    pub(crate) unserved_shards: ShardSet,
+    /// By server: the probe that it has received while silent.
+    pub(crate) unanswered_probes: BTreeMap<u8, RenewalRequest>,
+    pub(crate) queue_delay_milliseconds: u16,
+    /// The revocation that renewals require.
+    pub(crate) last_revocation: u64,
     pub(crate) session_count: u64,
+    /// The count of answered probes.
     pub(crate) renewal_count: u64,
     pub(crate) lease_request_count: u64,
     pub(crate) released_grants: Vec<GrantId>,
@@ -142,6 +154,8 @@ impl Harness {
     pub(crate) fn with_config(config: EngineConfig) -> Self {
         let time = Arc::new(AtomicU64::new(1 << 40));
         let clock = time.clone();
+        let create_hint = |&server| LeaderHint { server, epoch: LeaderEpoch(0) };
+        let leaders = config.first_leaders.iter().map(create_hint).collect();
         let engine = Engine::new(config, move || MonotonicTime(clock.load(Relaxed)));
         Self {
             client: Client::from_engine(engine.clone()),
@@ -149,8 +163,14 @@ impl Harness {
             time,
             connections: BTreeMap::new(),
             inboxes: BTreeMap::new(),
-            down: ShardSet::EMPTY,
-            silent: ShardSet::EMPTY,
+            channels: BTreeMap::new(),
+            leaders,
+            down: MetadataServerSet::EMPTY,
+            silent: MetadataServerSet::EMPTY,
+            unserved_shards: ShardSet::EMPTY,
+            unanswered_probes: BTreeMap::new(),
+            queue_delay_milliseconds: 0,
+            last_revocation: 0,
             session_count: 0,
             renewal_count: 0,
             lease_request_count: 0,
@@ -176,32 +196,106 @@ impl Harness {
                 return;
             };
             let mut frame = Vec::new();
-            while self.engine.take_frame(connection, &mut frame) {}
-            let mut input = &frame[..];
-            while !input.is_empty() {
-                self.handle_message(connection.shard.0, decode_next(&mut input).unwrap());
+            while self.engine.take_frame(connection, &mut frame) {
+                self.handle_section(connection.server.0, &std::mem::take(&mut frame));
             }
         }
     }
 
+    fn handle_section(&mut self, server: u8, frame: &[u8]) {
+        let (header, mut body) = ChannelHeader::split_frame(frame).unwrap();
+        let leader = self.leaders[header.shard.to_index()];
+        match header.kind {
+            SectionKind::Open if leader.server.0 == server => {
+                self.channels.insert(header.shard.0, (server, header.channel));
+                self.send_section(
+                    server,
+                    ChannelHeader { kind: SectionKind::Opened, ..header },
+                    &[],
+                );
+            }
+            SectionKind::Open => {
+                let header = ChannelHeader { kind: SectionKind::Close, ..header };
+                self.send_section(server, header, &encode_value(&Some(leader)));
+            }
+            SectionKind::Renewal => match decode_value(body).unwrap() {
+                RenewalRequest { is_probe: false, .. } => {}
+                probe if self.silent.contains(MetadataServerId(server)) => {
+                    self.unanswered_probes.insert(server, probe);
+                }
+                probe => self.answer_probe(server, probe),
+            },
+            _ => {
+                while !body.is_empty() {
+                    self.handle_message(header.shard.0, decode_next(&mut body).unwrap());
+                }
+            }
+        }
+    }
+
+    fn send_section(&self, server: u8, header: ChannelHeader, body: &[u8]) {
+        self.engine
+            .handle_frame(self.connections[&server].0, &header.encode_section(body))
+            .unwrap();
+    }
+
+    pub(crate) fn move_shard(&mut self, shard: u8, server: u8) {
+        let hint = &mut self.leaders[usize::from(shard)];
+        *hint = LeaderHint { server: MetadataServerId(server), epoch: hint.epoch.get_next() };
+    }
+
+    pub(crate) fn send_map(&self, server: u8, server_count: usize) {
+        let summary = MapSummary { server_count, leaders: self.leaders.clone() };
+        self.send_section(
+            server,
+            ChannelHeader::from_kind(SectionKind::MapSummary),
+            &encode_value(&summary),
+        );
+    }
+
+    pub(crate) fn answer_probe(&mut self, server: u8, request: RenewalRequest) {
+        self.renewal_count += 1;
+        self.send_map(server, self.engine.get_config().server_count);
+        let channels = self.channels.iter().filter(|(_, channel)| channel.0 == server);
+        let shards =
+            channels.map(|(&shard, _)| ShardId(shard)).collect::<ShardSet>() - self.unserved_shards;
+        let renew_timer = |shard: ShardId| TimerRenewal {
+            attachment: self.get_attachment(shard.0),
+            last_revocation: self.last_revocation,
+            term_milliseconds: 1000,
+        };
+        let renewal = Renewal {
+            request,
+            hold_microseconds: 0,
+            queue_delay_milliseconds: self.queue_delay_milliseconds,
+            shards: shards.iter().map(|shard| (shard, Some(renew_timer(shard)))).collect(),
+        };
+        self.send_section(
+            server,
+            ChannelHeader::from_kind(SectionKind::Renewal),
+            &encode_value(&renewal),
+        );
+    }
+
     pub(crate) fn handle_event(&mut self, event: DriverEvent) {
         match event {
-            DriverEvent::Connect(id) if self.down.contains(id.shard) => {
+            DriverEvent::Connect(id) if self.down.contains(id.server) => {
                 self.engine.handle_disconnected(id, Disconnection::Failed("refused".into()));
             }
             DriverEvent::Connect(id) => {
                 let flag = Arc::new(WakeFlag::default());
                 self.engine.handle_connected(id, flag.clone().into());
-                self.connections.insert(id.shard.0, (id, flag));
+                self.connections.insert(id.server.0, (id, flag));
             }
-            DriverEvent::Disconnect(id) => drop(self.connections.remove(&id.shard.0)),
+            DriverEvent::Disconnect(id) => drop(self.connections.remove(&id.server.0)),
+            DriverEvent::FindAddress(_) => {}
             DriverEvent::Stop => assert!(self.connections.is_empty()),
         }
     }
 
     fn handle_message(&mut self, shard: u8, message: ClientMessage<'_>) {
         use ClientMessage::*;
-        let is_answering = !self.silent.contains(ShardId(shard));
+        let is_answering = !self.silent.contains(MetadataServerId(self.channels[&shard].0));
         if let Change { lease: Some(lease), .. } | Query { lease: Some(lease), .. } = &message {
             self.lease_request_count += 1;
             self.released_grants.extend(&lease.released_grants);
@@ -216,11 +310,9 @@ impl Harness {
                 let session = SessionId(self.session_count);
                 return self.send_reply(shard, &ShardMessage::SessionOpened { tag, session });
             }
-            RenewLease { tag } if is_answering => {
-                self.renewal_count += 1;
-                let update = self.create_update(shard, Vec::new());
-                self.send_reply(shard, &ShardMessage::Leased { tag: Some(tag), update });
-                return self.send_reply(shard, &ShardMessage::LeaseRenewed { tag });
+            ReleaseLeases if is_answering => {
+                self.send_reply(shard, &ShardMessage::LeasesReleased);
+                Received::Other(ReleaseLeases)
             }
             Change { tag, id, body, .. } => {
                 Received::Change { tag, id, body: decode_value(body).unwrap() }
@@ -232,10 +324,7 @@ impl Harness {
     }
 
     fn get_attachment(&self, shard: u8) -> Attachment {
-        Attachment {
-            incarnation: ShardIncarnation(1),
-            connection: self.connections[&shard].0.generation.0,
-        }
+        Attachment { incarnation: ShardIncarnation(1), connection: self.channels[&shard].1.into() }
     }
 
     /// Returns `grants` with the next sequence number and a renewal for one term.
@@ -252,7 +341,9 @@ impl Harness {
     }
 
     pub(crate) fn send_reply(&self, shard: u8, message: &ShardMessage) {
-        self.engine.handle_frame(self.connections[&shard].0, &encode_value(message)).unwrap();
+        let (server, channel) = self.channels[&shard];
+        let header = ChannelHeader { kind: SectionKind::Data, shard: ShardId(shard), channel };
+        self.send_section(server, header, &encode_value(message));
     }
 
     pub(crate) fn send_done(&self, shard: u8, tag: u64) {
@@ -269,8 +360,8 @@ impl Harness {
         self.send_reply(shard, &ShardMessage::Refused { tag, refusal });
     }
 
-    pub(crate) fn break_connection(&mut self, shard: u8) {
-        let (connection, _) = self.connections.remove(&shard).unwrap();
+    pub(crate) fn break_connection(&mut self, server: u8) {
+        let (connection, _) = self.connections.remove(&server).unwrap();
         self.engine.handle_disconnected(connection, Disconnection::Failed("reset".into()));
     }
 

@@ -101,9 +101,45 @@ fn renewal_makes_earlier_entries_usable_again() {
     let mut harness = Harness::new();
     cache_entry(&mut harness, "a", PUBLIC);
     harness.advance_milliseconds(5000);
-    assert_eq!((is_cached(&harness, "a"), harness.renewal_count), (false, 1));
+    assert_eq!((is_cached(&harness, "a"), harness.renewal_count), (false, 0));
     cache_entry(&mut harness, "b", PUBLIC);
     assert!(is_cached(&harness, "a"));
+}
+
+#[test]
+fn reads_under_a_lapsed_timer_share_one_renewal() {
+    let mut harness = Harness::new();
+    let names = ["a", "b", "c"];
+    names.into_iter().for_each(|name| cache_entry(&mut harness, name, PUBLIC));
+    harness.advance_milliseconds(5000);
+    let mut tasks = names.map(|name| start_lookup(&harness, name));
+    assert!(!tasks[0].is_finished());
+    assert_eq!((harness.take_messages(SHARD), harness.renewal_count), (vec![], 1));
+    assert!(tasks.into_iter().all(|task| task.take_output().is_ok()));
+}
+
+#[test]
+fn read_under_a_lapsed_timer_is_sent_if_the_renewal_overtakes_a_revocation() {
+    let mut harness = Harness::new();
+    cache_entry(&mut harness, "a", PUBLIC);
+    harness.advance_milliseconds(5000);
+    harness.last_revocation = 9;
+    let mut task = start_lookup(&harness, "a");
+    harness.expect_query(SHARD);
+    assert!(!task.is_finished() && !is_cached(&harness, "a"));
+}
+
+#[test]
+fn read_under_a_lapsed_timer_is_sent_if_its_entry_is_revoked_before_the_renewal() {
+    let mut harness = Harness::new();
+    cache_entry(&mut harness, "a", PUBLIC);
+    harness.advance_milliseconds(5000);
+    harness.silent.insert(MetadataServerId(SHARD));
+    let mut task = start_lookup(&harness, "a");
+    send_revocation(&mut harness, get_entry_key("a"));
+    harness.answer_probe(SHARD, harness.unanswered_probes[&SHARD]);
+    harness.expect_query(SHARD);
+    assert!(!task.is_finished());
 }
 
 #[test]

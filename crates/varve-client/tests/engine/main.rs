@@ -1,9 +1,10 @@
 //! The engine against scripted shards, on a manual clock.
 
-mod congestion;
 mod failures;
 mod harness;
 mod leases;
 mod listings;
+mod overload;
 mod paths;
 mod requests;
+mod routing;

@@ -60,13 +60,13 @@ fn retries_keep_the_request_id() {
 #[test]
 fn unsent_change_is_not_applied_and_is_never_sent_later() {
     let mut harness = Harness::new();
-    harness.down.insert(ShardId(2));
+    harness.down.insert(MetadataServerId(2));
     let mut task = harness.start_change(create_unlink(2));
     harness.advance_milliseconds(29_990);
     assert!(!task.is_finished());
     harness.advance_milliseconds(20);
     assert!(task.is_finished());
-    harness.down = ShardSet::EMPTY;
+    harness.down = MetadataServerSet::EMPTY;
     harness.advance_milliseconds(1000);
     assert_eq!(harness.take_messages(2), []);
     let cause = Cause::Unreachable("refused".into());
@@ -194,7 +194,7 @@ fn request_is_submitted_by_another_client_of_the_same_cluster_only() {
 fn unsent_submission_has_an_unknown_outcome() {
     let request = prepare_unlink(&mut Harness::new());
     let mut harness = Harness::new();
-    harness.down.insert(ShardId(2));
+    harness.down.insert(MetadataServerId(2));
     let client = harness.client.clone();
     let task = Task::start_task(client.submit_request(&request));
     harness.advance_milliseconds(31_000);

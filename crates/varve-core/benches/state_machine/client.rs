@@ -10,7 +10,8 @@ use futures::task::LocalSpawnExt;
 use varve_client::Client;
 use varve_client::engine::{ConnectionId, DriverEvent, Engine, EngineConfig};
 use varve_core::Destination;
-use varve_proto::{MonotonicTime, ShardId};
+use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::{ChannelHeader, MonotonicTime, Renewal, SectionKind, ShardId};
 
 use crate::SHARD_COUNT;
 use crate::shard::ShardNode;
@@ -23,6 +24,19 @@ pub(crate) struct ClientNode {
     /// Each connection's ID in the client and in the shard.
     connections: BTreeMap<ShardId, (ConnectionId, Destination)>,
     received_frames: Vec<(ShardId, Vec<u8>)>,
+}
+
+/// Answers an `Open` or a renewal request. Only the replies of `shard` itself renew its timers.
+fn answer_as_host(shard: ShardId, header: ChannelHeader, body: &[u8]) -> Vec<u8> {
+    if header.kind == SectionKind::Open {
+        return ChannelHeader { kind: SectionKind::Opened, ..header }.encode_section(&[]);
+    }
+    header.encode_section(&encode_value(&Renewal {
+        request: decode_value(body).unwrap(),
+        hold_microseconds: 0,
+        queue_delay_milliseconds: 0,
+        shards: vec![(shard, None)],
+    }))
 }
 
 impl ClientNode {
@@ -50,7 +64,10 @@ impl ClientNode {
 
     pub(crate) fn run_iteration(&mut self, shards: &mut [ShardNode]) {
         for (sender, frame) in self.received_frames.drain(..) {
-            self.engine.handle_frame(self.connections[&sender].0, &frame).unwrap();
+            let header = ChannelHeader { kind: SectionKind::Data, shard: sender, channel: 1 };
+            self.engine
+                .handle_frame(self.connections[&sender].0, &header.encode_section(&frame))
+                .unwrap();
         }
         self.engine.handle_tick();
         self.tasks.run_until_stalled();
@@ -58,14 +75,24 @@ impl ClientNode {
             let DriverEvent::Connect(connection) = event else {
                 panic!("client {} has the event {event:?} without a fault", self.index);
             };
-            let sender = shards[connection.shard.to_index()].connect_client(self.index);
-            self.connections.insert(connection.shard, (connection, sender));
+            let shard = connection.server.to_unreplicated_shard();
+            let sender = shards[shard.to_index()].connect_client(self.index);
+            self.connections.insert(shard, (connection, sender));
             self.engine.handle_connected(connection, Waker::noop().clone());
         }
         for (shard, &(connection, sender)) in &self.connections {
             let mut frame = Vec::new();
             while self.engine.take_frame(connection, &mut frame) {
-                shards[shard.to_index()].push_frame(sender, std::mem::take(&mut frame));
+                match ChannelHeader::split_frame(&frame).unwrap() {
+                    (ChannelHeader { kind: SectionKind::Data, .. }, body) => {
+                        shards[shard.to_index()].push_frame(sender, body.to_vec())
+                    }
+                    (header, body) => self
+                        .engine
+                        .handle_frame(connection, &answer_as_host(*shard, header, body))
+                        .unwrap(),
+                }
+                frame.clear();
             }
         }
     }

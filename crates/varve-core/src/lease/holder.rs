@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use varve_proto::{ClientId, ConnectionGeneration, LeaseKey, MonotonicTime};
 use varve_txn::WaiterId;
 
+use super::LeaseTimer;
 use crate::ConnectionId;
 
 /// A small number for a holder, so that a set of holders is a bitmap. It is reused.
@@ -25,11 +26,9 @@ pub(super) struct Holder {
     pub(super) has_released: bool,
     /// It has received a grant that path walks do not need, so each renewal registers it.
     pub(super) has_file_leases: bool,
-    /// An upper bound on the end of the client's timer.
-    pub(super) expiry: MonotonicTime,
+    pub(super) timer: LeaseTimer,
     /// From when on a reply carries a renewal. `NEVER` until the first grant.
     pub(super) renewal_time: MonotonicTime,
-    pub(super) last_revocation: u64,
     pub(super) confirmed_revocation: u64,
     /// Tasks that wait for the next confirmation.
     pub(super) waiters: Vec<WaiterId>,
@@ -52,6 +51,7 @@ impl Holders {
         client: ClientId,
         generation: ConnectionGeneration,
         first_sequence: u64,
+        timer: LeaseTimer,
     ) {
         let index = self.holders.insert(Holder {
             connection,
@@ -61,9 +61,8 @@ impl Holders {
             is_connected: true,
             has_released: false,
             has_file_leases: false,
-            expiry: MonotonicTime::default(),
+            timer,
             renewal_time: MonotonicTime::NEVER,
-            last_revocation: 0,
             confirmed_revocation: first_sequence,
             waiters: Vec::new(),
             evicted_keys: Vec::new(),
@@ -76,18 +75,19 @@ impl Holders {
         }
     }
 
-    /// The client may not know that the connection has ended, so the holder stays until `expiry`.
+    /// The client may not know that the connection has ended, so the holder stays until its expiry.
     pub(super) fn mark_disconnected(&mut self, connection: ConnectionId) {
         let Some(index) = self.by_connection.remove(&connection) else { return };
         let holder = &mut self.holders[index.0 as usize];
         holder.is_connected = false;
+        holder.timer.suspend_if(|_| true);
         if self.by_client.get(&holder.client) == Some(&index) {
             self.by_client.remove(&holder.client);
         }
     }
 
     pub(super) fn remove_expired(&mut self, now: MonotonicTime) {
-        self.holders.retain(|_, holder| holder.is_connected || now < holder.expiry);
+        self.holders.retain(|_, holder| holder.is_connected || now < holder.timer.get_expiry());
     }
 
     #[inline]
@@ -170,7 +170,10 @@ impl HolderSet {
 
 #[cfg(test)]
 mod tests {
+    use varve_proto::Attachment;
+
     use super::*;
+    use crate::lease::timer::GrantLimit;
 
     #[test]
     fn set_of_3000_holders_takes_one_bit_for_each() {
@@ -186,8 +189,12 @@ mod tests {
     #[test]
     fn late_attach_of_an_older_connection_does_not_replace_the_newer() {
         let mut holders = Holders::default();
-        holders.add_holder(ConnectionId(1), ClientId(7), ConnectionGeneration(2), 0);
-        holders.add_holder(ConnectionId(2), ClientId(7), ConnectionGeneration(1), 0);
+        let timer = LeaseTimer::new(
+            Attachment { incarnation: Default::default(), connection: 1 },
+            GrantLimit::new(),
+        );
+        holders.add_holder(ConnectionId(1), ClientId(7), ConnectionGeneration(2), 0, timer.clone());
+        holders.add_holder(ConnectionId(2), ClientId(7), ConnectionGeneration(1), 0, timer);
         holders.mark_disconnected(ConnectionId(2));
         assert_eq!(holders.find_by_client(ClientId(7)), Some(HolderIndex(0)));
     }

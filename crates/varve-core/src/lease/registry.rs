@@ -3,12 +3,15 @@
 //! Grants are not logged, so after a restart any key may be leased for one more term. Nearly every
 //! change affects a file, an absent name or a stripe. The clients that may hold such *file leases*
 //! are therefore logged, and those changes wait only until all of them have attached again.
+//!
+//! A replicated shard logs none: its next leader waits for the end of all earlier leases.
 
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use varve_proto::{ClientId, LogPosition, MonotonicTime};
 
+use super::holder::{Holder, Holders};
 use crate::LogRecord;
 use crate::outbox::Outbox;
 
@@ -28,6 +31,7 @@ pub(crate) struct HolderRegistry {
     /// The clients that an earlier incarnation registered, and that have not attached since.
     awaited_clients: FxHashSet<ClientId>,
     earlier_leases_end: MonotonicTime,
+    is_disabled: bool,
 }
 
 impl HolderRegistry {
@@ -54,6 +58,12 @@ impl HolderRegistry {
         self.registrations.values_mut().for_each(|registration| registration.expiry = end_time);
     }
 
+    /// Records that this incarnation, and each later one, starts after all earlier leases have ended.
+    pub(crate) fn disable_registration(&mut self) {
+        self.set_earlier_leases_end(MonotonicTime::default());
+        self.is_disabled = true;
+    }
+
     /// A client attaches only after it has dropped the leases of its previous connection.
     pub(super) fn mark_attached(&mut self, client: ClientId) {
         self.awaited_clients.remove(&client);
@@ -71,28 +81,42 @@ impl HolderRegistry {
         (has_holders && now < self.earlier_leases_end).then_some(self.earlier_leases_end)
     }
 
-    /// Returns the position through which the log must be durable before `client` may use file
-    /// leases until `expiry`.
+    /// Returns the position through which the log must be durable before `holder` may use file
+    /// leases.
     #[inline]
-    pub(super) fn register_client(
-        &mut self,
-        client: ClientId,
-        expiry: MonotonicTime,
-        outbox: &mut Outbox,
-    ) -> LogPosition {
+    pub(super) fn register_holder(&mut self, holder: &Holder, outbox: &mut Outbox) -> LogPosition {
+        if self.is_disabled {
+            return LogPosition(0);
+        }
+        let client = holder.client;
         let registration = self.registrations.entry(client).or_insert_with(|| {
             outbox.append_record(&LogRecord::LeaseHolder { client, is_registered: true });
             outbox.request_flush();
-            Registration { position: outbox.get_end_position(), expiry }
+            Registration { position: outbox.get_end_position(), ..Registration::default() }
         });
-        registration.expiry = registration.expiry.max(expiry);
+        // New grants wait for the registration themselves, but a renewal would revive earlier ones.
+        holder.timer.resume_after(registration.position);
         registration.position
     }
 
-    pub(super) fn remove_expired(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
-        let is_idle = |_: &ClientId, registration: &mut Registration| {
-            now >= registration.expiry + IDLE_TIMEOUT
-        };
+    /// Call it before any of `holders` is removed, because only it reads their timers.
+    pub(super) fn remove_expired(
+        &mut self,
+        holders: &mut Holders,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        let is_idle_since = |expiry| now >= expiry + IDLE_TIMEOUT;
+        for holder in holders.iterate_mut().filter(|holder| holder.has_file_leases) {
+            if !self.is_disabled
+                && let Some(registration) = self.registrations.get_mut(&holder.client)
+            {
+                registration.expiry =
+                    registration.expiry.max(holder.timer.suspend_if(is_idle_since));
+            }
+        }
+        let is_idle =
+            |_: &ClientId, registration: &mut Registration| is_idle_since(registration.expiry);
         for (client, _) in self.registrations.extract_if(is_idle) {
             outbox.append_record(&LogRecord::LeaseHolder { client, is_registered: false });
         }

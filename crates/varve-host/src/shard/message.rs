@@ -1,6 +1,8 @@
 //! What a [`Host`](crate::Host) and a [`Shard`](crate::Shard) send each other, in order.
 
-use varve_core::{FatalError, ProtocolError, ShardStateMachine, StoreRequest, StoreResult};
+use varve_core::{
+    FatalError, LeaseTimer, ProtocolError, ShardStateMachine, StoreRequest, StoreResult,
+};
 use varve_proto::{LogPosition, MonotonicTime, ShardId};
 
 use crate::SocketId;
@@ -52,6 +54,8 @@ pub(crate) enum Input {
     Client(ChannelId, ClientEvent),
     /// Answers [`Output::WindowFull`] once the socket has taken the channel's frames.
     ResumeChannel(ChannelId),
+    /// The host has answered this many requests of clients itself.
+    CountRequests(u64),
     ConnectPeer(LinkId),
     PeerFrame(ShardId),
     DisconnectPeer(ShardId),
@@ -64,6 +68,7 @@ pub(crate) enum Input {
 
 pub(crate) enum Output {
     ChannelOpened(ChannelId),
+    ChannelAttached(ChannelId, LeaseTimer),
     ClientFrame(ChannelId),
     /// The shard sends nothing more on the channel until [`Input::ResumeChannel`].
     WindowFull(ChannelId),

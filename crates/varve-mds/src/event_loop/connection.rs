@@ -71,15 +71,13 @@ impl Connection {
         matches!(self.endpoint, Endpoint::Peer(..))
     }
 
-    /// Hands the complete frames to the host, for as long as it accepts them.
+    /// Hands the complete frames to the host.
     pub(super) fn pass_frames(&mut self, host: &mut Host, now: MonotonicTime) -> io::Result<()> {
         let convert_error = |error| io::Error::new(ErrorKind::InvalidData, error);
         let Self { socket: Some(socket), incoming_frames, .. } = self else { return Ok(()) };
         match self.endpoint {
             Endpoint::Client(_) => {
-                while host.is_accepting_client_frames()
-                    && let Some(frame) = socket.decoder.pop_frame()?
-                {
+                while let Some(frame) = socket.decoder.pop_frame()? {
                     host.handle_frame(self.endpoint, frame).map_err(convert_error)?;
                 }
             }

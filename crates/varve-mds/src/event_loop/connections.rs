@@ -284,8 +284,7 @@ impl Connections {
     /// Serves clients in turn, so that backpressure delays all of them equally.
     pub(super) fn deliver_client_frames(&mut self, host: &mut Host, now: MonotonicTime) {
         for _ in 0..self.client_input_queue.len().min(MAX_CLIENT_READ_COUNT) {
-            let is_accepting = host.is_accepting_client_frames();
-            let Some(key) = self.client_input_queue.pop_front_if(|_| is_accepting) else { break };
+            let Some(key) = self.client_input_queue.pop_front() else { break };
             self.slots[key].is_input_queued = false;
             self.deliver_frames(host, key, now);
         }

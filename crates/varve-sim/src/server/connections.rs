@@ -28,8 +28,6 @@ pub(super) struct Connections {
     clients: BTreeMap<SocketId, varve_host::SocketId>,
     client_sockets: BTreeMap<varve_host::SocketId, SocketId>,
     ready_endpoints: Vec<Endpoint>,
-    /// A client's frame was left in its socket.
-    has_unread_frames: bool,
 }
 
 impl Connections {
@@ -39,7 +37,6 @@ impl Connections {
             clients: BTreeMap::new(),
             client_sockets: BTreeMap::new(),
             ready_endpoints: Vec::new(),
-            has_unread_frames: false,
         };
         for index in 0..environment.config.server_count {
             for traffic in PeerTraffic::ALL {
@@ -72,14 +69,7 @@ impl Connections {
     ) {
         let now = environment.scheduler.get_time();
         let remote = environment.network.get_remote_machine(socket);
-        while let Some(packet) = environment.network.peek_packet(socket, now) {
-            if matches!((remote, packet), (Machine::Client(_), Packet::Frame(_)))
-                && !server.is_accepting_client_frames()
-            {
-                self.has_unread_frames = true;
-                return;
-            }
-            let packet = environment.network.receive_packet(socket, now).expect("it has arrived");
+        while let Some(packet) = environment.network.receive_packet(socket, now) {
             environment.trace_packet(remote, Machine::Server(host.id), &packet);
             match remote {
                 Machine::Server(peer) => {
@@ -187,21 +177,6 @@ impl Connections {
                     server.disconnect_endpoint(Endpoint::Client(connection));
                 }
             }
-        }
-    }
-
-    /// Reads the client sockets again once the state machine accepts their frames.
-    pub(super) fn resume_clients(
-        &mut self,
-        server: &Server,
-        host: &Host,
-        environment: &mut Environment,
-    ) {
-        if self.has_unread_frames && server.is_accepting_client_frames() {
-            self.has_unread_frames = false;
-            environment
-                .network
-                .schedule_reads(Machine::Server(host.id), &mut environment.scheduler);
         }
     }
 

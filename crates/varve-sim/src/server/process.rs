@@ -284,7 +284,6 @@ impl Process {
             host.schedule_event(delay, ServerEvent::SendOutput, environment);
         }
         self.submit_jobs(host, environment);
-        self.connections.resume_clients(&self.server, host, environment);
         self.schedule_tick(host, environment);
         Ok(())
     }

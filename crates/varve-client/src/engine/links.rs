@@ -2,7 +2,6 @@
 
 use varve_proto::{ShardId, ShardSet};
 
-use super::ConnectionId;
 use super::link::Link;
 use crate::{Cause, ClientOptions};
 
@@ -39,13 +38,6 @@ impl Links {
             self.links.push(Link::new(ShardId(self.links.len() as u8), self.options.clone()));
         }
         &mut self.links[shard.to_index()]
-    }
-
-    /// Returns `None` for a connection that has ended.
-    #[inline]
-    pub(super) fn find_open_link(&mut self, connection: ConnectionId) -> Option<&mut Link> {
-        let link = self.links.get_mut(connection.shard.to_index());
-        link.filter(|link| link.get_connection_id() == connection && link.is_open())
     }
 
     pub(super) fn is_suspect(&self, shard: ShardId) -> bool {

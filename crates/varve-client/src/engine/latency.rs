@@ -1,0 +1,87 @@
+//! The measured delays of one server, and the timeouts that follow from them.
+//!
+//! Waiting must cost no more messages than not waiting, so each timer that adds a message grows
+//! with these delays. See `journal/client-overload.md`.
+
+use std::time::Duration;
+
+use varve_proto::limits::LEASE_TERM;
+use varve_proto::{MonotonicTime, Renewal};
+
+/// Bounds both delays' part in the time to a probe, so that a client suspects a silent server by
+/// about the time at which its successor serves.
+const MAX_PROBE_DELAY: Duration = LEASE_TERM;
+/// Time without a reply after which a read that several shards can answer goes to a second one.
+const BASE_HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// Most timers are renewed in time by the reply to some other request, so this is short.
+const MIN_RENEWAL_MARGIN: Duration = Duration::from_millis(60);
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// A sample raises the estimate to at most this plus twice its value, because a pause of either
+/// process gives one very long sample.
+const ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
+/// Older measurements are not used.
+const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Latency {
+    /// Includes the queues of the network and of the server's sockets, but no shard's.
+    round_trip: Duration,
+    queue_delay: Duration,
+    update_time: MonotonicTime,
+}
+
+impl Latency {
+    #[inline]
+    pub(super) fn record_renewal(&mut self, renewal: &Renewal, now: MonotonicTime) {
+        let elapsed_time = now - MonotonicTime(renewal.request.send_nanoseconds);
+        let sample = elapsed_time.saturating_sub(Duration::from_micros(renewal.hold_microseconds));
+        let estimate = self.get_current(now).round_trip;
+        let limit = MAX_ROUND_TRIP.min(estimate * 2 + ROUND_TRIP_STEP);
+        *self = Self {
+            round_trip: limit.min((estimate + sample) / 2),
+            queue_delay: Duration::from_millis(renewal.queue_delay_milliseconds.into()),
+            update_time: now,
+        };
+    }
+
+    #[inline]
+    pub(super) fn get_current(self, now: MonotonicTime) -> Self {
+        if now < self.update_time + MEASUREMENT_LIFETIME { self } else { Self::default() }
+    }
+
+    pub(super) fn get_queue_delay(self) -> Duration {
+        self.queue_delay
+    }
+
+    /// Returns how long a request waits without any sign of its shard before the server is probed.
+    #[inline]
+    pub(super) fn get_probe_delay(self) -> Duration {
+        MAX_PROBE_DELAY.min(LEASE_TERM / 4 + self.queue_delay + self.round_trip * 2)
+    }
+
+    /// Returns how long after a probe the shards that it has not confirmed are suspect.
+    pub(super) fn get_probe_timeout(self) -> Duration {
+        LEASE_TERM / 10 + self.round_trip * 2
+    }
+
+    /// Returns after how long without an answer a connection or a channel is replaced.
+    pub(super) fn extend_silence_timeout(self, silence_timeout: Duration) -> Duration {
+        silence_timeout.saturating_add(self.round_trip * 4)
+    }
+
+    /// Returns the time to add to the backoff of a refused request.
+    pub(super) fn get_retry_delay(self) -> Duration {
+        self.queue_delay.min(LEASE_TERM / 2) + self.round_trip
+    }
+
+    #[inline]
+    pub(super) fn get_hedge_delay(self) -> Duration {
+        BASE_HEDGE_DELAY + self.round_trip * 2
+    }
+
+    /// Returns how long before the end of a lease timer a cache hit requests its renewal.
+    #[inline]
+    pub(super) fn get_renewal_margin(self) -> Duration {
+        (self.round_trip * 2).clamp(MIN_RENEWAL_MARGIN, LEASE_TERM / 3)
+    }
+}

@@ -1,0 +1,495 @@
+//! Assigns the links' channels, one per shard, to the connections of the shards' leaders.
+//!
+//! Leaders are learned from closed channels and from map summaries. A dead or paused server sends
+//! neither, so while a shard is suspect, the router probes other servers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
+use varve_proto::{
+    ChannelHeader, LeaderEpoch, LeaderHint, MapSummary, MetadataServerId, MetadataServerSet,
+    MonotonicTime, Renewal, SectionKind, ShardId, ShardSet,
+};
+
+use super::connection::{Connection, NextSection};
+use super::driver::Driver;
+use super::latency::Latency;
+use super::leader_search::LeaderSearch;
+use super::{ConnectionId, Disconnection, DriverEvent, EngineConfig};
+
+/// How long a failed attempt waits for another server's map before its link learns of the failure.
+const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a shard's link has to be told.
+pub(super) enum ChannelEvent {
+    Opened,
+    Closed(Disconnection),
+    /// The shard has a new leader, and no channel.
+    LeaderChanged,
+}
+
+enum ChannelState {
+    Closed,
+    /// The link has sent nothing yet, so the channel can move to another server unnoticed.
+    Opening,
+    Open,
+    /// The attempt has failed, but another server's map may redirect it.
+    Failed {
+        cause: Disconnection,
+        deadline: MonotonicTime,
+    },
+}
+
+/// A channel that is opening or open uses the connection to `leader`, which then exists.
+struct Route {
+    leader: LeaderHint,
+    channel: u32,
+    state: ChannelState,
+}
+
+pub(super) struct Router {
+    pub(super) driver: Driver,
+    first_leaders: Arc<[MetadataServerId]>,
+    is_replicated: bool,
+    server_count: usize,
+    silence_timeout: Duration,
+    /// Indexed by shard. It grows on demand.
+    routes: Vec<Route>,
+    /// Indexed by server. A connection stays open without channels, so that the client learns of
+    /// new leaders and servers.
+    connections: Vec<Option<Box<Connection>>>,
+    pub(super) connection_count: u64,
+    /// The servers whose latest connection has failed, since a working connection last ended.
+    failed_servers: MetadataServerSet,
+    search: LeaderSearch,
+    events: VecDeque<(ShardId, ChannelEvent)>,
+    random: fastrand::Rng,
+}
+
+impl Router {
+    pub(super) fn new(config: &EngineConfig) -> Self {
+        Self {
+            driver: Driver::new(),
+            first_leaders: config.first_leaders.clone(),
+            is_replicated: config.is_replicated,
+            server_count: config.server_count,
+            silence_timeout: config.options.silence_timeout,
+            routes: Vec::new(),
+            connections: Vec::new(),
+            connection_count: 0,
+            failed_servers: MetadataServerSet::EMPTY,
+            search: LeaderSearch::new(),
+            events: VecDeque::new(),
+            random: fastrand::Rng::with_seed(config.seed),
+        }
+    }
+
+    #[inline]
+    pub(super) fn pop_event(&mut self) -> Option<(ShardId, ChannelEvent)> {
+        self.events.pop_front()
+    }
+
+    #[inline]
+    pub(super) fn get_leader(&self, shard: ShardId) -> MetadataServerId {
+        match self.routes.get(shard.to_index()) {
+            Some(route) => route.leader.server,
+            // A handle or a refusal may name a shard that cannot exist.
+            None => self.first_leaders.get(shard.to_index()).copied().unwrap_or_default(),
+        }
+    }
+
+    fn get_route(&mut self, shard: ShardId) -> &mut Route {
+        while self.routes.len() <= shard.to_index() {
+            let leader =
+                LeaderHint { server: self.first_leaders[self.routes.len()], epoch: LeaderEpoch(0) };
+            self.routes.push(Route { leader, channel: 0, state: ChannelState::Closed });
+        }
+        &mut self.routes[shard.to_index()]
+    }
+
+    fn find_shards(&self, is_selected: impl Fn(&Route) -> bool) -> ShardSet {
+        let shards = ShardSet::from_count(self.routes.len()).iter();
+        shards.filter(|shard| is_selected(&self.routes[shard.to_index()])).collect()
+    }
+
+    #[inline]
+    fn find_connection(&self, server: MetadataServerId) -> Option<&Connection> {
+        self.connections.get(server.to_index())?.as_deref()
+    }
+
+    /// Calls `update`, unless the connection `id` has ended.
+    #[inline]
+    fn update_connection<T>(
+        &mut self,
+        id: ConnectionId,
+        update: impl FnOnce(&mut Connection, &mut Driver) -> T,
+    ) -> Option<T> {
+        let connection = self.connections.get_mut(id.server.to_index())?.as_deref_mut()?;
+        (connection.id == id).then(|| update(connection, &mut self.driver))
+    }
+
+    fn get_or_open_connection(
+        &mut self,
+        server: MetadataServerId,
+        now: MonotonicTime,
+    ) -> (&mut Connection, &mut Driver) {
+        self.connections.resize_with(self.connections.len().max(server.to_index() + 1), || None);
+        let connection = self.connections[server.to_index()].get_or_insert_with(|| {
+            self.connection_count += 1;
+            let id = ConnectionId { server, number: self.connection_count };
+            let connection = Connection::new(id, self.silence_timeout, now);
+            self.driver.push_event(DriverEvent::Connect(id));
+            self.driver.schedule_tick(connection.get_silence_deadline());
+            Box::new(connection)
+        });
+        (connection, &mut self.driver)
+    }
+
+    /// Returns the delays of the server that leads `shard`.
+    #[inline]
+    pub(super) fn get_latency(&self, shard: ShardId, now: MonotonicTime) -> Latency {
+        let connection = self.find_connection(self.get_leader(shard));
+        connection.map(|connection| connection.latency.get_current(now)).unwrap_or_default()
+    }
+
+    /// Returns whether the count has risen.
+    pub(super) fn raise_server_count(&mut self, server_count: usize) -> bool {
+        let server_count = server_count.clamp(self.server_count, MAX_METADATA_SERVER_COUNT);
+        std::mem::replace(&mut self.server_count, server_count) < server_count
+    }
+
+    pub(super) fn open_channel(&mut self, shard: ShardId, channel: u32, now: MonotonicTime) {
+        let route = self.get_route(shard);
+        (route.channel, route.state) = (channel, ChannelState::Opening);
+        let (connection, driver) = self.get_or_open_connection(self.get_leader(shard), now);
+        connection.send_header(ChannelHeader { kind: SectionKind::Open, shard, channel }, driver);
+    }
+
+    /// Closes the channel to `shard` on the client's initiative, so no event follows.
+    pub(super) fn close_channel(&mut self, shard: ShardId) {
+        let channel = self.get_route(shard).channel;
+        if let Some((connection, driver)) = self.remove_channel(shard) {
+            connection
+                .send_header(ChannelHeader { kind: SectionKind::Close, shard, channel }, driver);
+        }
+    }
+
+    /// Returns the connection that the channel has used.
+    fn remove_channel(&mut self, shard: ShardId) -> Option<(&mut Connection, &mut Driver)> {
+        let route = &mut self.routes[shard.to_index()];
+        let (ChannelState::Opening | ChannelState::Open) =
+            std::mem::replace(&mut route.state, ChannelState::Closed)
+        else {
+            return None;
+        };
+        let connection = self.connections[route.leader.server.to_index()].as_deref_mut()?;
+        connection.remove_ready_shard(shard);
+        Some((connection, &mut self.driver))
+    }
+
+    /// Makes the driver take a frame from the open channel to `shard`.
+    #[inline]
+    pub(super) fn wake_channel(&mut self, shard: ShardId) {
+        let route = &self.routes[shard.to_index()];
+        // Otherwise an event is queued that ends the link's channel.
+        if let ChannelState::Open = route.state
+            && let Some(connection) = &mut self.connections[route.leader.server.to_index()]
+        {
+            connection.add_ready_shard(shard, &mut self.driver);
+        }
+    }
+
+    /// Probes the leader of `shard`, if it has a connection without an unanswered probe.
+    pub(super) fn send_probe(&mut self, shard: ShardId, now: MonotonicTime) {
+        let index = self.get_leader(shard).to_index();
+        if let Some(Some(connection)) = self.connections.get_mut(index) {
+            connection.send_probe(now, &mut self.driver);
+        }
+    }
+
+    /// Like [`Self::send_probe`], unless a renewal has just been requested.
+    pub(super) fn renew_early(&mut self, shard: ShardId, now: MonotonicTime) {
+        let connection = self.find_connection(self.get_leader(shard));
+        if connection.is_some_and(|connection| connection.is_renewal_due(now)) {
+            self.send_probe(shard, now);
+        }
+    }
+
+    /// With [`NextSection::Data`], only the header has been appended to `output`.
+    #[inline]
+    pub(super) fn take_section(
+        &mut self,
+        id: ConnectionId,
+        output: &mut Vec<u8>,
+        get_time: impl Fn() -> MonotonicTime,
+    ) -> Option<NextSection> {
+        let section =
+            self.update_connection(id, |connection, _| connection.take_section(output, get_time))??;
+        if let NextSection::Data(shard) = section {
+            let channel = self.routes[shard.to_index()].channel;
+            ChannelHeader { kind: SectionKind::Data, shard, channel }.append_encoded(output);
+        }
+        Some(section)
+    }
+
+    pub(super) fn handle_accepted(&mut self, id: ConnectionId) {
+        self.update_connection(id, |connection, _| connection.handle_accepted());
+    }
+
+    pub(super) fn handle_connected(
+        &mut self,
+        id: ConnectionId,
+        send_waker: Waker,
+        now: MonotonicTime,
+    ) {
+        if self
+            .update_connection(id, |connection, driver| {
+                connection.handle_connected(send_waker, now, driver)
+            })
+            .is_some()
+        {
+            self.failed_servers.remove(id.server);
+        }
+    }
+
+    /// Returns false if the connection has ended.
+    #[inline]
+    pub(super) fn accept_frame(&mut self, id: ConnectionId, now: MonotonicTime) -> bool {
+        self.update_connection(id, |connection, driver| connection.record_frame(now, driver))
+            .is_some()
+    }
+
+    /// Returns `None` for a section that `server` sent before it received the channel's `Close`.
+    #[inline]
+    fn find_channel(
+        &mut self,
+        server: MetadataServerId,
+        header: ChannelHeader,
+    ) -> Option<&mut ChannelState> {
+        let route = self.routes.get_mut(header.shard.to_index())?;
+        ((route.leader.server, route.channel) == (server, header.channel))
+            .then_some(&mut route.state)
+    }
+
+    #[inline]
+    pub(super) fn is_channel_open(
+        &mut self,
+        server: MetadataServerId,
+        header: ChannelHeader,
+    ) -> bool {
+        matches!(self.find_channel(server, header), Some(ChannelState::Open))
+    }
+
+    pub(super) fn handle_opened(&mut self, server: MetadataServerId, header: ChannelHeader) {
+        if let Some(state @ ChannelState::Opening) = self.find_channel(server, header) {
+            *state = ChannelState::Open;
+            self.events.push_back((header.shard, ChannelEvent::Opened));
+        }
+    }
+
+    pub(super) fn handle_close(
+        &mut self,
+        server: MetadataServerId,
+        header: ChannelHeader,
+        hint: Option<LeaderHint>,
+        now: MonotonicTime,
+    ) {
+        let is_open = match self.find_channel(server, header) {
+            Some(ChannelState::Open) => true,
+            Some(ChannelState::Opening) => false,
+            _ => return,
+        };
+        self.remove_channel(header.shard);
+        if !hint.is_some_and(|hint| self.record_leader(header.shard, hint, now)) {
+            let cause = Disconnection::Failed(
+                format!("it does not serve shard {} now", header.shard).into(),
+            );
+            self.events.push_back((header.shard, ChannelEvent::Closed(cause)));
+        } else if !is_open {
+            self.open_channel(header.shard, header.channel, now);
+        }
+    }
+
+    pub(super) fn handle_map_summary(&mut self, summary: MapSummary, now: MonotonicTime) {
+        if self.raise_server_count(summary.server_count) {
+            let newest_server = MetadataServerId(self.server_count as u8 - 1);
+            self.driver.push_event(DriverEvent::FindAddress(newest_server));
+        }
+        for (shard, hint) in
+            ShardSet::from_count(self.first_leaders.len()).iter().zip(summary.leaders)
+        {
+            self.record_leader(shard, hint, now);
+        }
+    }
+
+    #[inline]
+    pub(super) fn handle_renewal(
+        &mut self,
+        id: ConnectionId,
+        renewal: &Renewal,
+        now: MonotonicTime,
+    ) {
+        self.update_connection(id, |connection, _| connection.record_renewal(renewal, now));
+        if renewal.request.is_probe {
+            // A changed map would have preceded the answer.
+            self.report_failed_attempts(MonotonicTime::NEVER);
+        }
+    }
+
+    /// Adopts `hint` if it is newer. Returns whether it has moved `shard` to another server.
+    fn record_leader(&mut self, shard: ShardId, hint: LeaderHint, now: MonotonicTime) -> bool {
+        let route = self.get_route(shard);
+        if hint.epoch <= route.leader.epoch {
+            return false;
+        }
+        let has_moved = route.leader.server != hint.server;
+        let is_opening = matches!(route.state, ChannelState::Opening | ChannelState::Failed { .. });
+        let channel = route.channel;
+        if has_moved {
+            self.close_channel(shard);
+        }
+        self.is_replicated = true;
+        self.get_route(shard).leader = hint;
+        if has_moved && is_opening {
+            self.open_channel(shard, channel, now);
+        } else if has_moved {
+            self.events.push_back((shard, ChannelEvent::LeaderChanged));
+        }
+        has_moved
+    }
+
+    /// Ends a connection on the engine's initiative.
+    pub(super) fn abort_connection(&mut self, id: ConnectionId, reason: &str, now: MonotonicTime) {
+        self.driver.push_event(DriverEvent::Disconnect(id));
+        self.handle_disconnected(id, &Disconnection::Failed(reason.into()), now);
+    }
+
+    pub(super) fn handle_disconnected(
+        &mut self,
+        id: ConnectionId,
+        cause: &Disconnection,
+        now: MonotonicTime,
+    ) {
+        let Some(has_worked) =
+            self.update_connection(id, |connection, _| connection.has_received_frame)
+        else {
+            return;
+        };
+        self.connections[id.server.to_index()] = None;
+        if has_worked {
+            self.failed_servers = MetadataServerSet::EMPTY;
+        }
+        self.failed_servers.insert(id.server);
+        for shard in self.find_shards(|route| route.leader.server == id.server).iter() {
+            match &mut self.routes[shard.to_index()].state {
+                state @ ChannelState::Opening if self.is_replicated => {
+                    *state = ChannelState::Failed {
+                        cause: cause.clone(),
+                        deadline: now + REDIRECT_TIMEOUT,
+                    };
+                    self.driver.schedule_tick(now);
+                }
+                state @ (ChannelState::Opening | ChannelState::Open) => {
+                    *state = ChannelState::Closed;
+                    self.events.push_back((shard, ChannelEvent::Closed(cause.clone())));
+                }
+                _ => {}
+            }
+        }
+        // Without a connection, an idle client would miss the replacement of all servers that it
+        // knows. It tries each of them once.
+        if self.is_replicated && self.connections.iter().all(Option::is_none) {
+            let untried_servers =
+                MetadataServerSet::from_count(self.server_count) - self.failed_servers;
+            if untried_servers.is_empty() && matches!(cause, Disconnection::Rejected(_)) {
+                self.report_failed_attempts(MonotonicTime::NEVER);
+            }
+            self.query_map(untried_servers, now);
+        }
+    }
+
+    /// Tells the links of the failed attempts whose deadline is at or before `time`.
+    fn report_failed_attempts(&mut self, time: MonotonicTime) {
+        for (index, route) in self.routes.iter_mut().enumerate() {
+            if let ChannelState::Failed { cause, deadline } = &route.state
+                && *deadline <= time
+            {
+                self.events.push_back((ShardId(index as u8), ChannelEvent::Closed(cause.clone())));
+                route.state = ChannelState::Closed;
+            }
+        }
+    }
+
+    /// Ends the connections and the failed attempts whose time has run out.
+    pub(super) fn handle_timeouts(&mut self, now: MonotonicTime) {
+        for index in 0..self.connections.len() {
+            if let Some(connection) = &self.connections[index]
+                && now >= connection.get_silence_deadline()
+            {
+                self.abort_connection(connection.id, &self.describe_silence(), now);
+            }
+        }
+        self.report_failed_attempts(now);
+    }
+
+    pub(super) fn describe_silence(&self) -> String {
+        format!("no reply within {:?}", self.silence_timeout)
+    }
+
+    /// Asks for the leaders of `suspect_shards` if that is due. Returns the router's next deadline.
+    pub(super) fn search_leaders(
+        &mut self,
+        suspect_shards: ShardSet,
+        now: MonotonicTime,
+    ) -> MonotonicTime {
+        let find_deadline = |route: &Route| match route.state {
+            ChannelState::Failed { deadline, .. } => Some(deadline),
+            _ => None,
+        };
+        let shards = suspect_shards | self.find_shards(|route| find_deadline(route).is_some());
+        if self.search.take_due_query(shards, self.is_replicated, now) {
+            self.query_map(MetadataServerSet::from_count(self.server_count), now);
+        }
+        let silence_deadlines =
+            self.connections.iter().flatten().map(|it| it.get_silence_deadline());
+        let deadlines = silence_deadlines.chain(self.routes.iter().filter_map(find_deadline));
+        deadlines.fold(self.search.next_query_time, Ord::min)
+    }
+
+    /// Probes a random one of `candidates`, if possible one that is not suspect and needs no handshake.
+    fn query_map(&mut self, candidates: MetadataServerSet, now: MonotonicTime) {
+        let suspect_leaders = self.search.suspect_shards.iter().map(|shard| self.get_leader(shard));
+        let mut suspect_servers: MetadataServerSet = suspect_leaders.collect();
+        // After a failover's time, a server that has failed may be back, and the only one that knows.
+        if self.search.is_urgent(now) {
+            suspect_servers = suspect_servers | self.failed_servers;
+        }
+        let is_probed =
+            |server| self.find_connection(server).is_some_and(Connection::has_unanswered_probe);
+        let mut servers = Vec::from_iter(candidates.iter().filter(|&server| !is_probed(server)));
+        self.random.shuffle(&mut servers);
+        // A connected server may be cut off together with the leader, so later queries ask any.
+        let prefers_connected = now - self.search.suspicion_time < REDIRECT_TIMEOUT;
+        let choice = servers.into_iter().min_by_key(|&server| {
+            (
+                suspect_servers.contains(server),
+                prefers_connected && self.find_connection(server).is_none(),
+            )
+        });
+        if let Some(server) = choice {
+            let (connection, driver) = self.get_or_open_connection(server, now);
+            connection.send_probe(now, driver);
+        }
+    }
+
+    /// Ends all connections and the driver. All channels must be closed.
+    pub(super) fn stop_driver(&mut self) {
+        for connection in self.connections.iter_mut().filter_map(Option::take) {
+            self.driver.push_event(DriverEvent::Disconnect(connection.id));
+        }
+        self.driver.stop_driver();
+    }
+}

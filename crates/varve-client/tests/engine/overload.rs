@@ -1,0 +1,158 @@
+//! What a client sends while its requests are queued or its network is congested.
+
+use std::time::Duration;
+
+use varve_client::ClientOptions;
+use varve_client::engine::EngineConfig;
+use varve_client::proto::*;
+
+use crate::harness::*;
+
+/// Lets `server` answer each of its next `count` probes after 500 ms.
+fn answer_probes_slowly(harness: &mut Harness, server: u8, count: usize) {
+    harness.silent.insert(MetadataServerId(server));
+    for _ in 0..count {
+        let probe = loop {
+            harness.advance_milliseconds(1);
+            if let Some(probe) = harness.unanswered_probes.remove(&server) {
+                break probe;
+            }
+        };
+        harness.advance_milliseconds(500);
+        harness.answer_probe(server, probe);
+    }
+    harness.silent.remove(MetadataServerId(server));
+}
+
+fn count_probes_in_two_seconds(harness: &mut Harness) -> u64 {
+    let earlier_count = harness.renewal_count;
+    harness.advance_milliseconds(2000);
+    harness.renewal_count - earlier_count
+}
+
+#[test]
+fn queued_calls_on_all_shards_of_a_server_share_its_probes_and_are_not_resent() {
+    let first_leaders = [MetadataServerId(0); SHARD_COUNT].into();
+    let mut harness =
+        Harness::with_config(EngineConfig { first_leaders, ..EngineConfig::new(SHARD_COUNT, 1) });
+    let _tasks = [0, 1, 2, 3].map(|shard| {
+        let task = harness.start_change(create_unlink(shard));
+        harness.expect_change(shard);
+        harness.advance_milliseconds(30);
+        task
+    });
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
+    harness.queue_delay_milliseconds = 250;
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 4);
+    harness.queue_delay_milliseconds = 20_000;
+    harness.advance_milliseconds(20_000);
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 2);
+    let counters = harness.client.get_counters();
+    assert_eq!((counters.sent_request_count, counters.connect_attempt_count), (4, 1));
+    assert_eq!(harness.client.get_unreachable_shards(), ShardSet::EMPTY);
+}
+
+#[test]
+fn full_queue_delays_the_retry_and_fails_no_call() {
+    let unreachable_timeout = Some(Duration::from_secs(1));
+    let mut harness =
+        Harness::with_options(ClientOptions { unreachable_timeout, ..Default::default() });
+    let task = harness.start_change(create_unlink(2));
+    let (tag, id) = harness.expect_change(2);
+    for _ in 0..20 {
+        let refusal = Refusal::QueueFull { retry_delay_milliseconds: 400 };
+        harness.send_reply(2, &ShardMessage::Refused { tag, refusal });
+        harness.advance_milliseconds(399);
+        assert_eq!(harness.take_messages(2), []);
+        harness.advance_milliseconds(201);
+        assert_eq!(harness.expect_change(2), (tag, id));
+    }
+    harness.send_done(2, tag);
+    task.take_output().unwrap();
+}
+
+#[test]
+fn slow_round_trips_space_probes_until_fast_ones_follow() {
+    let mut harness = Harness::new();
+    let _task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
+    answer_probes_slowly(&mut harness, 2, 8);
+    let earlier_count = harness.renewal_count;
+    harness.advance_milliseconds(999);
+    assert_eq!(harness.renewal_count, earlier_count);
+    harness.advance_milliseconds(8000);
+    assert_eq!(count_probes_in_two_seconds(&mut harness), 8);
+}
+
+#[test]
+fn congestion_delays_only_retries_to_its_server() {
+    let mut harness = Harness::new();
+    let _tasks = [1, 2, 3].map(|shard| harness.start_change(create_unlink(shard)));
+    let tags = [1, 2, 3].map(|shard| harness.expect_change(shard).0);
+    answer_probes_slowly(&mut harness, 2, 8);
+    harness.send_unavailable(1, tags[0], 2);
+    harness.send_unavailable(2, tags[1], 0);
+    harness.send_unavailable(3, tags[2], 0);
+    harness.advance_milliseconds(1);
+    harness.expect_change(1);
+    harness.expect_change(3);
+    harness.break_connection(3);
+    harness.advance_milliseconds(5);
+    harness.expect_change(3);
+
+    harness.advance_milliseconds(220);
+    assert_eq!(harness.take_messages(2), []);
+    harness.advance_milliseconds(280);
+    harness.expect_change(2);
+}
+
+#[test]
+fn one_slow_round_trip_delays_a_retry_by_at_most_10_milliseconds() {
+    let mut harness = Harness::new();
+    let _task = harness.start_change(create_unlink(2));
+    let (tag, _) = harness.expect_change(2);
+    answer_probes_slowly(&mut harness, 2, 1);
+    harness.send_unavailable(2, tag, 3);
+    harness.advance_milliseconds(11);
+    harness.expect_change(2);
+}
+
+#[test]
+fn congested_connection_is_replaced_later() {
+    let mut harness = Harness::new();
+    let _task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    answer_probes_slowly(&mut harness, 2, 8);
+    harness.silent.insert(MetadataServerId(2));
+    harness.advance_milliseconds(5500);
+    assert_eq!(harness.channels[&2].1, 1);
+    harness.advance_milliseconds(600);
+    assert_eq!(harness.channels[&2].1, 2);
+}
+
+#[test]
+fn congestion_does_not_change_the_unreachable_timeout() {
+    let unreachable_timeout = Some(Duration::from_secs(4));
+    let mut harness =
+        Harness::with_options(ClientOptions { unreachable_timeout, ..Default::default() });
+    let mut task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    answer_probes_slowly(&mut harness, 2, 4);
+    harness.silent.insert(MetadataServerId(2));
+    harness.advance_milliseconds(3950);
+    assert!(!task.is_finished());
+    harness.advance_milliseconds(100);
+    assert!(task.take_output().is_err());
+}
+
+#[test]
+fn reset_of_a_congested_connection_ends_the_delay() {
+    let mut harness = Harness::new();
+    let _task = harness.start_change(create_unlink(2));
+    harness.expect_change(2);
+    answer_probes_slowly(&mut harness, 2, 5);
+    harness.break_connection(2);
+    harness.advance_milliseconds(5);
+    harness.expect_change(2);
+}

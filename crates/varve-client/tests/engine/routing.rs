@@ -1,0 +1,89 @@
+//! Finding the leaders of a replicated cluster.
+
+use varve_client::engine::{Disconnection, DriverEvent, EngineConfig};
+use varve_client::proto::*;
+
+use crate::harness::*;
+
+fn create_replicated_harness() -> Harness {
+    Harness::with_config(EngineConfig { is_replicated: true, ..EngineConfig::new(SHARD_COUNT, 1) })
+}
+
+#[test]
+fn call_reaches_the_successor_of_a_dead_silent_or_deposed_leader_within_100_milliseconds() {
+    let faults: [fn(&mut Harness); 3] = [
+        |harness| {
+            harness.down.insert(MetadataServerId(2));
+            harness.break_connection(2);
+        },
+        |harness| harness.silent.insert(MetadataServerId(2)),
+        |harness| harness.unserved_shards.insert(ShardId(2)),
+    ];
+    for inject_fault in faults {
+        let mut harness = create_replicated_harness();
+        harness.queue_delay_milliseconds = 10_000;
+        let _task = harness.start_change(create_unlink(2));
+        let (_, id) = harness.expect_change(2);
+        harness.advance_milliseconds(250);
+        inject_fault(&mut harness);
+        harness.advance_milliseconds(1100);
+        assert_eq!(harness.take_messages(2), []);
+        harness.move_shard(2, 3);
+        harness.advance_milliseconds(100);
+        assert_eq!((harness.expect_change(2).1, harness.channels[&2].0), (id, 3));
+    }
+}
+
+#[test]
+fn announced_leader_gets_the_call_without_a_timeout_or_a_probe() {
+    let mut harness = create_replicated_harness();
+    let _tasks = [2, 3].map(|shard| harness.start_change(create_unlink(shard)));
+    let (_, id) = harness.expect_change(2);
+    harness.move_shard(2, 3);
+    harness.send_map(3, SHARD_COUNT);
+    assert_eq!((harness.expect_change(2).1, harness.channels[&2].0), (id, 3));
+    harness.advance_milliseconds(200);
+    assert_eq!(harness.renewal_count, 0);
+}
+
+#[test]
+fn idle_client_keeps_one_connection_and_so_learns_of_added_servers() {
+    let mut harness = create_replicated_harness();
+    let _task = harness.start_change(create_unlink(2));
+    let (tag, _) = harness.expect_change(2);
+    harness.send_done(2, tag);
+    harness.down = MetadataServerSet::from_count(3);
+    harness.break_connection(2);
+    harness.advance_milliseconds(60_000);
+    assert_eq!(Vec::from_iter(harness.connections.keys()), [&3]);
+    harness.send_map(3, 6);
+    assert_eq!(harness.engine.pop_event(), Some(DriverEvent::FindAddress(MetadataServerId(5))));
+
+    let earlier_count = harness.client.get_counters().connect_attempt_count;
+    harness.down = MetadataServerSet::from_count(6);
+    harness.break_connection(3);
+    harness.advance_milliseconds(60_000);
+    assert_eq!(harness.client.get_counters().connect_attempt_count, earlier_count + 5);
+    assert_eq!(harness.engine.get_next_deadline(), MonotonicTime::NEVER);
+}
+
+#[test]
+fn other_cluster_at_the_address_of_a_former_leader_fails_no_call() {
+    let mut harness = create_replicated_harness();
+    harness.move_shard(2, 3);
+    let _task = harness.start_change(create_unlink(2));
+    let Some(DriverEvent::Connect(id)) = harness.engine.pop_event() else { panic!() };
+    harness.engine.handle_disconnected(id, Disconnection::Rejected("wrong cluster".into()));
+    harness.expect_change(2);
+}
+
+#[test]
+fn rejection_by_all_servers_fails_the_call_at_once() {
+    let harness = create_replicated_harness();
+    let task = harness.start_change(create_unlink(2));
+    while let Some(DriverEvent::Connect(id)) = harness.engine.pop_event() {
+        harness.engine.handle_disconnected(id, Disconnection::Rejected("wrong cluster".into()));
+    }
+    let message = task.take_output().unwrap_err().to_string();
+    assert_eq!(message, "cannot connect to metadata server 2: wrong cluster");
+}
