@@ -352,7 +352,7 @@ impl Reads {
                 context.database.namespace.query_file_locks(*inode, query)?
             }
             Query::ReportWrites { holder, tag, report, .. } => {
-                self.recalls.handle_report(context, *holder, WaiterId(*tag), *report);
+                self.recalls.handle_report(context, *holder, *tag, *report);
                 QueryOutput::Done
             }
             Query::LocateDirectory { inode } => {

@@ -1,11 +1,17 @@
-//! `Query::UseFile` on a file that has an exclusive lease: the notice to the holder, and the wait
+//! `Query::UseFile` on a file that has an exclusive lease: the notices to the holder, and the wait
 //! for its report. The lease itself is part of the inode.
+//!
+//! Every query sends `Notice::RequestReport`, which a running holder answers at once. A recall also
+//! sends `Notice::RecallLease`, whose answer follows the flush. Only a holder that misses the first
+//! answer is silent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use varve_proto::limits::{LEASE_TERM, add_drift_margin};
 use varve_proto::{
-    ClientId, FileIntent, FileUse, MonotonicTime, Notice, Query, QueryOutput, Sharing, WriteReport,
+    ClientId, FileGeneration, FileIntent, FileUse, InodeId, MonotonicTime, Notice, Query,
+    QueryOutput, ShardMessage, Sharing, WriteReport,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{SendPolicy, WaiterId};
@@ -15,31 +21,54 @@ use crate::context::Context;
 use crate::query::{Origin, QueryTask};
 use crate::task::Task;
 
-/// After this time, a stat returns the committed values, and a recall is repeated by its sender.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(1100);
+/// For this long after a start or takeover, a holder without a connection is not silent: it may
+/// still be looking for this shard.
+const RECONNECTION_TIME: Duration = Duration::from_secs(5);
+/// Bounds the rate at which a timer is set again while the serving time stands still.
+const MIN_TIMER_DELAY: Duration = Duration::from_millis(10);
+/// Distinguishes the tag of a query's `RecallLease` from that of its `RequestReport`.
+const RECALL_TAG_BIT: u64 = 1;
 
 struct WaitingQuery {
     origin: Origin,
+    inode: InodeId,
     file_use: Box<FileUse>,
-    notice: Notice,
-    /// That of the inode's read. A notice must not name a lease that a crash could undo.
+    /// The lease to recall, or `None` for a stat.
+    recalled_generation: Option<FileGeneration>,
+    /// `SendPolicy` of the query that read the inode.
     policy: SendPolicy,
-    /// The holder's connection that carried the notice.
+    /// The holder's connection that carried the notices.
     connection: Option<ConnectionId>,
+    /// In serving time, which stops while this shard cannot read the holder's answer.
+    deadline: Duration,
+    timer: Option<WaiterId>,
+    is_acknowledged: bool,
 }
 
-/// A holder has not answered a notice in time.
+/// A holder has not answered a notice in time. That lasts until it reports, renews or reconnects.
 struct Silence {
-    /// The silence ends with a report, or when the holder's connection is another one.
     connection: Option<ConnectionId>,
-    expiry: MonotonicTime,
+    /// A renewal or a new lease changes it.
+    holder_expiry: Option<MonotonicTime>,
+    removal_time: MonotonicTime,
 }
 
 #[derive(Default)]
 pub(crate) struct Recalls {
-    /// By holder and by the `Task::Recall` that is the query's timer.
-    queries: BTreeMap<(ClientId, WaiterId), WaitingQuery>,
+    /// By holder and by tag, which lacks `RECALL_TAG_BIT`.
+    queries: BTreeMap<(ClientId, u64), WaitingQuery>,
+    /// The tag of the query of each `Task::Recall`.
+    timer_tags: BTreeMap<WaiterId, u64>,
+    last_tag: u64,
     silences: BTreeMap<ClientId, Silence>,
+}
+
+fn get_serving_time(context: &Context) -> Duration {
+    context.database.namespace.holds.get_serving_time()
+}
+
+fn compute_report_deadline(context: &Context) -> Duration {
+    get_serving_time(context) + add_drift_margin(LEASE_TERM)
 }
 
 impl Recalls {
@@ -48,46 +77,65 @@ impl Recalls {
         &mut self,
         context: &mut Context,
         task: QueryTask,
-        file_use: Box<FileUse>,
+        mut file_use: Box<FileUse>,
         policy: SendPolicy,
     ) {
         let QueryTask { origin, query, .. } = task;
         let Query::UseFile { inode, holder: client, intent } = query else {
             unreachable!("only `Query::UseFile` returns a `FileUse`")
         };
+        self.silences.remove(&client);
         let data = file_use.state.data.as_ref().expect("`use_file` requires a data state");
-        let needs_report = |holder| match intent {
-            FileIntent::Stat => !self.is_silent(context, holder),
-            FileIntent::Read | FileIntent::Write => holder != client,
-        };
+        let recalled_generation = (intent != FileIntent::Stat).then_some(data.generation);
         let holder = match data.sharing {
-            Sharing::Exclusive(holder) if !file_use.can_end_writing && needs_report(holder) => {
-                holder
-            }
+            Sharing::Exclusive(holder) if holder != client || intent == FileIntent::Stat => holder,
             _ => return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy),
         };
-        let deadline = context.now.monotonic + REPORT_TIMEOUT;
-        let waiter = context.tasks.suspend_task(Task::Recall(holder), deadline);
-        let notice = match intent {
-            FileIntent::Stat => Notice::RequestReport { inode, tag: waiter.0 },
-            _ => Notice::RecallLease { inode, generation: data.generation, tag: waiter.0 },
+        // A writer waits here even for a silent holder, which limits the rate of its queries.
+        file_use.is_holder_silent = intent != FileIntent::Write && self.is_silent(context, holder);
+        if file_use.can_end_writing || file_use.is_holder_silent {
+            return origin.send_response(context, Ok(QueryOutput::FileUse(file_use)), policy);
+        }
+        self.last_tag += 2 * RECALL_TAG_BIT;
+        let key = (holder, self.last_tag);
+        let mut query = WaitingQuery {
+            origin,
+            inode,
+            file_use,
+            recalled_generation,
+            policy,
+            connection: None,
+            deadline: compute_report_deadline(context).max(RECONNECTION_TIME),
+            timer: None,
+            is_acknowledged: false,
         };
-        let mut query = WaitingQuery { origin, file_use, notice, policy, connection: None };
-        query.send_notice(context, holder);
-        self.queries.insert((holder, waiter), query);
+        query.send_notices(context, key);
+        self.suspend_query(context, key, query);
+    }
+
+    fn suspend_query(&mut self, context: &mut Context, key: (ClientId, u64), query: WaitingQuery) {
+        let delay = (query.deadline - get_serving_time(context)).max(MIN_TIMER_DELAY);
+        let wake_time = context.now.monotonic + delay;
+        let timer = context.tasks.suspend_task(Task::Recall(key.0), wake_time);
+        self.timer_tags.insert(timer, key.1);
+        self.queries.insert(key, WaitingQuery { timer: Some(timer), ..query });
     }
 
     fn is_silent(&self, context: &Context, holder: ClientId) -> bool {
+        let holds = &context.database.namespace.holds;
         let connection = context.leases.find_connection(holder);
-        let silence = self.silences.get(&holder);
-        silence.is_some_and(|silence| connection.is_none() || connection == silence.connection)
+        let is_current = |silence: &Silence| {
+            silence.holder_expiry == holds.get_holder_expiry(holder)
+                && (connection.is_none() || connection == silence.connection)
+        };
+        self.silences.get(&holder).is_some_and(is_current)
+            || (connection.is_none() && !holds.is_holder_alive(holder))
     }
 
     /// Sends the notices that `holder` may have missed while it was not connected.
     pub(crate) fn resend_notices(&mut self, context: &mut Context, holder: ClientId) {
-        let keys = (holder, WaiterId(0))..=(holder, WaiterId(u64::MAX));
-        for (_, query) in self.queries.range_mut(keys) {
-            query.send_notice(context, holder);
+        for (&key, query) in self.queries.range_mut((holder, 0)..=(holder, u64::MAX)) {
+            query.send_notices(context, key);
         }
     }
 
@@ -95,50 +143,71 @@ impl Recalls {
         &mut self,
         context: &mut Context,
         holder: ClientId,
-        waiter: WaiterId,
+        tag: u64,
         report: Option<WriteReport>,
     ) {
         self.silences.remove(&holder);
-        if let Some(mut query) = self.queries.remove(&(holder, waiter)) {
-            context.tasks.take_task(waiter, |_| true);
-            query.file_use.report = report;
-            query.send_answer(context);
+        let key = (holder, tag & !RECALL_TAG_BIT);
+        let Some(query) = self.queries.get_mut(&key) else { return };
+        query.is_acknowledged = true;
+        if query.recalled_generation.is_some() && tag & RECALL_TAG_BIT == 0 {
+            return;
         }
+        let mut query = self.queries.remove(&key).expect("the query was found above");
+        let timer = query.timer.expect("`suspend_query` sets the timer");
+        self.timer_tags.remove(&timer);
+        context.tasks.take_task(timer, |_| true);
+        query.file_use.report = report;
+        query.send_answer(context);
     }
 
     pub(crate) fn handle_timeout(
         &mut self,
         context: &mut Context,
         holder: ClientId,
-        waiter: WaiterId,
+        timer: WaiterId,
     ) {
-        let query = self.queries.remove(&(holder, waiter)).expect("each timer has its query");
-        // A recall also takes long if the holder has much to flush.
-        if let Notice::RequestReport { .. } = query.notice {
+        let key = (holder, self.timer_tags.remove(&timer).expect("each timer has a tag"));
+        let mut query = self.queries.remove(&key).expect("each timer has its query");
+        if get_serving_time(context) < query.deadline {
+            return self.suspend_query(context, key, query);
+        }
+        // After an acknowledgement, the holder is still flushing, and the sender asks again.
+        if !query.is_acknowledged {
             record_mark("lease_holder_silent");
-            let expiry = context.now.monotonic + 2 * context.settings.hold_term;
-            self.silences.insert(holder, Silence { connection: query.connection, expiry });
+            query.file_use.is_holder_silent = true;
+            let silence = Silence {
+                connection: query.connection,
+                holder_expiry: context.database.namespace.holds.get_holder_expiry(holder),
+                removal_time: context.now.monotonic + 2 * context.settings.hold_term,
+            };
+            self.silences.insert(holder, silence);
         }
         query.send_answer(context);
     }
 
     pub(crate) fn remove_expired(&mut self, now: MonotonicTime) {
-        self.silences.retain(|_, silence| now < silence.expiry);
+        self.silences.retain(|_, silence| now < silence.removal_time);
     }
 }
 
 impl WaitingQuery {
-    /// Does nothing if the holder's current connection has carried the notice.
-    fn send_notice(&mut self, context: &mut Context, holder: ClientId) {
-        if let Some(connection) = context.leases.find_connection(holder)
-            && self.connection.replace(connection) != Some(connection)
-        {
-            let policy = match self.notice {
-                Notice::RequestReport { .. } => SendPolicy::Immediate,
-                _ => self.policy,
-            };
-            let message = varve_proto::ShardMessage::Notice(self.notice);
-            context.outbox.send_to_client(connection, &message, policy);
+    /// Does nothing if the holder's current connection has carried the notices.
+    fn send_notices(&mut self, context: &mut Context, (holder, tag): (ClientId, u64)) {
+        let Some(connection) = context.leases.find_connection(holder) else { return };
+        if self.connection.replace(connection) == Some(connection) {
+            return;
+        }
+        self.deadline = compute_report_deadline(context);
+        let inode = self.inode;
+        let mut send_notice = |notice, policy| {
+            context.outbox.send_to_client(connection, &ShardMessage::Notice(notice), policy);
+        };
+        send_notice(Notice::RequestReport { inode, tag }, SendPolicy::Immediate);
+        if let Some(generation) = self.recalled_generation {
+            // This notice must not name a lease that a crash could undo.
+            let tag = tag | RECALL_TAG_BIT;
+            send_notice(Notice::RecallLease { inode, generation, tag }, self.policy);
         }
     }
 

@@ -38,6 +38,15 @@ impl OpenFileLeases {
         self.last_clock_reading = now;
     }
 
+    /// Returns for how long the shard has read its clients since its start.
+    pub fn get_serving_time(&self) -> Duration {
+        self.now + self.term - self.grace_end
+    }
+
+    pub fn get_holder_expiry(&self, holder: ClientId) -> Option<MonotonicTime> {
+        self.holder_expiries.get(&holder).copied()
+    }
+
     pub(crate) fn get_time(&self) -> MonotonicTime {
         self.now
     }
@@ -70,7 +79,7 @@ impl OpenFileLeases {
         self.is_valid(self.file_expiries.get(&inode))
     }
 
-    pub(crate) fn is_holder_alive(&self, holder: ClientId) -> bool {
+    pub fn is_holder_alive(&self, holder: ClientId) -> bool {
         self.is_valid(self.holder_expiries.get(&holder))
     }
 

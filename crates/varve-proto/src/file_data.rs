@@ -389,6 +389,8 @@ pub struct FileUse {
     /// The holder of the exclusive lease has expired, or the file need not be write-shared any
     /// longer. The client sends `DataChange::EndWriting`.
     pub can_end_writing: bool,
+    /// The holder has not answered a notice in time, so the client may read the committed bytes.
+    pub is_holder_silent: bool,
     /// The holder's answer, if it gave one in time and still had the lease.
     pub report: Option<WriteReport>,
 }

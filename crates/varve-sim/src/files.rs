@@ -109,7 +109,8 @@ impl FileRun {
                     .await;
             panic!("the reclaim worker stopped: {error}");
         });
-        let history = Rc::new(History::new(cluster.get_config()));
+        let history =
+            Rc::new(History::new(cluster.get_config(), client_count, workload.has_sole_writer));
         let injector = FileInjector::new(random.fork(), client_count, history.clone());
         let mut run =
             Self { random, cluster, injector, workload, history, slots: Vec::new(), reclaim_queue };

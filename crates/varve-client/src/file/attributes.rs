@@ -23,7 +23,10 @@ pub(super) async fn stat_file(home: FileHome<'_>) -> Result<FileState, Error> {
         let FileUse { mut state, report, .. } =
             query_file_use(home, FileIntent::Stat, deadline).await?;
         let data = get_data(&state)?;
-        match (data.sharing, report) {
+        // This client's own writes count even if its report was late.
+        let own_file = home.service.find_file(home.inode);
+        let own_report = own_file.and_then(|file| file.state.lock().get_write_report());
+        match (data.sharing, report.or(own_report)) {
             (Sharing::None, _) => {}
             (Sharing::Exclusive(_), Some(report)) if report.generation == data.generation => {
                 add_writes(&mut state, report.size, report.time);

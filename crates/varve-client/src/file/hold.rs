@@ -32,11 +32,17 @@ impl OpenFile {
         self.send_renewal(client, self.inode.get_home(), vec![self.inode]).await?;
         let data = self.refresh_state(client).await?;
         let has_locks = self.verify_locks(client).await?;
+        let uses_locks = self.lock_owners.lock().has_any_lock();
         let mut state = self.state.lock();
         let has_lost_mapping = had_mapping
             && state.mapping.is_held()
             && data.mapping_holder != Some(self.service.holder);
-        if state.open_lease.is_stale() || has_lost_mapping || !has_locks {
+        if has_lost_mapping {
+            state.mapping.remove_claim();
+        }
+        // Every open for reading and writing claims the mapping, so its loss alone loses nothing.
+        // With locks, the mapping may be shared memory that another client has changed.
+        if state.open_lease.is_stale() || (has_lost_mapping && uses_locks) || !has_locks {
             drop(state);
             return Err(self.mark_stale());
         }

@@ -2,7 +2,7 @@
 
 use varve_proto::{
     Change, ChangeOutput, DataChange, DataState, Errno, FileIntent, FileLock, FileState, FileUse,
-    InodeId, LockQuery, MonotonicTime, Query, QueryOutput,
+    InodeId, LockQuery, MonotonicTime, Query, QueryOutput, Sharing,
 };
 
 use super::service::DataService;
@@ -24,6 +24,11 @@ impl<'a> FileHome<'a> {
 
     pub(super) fn get_engine(self) -> &'a DataEngine {
         &self.service.engine
+    }
+
+    /// Returns whether another client has the exclusive lease in `data`.
+    pub(super) fn has_foreign_lease(self, data: &DataState) -> bool {
+        matches!(data.sharing, Sharing::Exclusive(holder) if holder != self.service.holder)
     }
 
     pub(super) async fn get_state(self) -> Result<FileState, Error> {

@@ -45,6 +45,10 @@ pub(crate) async fn open_file(
     link_time: Option<MonotonicTime>,
 ) -> Result<File, Error> {
     let shared = open_inode(client, file, options.get_access(), link_time).await?;
+    if options.write && shared.get_home(client).has_foreign_lease(&shared.get_data()) {
+        // A mount's caller holds no kernel lock in `open`, but would in its first `write`.
+        Box::pin(shared.wait_for_silent_holder(client)).await?;
+    }
     let file = File::new(client.clone(), shared, options);
     if options.truncate {
         Box::pin(file.shared.truncate_file(client, 0)).await?;

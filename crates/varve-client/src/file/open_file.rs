@@ -6,8 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    ChangeOutput, DataChange, DataEpoch, DataState, Errno, FileIntent, FileState, InodeId,
-    MonotonicTime, Sharing,
+    ChangeOutput, DataChange, DataEpoch, DataState, Errno, FileGeneration, FileIntent, FileState,
+    InodeId, MonotonicTime, Sharing,
 };
 
 use super::home::FileHome;
@@ -95,29 +95,37 @@ impl OpenFile {
         deadline: MonotonicTime,
         use_state: impl FnOnce(AccessMode, &mut State) -> T,
     ) -> Result<T, Error> {
+        let mut silent_generation = None;
         loop {
             {
                 let mut state = self.state.lock();
-                let mode = state.get_access_mode(intent, self.get_time());
+                let mode = state.get_access_mode(intent, self.get_time()).or_else(|| {
+                    (silent_generation == Some(state.get_data().generation))
+                        .then_some(AccessMode::SilentHolder)
+                });
                 if let Some(mode) = mode {
                     return Ok(use_state(mode, &mut state));
                 }
+                state.record_tick(self.get_time());
             }
             self.get_home(client).check_deadline(deadline)?;
-            Box::pin(self.request_access(client, intent, deadline)).await?;
+            silent_generation = Box::pin(self.request_access(client, intent, deadline)).await?;
         }
     }
 
+    /// Returns the generation of a silent client's lease, if the file may be read in spite of that.
     async fn request_access(
         self: &Arc<Self>,
         client: &Client,
         intent: FileIntent,
         deadline: MonotonicTime,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<FileGeneration>, Error> {
         if !self.state.lock().has_open_lease(self.get_time()) {
-            return self.ensure_open_lease(client).await;
+            self.ensure_open_lease(client).await?;
+            return Ok(None);
         } else if self.state.lock().is_lease_ending() {
-            return self.wait_for_release(client).await.map_err(Error::into_not_applied);
+            self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
+            return Ok(None);
         }
         if intent == FileIntent::Write && self.get_data().sharing == Sharing::SharedAppend {
             // This client's last append would otherwise be pending, and prevent the end of sharing.
@@ -128,6 +136,19 @@ impl OpenFile {
         let data = self.merge_reply(reply, start)?;
         if data.sharing.is_shared() {
             self.state.lock().cache.record_usage_report(intent, self.get_time());
+        }
+        Ok(self.get_home(client).has_foreign_lease(&data).then_some(data.generation))
+    }
+
+    /// Waits until a silent client's exclusive lease has ended. It leaves that of a running client,
+    /// since a file that is opened for writing may only be read.
+    pub(super) async fn wait_for_silent_holder(
+        self: &Arc<Self>,
+        client: &Client,
+    ) -> Result<(), Error> {
+        let deadline = client.compute_deadline();
+        if self.get_home(client).query_use(FileIntent::Stat, deadline).await?.is_holder_silent {
+            self.gain_access(client, FileIntent::Write, deadline, |_, _| ()).await?;
         }
         Ok(())
     }
@@ -205,7 +226,7 @@ impl OpenFile {
         let holder = self.service.holder;
         for delay in CLAIM_DELAYS {
             let data = self.get_data();
-            let has_foreign_lease = matches!(data.sharing, Sharing::Exclusive(it) if it != holder);
+            let has_foreign_lease = self.get_home(client).has_foreign_lease(&data);
             if !has_foreign_lease && data.mapping_holder.is_none_or(|it| it == holder) {
                 break;
             }

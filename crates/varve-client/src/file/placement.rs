@@ -77,6 +77,8 @@ pub(super) async fn wait_for_layout(
             .collect();
         let error = match choose_layout(engine).await {
             Err(error) if error.is_retryable() && !disconnected_servers.is_empty() => error,
+            // A connected server was slow to report its space.
+            Err(error) if error.is_retryable() && engine.get_time() < deadline => continue,
             result => return result,
         };
         let wait_for_server = |server| {

@@ -56,7 +56,8 @@ impl OpenFile {
         loop {
             let plan_read = |mode, state: &mut State| {
                 let plan = ReadPlan::new(state, &range);
-                let units = (mode != AccessMode::Shared && window_bytes > 0)
+                let units = (matches!(mode, AccessMode::ReadOnly | AccessMode::Exclusive)
+                    && window_bytes > 0)
                     .then(|| self.start_read_ahead(client, state, &plan.range, window_bytes));
                 (mode, plan, units.flatten())
             };

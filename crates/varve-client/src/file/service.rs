@@ -16,7 +16,7 @@ use super::buffer::BufferUsage;
 use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
 use super::recall::PendingCreates;
-use super::state::{QueryStart, State};
+use super::state::{MAX_TICK_INTERVAL, QueryStart, State};
 use crate::data_engine::DataEngine;
 use crate::{Client, Error};
 
@@ -172,6 +172,7 @@ impl DataService {
         let now = self.engine.get_time();
         for file in self.list_files() {
             let mut state = file.state.lock();
+            state.record_tick(now);
             state.read_ahead.remove_idle_units(now);
             if now - state.flush_queue.get_dirty_time() >= WRITEBACK_DELAY {
                 file.request_flush(&mut state);
@@ -192,8 +193,10 @@ impl DataService {
 async fn run_maintenance(service: Weak<DataService>, engine: Arc<DataEngine>) {
     // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
+    let period =
+        (WRITEBACK_DELAY.min(MAX_TICK_INTERVAL) / 2).min(engine.get_config().hold_term / 10);
     loop {
-        engine.sleep((WRITEBACK_DELAY / 2).min(engine.get_config().hold_term / 10)).await;
+        engine.sleep(period).await;
         let Some(service) = service.upgrade() else { return };
         renewals.retain(|_, renewal| renewal.now_or_never().is_none());
         for (shard, files) in service.maintain_files() {

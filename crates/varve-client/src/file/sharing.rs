@@ -1,9 +1,7 @@
 //! The steps that any client takes on a file that has writers, whether or not it has the file open:
 //! recalls, barriers, and the end of write-sharing.
 
-use varve_proto::{
-    DataChange, DataState, Errno, FileIntent, FileState, FileUse, MonotonicTime, Sharing,
-};
+use varve_proto::{DataChange, DataState, Errno, FileIntent, FileState, FileUse, MonotonicTime};
 
 use super::home::{FileHome, get_data};
 use super::placement::is_connected;
@@ -11,14 +9,17 @@ use super::stripe::StripeIo;
 use crate::{Cause, Error};
 
 /// Returns a current state in which the file has no barrier and no other client's exclusive lease.
+/// For a read, the lease of a silent client may remain.
 pub(super) async fn use_file(
     home: FileHome<'_>,
     intent: FileIntent,
     deadline: MonotonicTime,
 ) -> Result<FileState, Error> {
     loop {
-        let state = query_file_use(home, intent, deadline).await?.state;
-        if !matches!(get_data(&state)?.sharing, Sharing::Exclusive(it) if it != home.service.holder)
+        let FileUse { state, is_holder_silent, .. } =
+            query_file_use(home, intent, deadline).await?;
+        if !home.has_foreign_lease(get_data(&state)?)
+            || (is_holder_silent && intent == FileIntent::Read)
         {
             return Ok(state);
         }

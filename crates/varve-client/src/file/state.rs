@@ -9,6 +9,7 @@ mod mapping;
 mod open_lease;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use varve_proto::{
@@ -29,6 +30,9 @@ use super::buffer::{BufferUsage, WriteBuffer};
 use super::read_ahead::ReadAheadUnits;
 use crate::Error;
 
+/// A client that has not run for longer may have been declared silent.
+pub(super) const MAX_TICK_INTERVAL: Duration = varve_proto::limits::LEASE_TERM;
+
 /// How a client accesses a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum AccessMode {
@@ -38,6 +42,9 @@ pub(super) enum AccessMode {
     Exclusive,
     /// Each read and write goes to the data servers, which refuse it if its epoch is old.
     Shared,
+    /// Another client has the exclusive lease and is silent. Each read asks the home, and reads up
+    /// to the committed size.
+    SilentHolder,
 }
 
 pub(super) struct State {
@@ -54,6 +61,8 @@ pub(super) struct State {
     writer_count: usize,
     /// Since the first open, the file has had a generation that this client did not cause.
     has_seen_other_writer: bool,
+    /// The latest call of [`Self::record_tick`].
+    tick_time: MonotonicTime,
 }
 
 impl State {
@@ -76,6 +85,7 @@ impl State {
             lease: None,
             writer_count: 0,
             has_seen_other_writer: false,
+            tick_time: query_time,
         }
     }
 
@@ -135,7 +145,9 @@ impl State {
         }
         let data = self.get_data();
         if let Some(lease) = &self.lease {
-            let is_usable = lease.get_end().is_none() && lease.get_generation() == data.generation;
+            let is_usable = lease.get_end().is_none()
+                && lease.get_generation() == data.generation
+                && !self.was_paused(now);
             return is_usable.then_some(AccessMode::Exclusive);
         }
         match data.sharing {
@@ -145,6 +157,19 @@ impl State {
             _ => (data.barrier.is_none() && !self.cache.is_usage_report_due(intent, now))
                 .then_some(AccessMode::Shared),
         }
+    }
+
+    fn was_paused(&self, now: MonotonicTime) -> bool {
+        now - self.tick_time > MAX_TICK_INTERVAL
+    }
+
+    /// Records that this client is running. After a pause, it contacts the home before it buffers
+    /// another write. That ends its silence, so that other clients see the write.
+    pub(super) fn record_tick(&mut self, now: MonotonicTime) {
+        if self.was_paused(now) && self.lease.is_some() {
+            self.cache.expire_state();
+        }
+        self.tick_time = self.tick_time.max(now);
     }
 
     pub(super) fn get_write_report(&self) -> Option<WriteReport> {

@@ -95,6 +95,7 @@ impl OpenFile {
                 (AccessMode::Shared, Some(offset)) => {
                     self.write_shared(client, &data, offset, bytes).await?.then_some(offset)
                 }
+                (AccessMode::SilentHolder, _) => unreachable!("a writer waits for a silent holder"),
                 (AccessMode::Shared, None) => self.append_shared(client, bytes).await?,
             };
             match written_offset {

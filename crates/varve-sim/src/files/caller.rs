@@ -44,6 +44,8 @@ pub(super) struct Workload {
     timeouts: Vec<Option<Duration>>,
     /// Some calls are dropped before they return.
     cancels_calls: bool,
+    /// Only node 0 opens files for writing, and no node removes them.
+    pub has_sole_writer: bool,
 }
 
 impl Workload {
@@ -75,6 +77,7 @@ impl Workload {
             kinds,
             timeouts: vec![None, short_timeout],
             cancels_calls: random.draw_one_in(4),
+            has_sole_writer: random.draw_one_in(8),
         }
     }
 }
@@ -146,9 +149,9 @@ impl Caller {
             CallKind::Stat => FileOperation::GetSize { size: 0 },
             CallKind::Sync => FileOperation::Sync,
             CallKind::Close => return self.close_file().await,
-            CallKind::Unlink => {
+            CallKind::Unlink if !self.workload.has_sole_writer => {
                 let result = client.unlink(self.draw_path()).await;
-                return self.check_name_error(result.err());
+                return self.check_name_error(client, result.err());
             }
             _ => FileOperation::Read {
                 offset: self.draw_offset(),
@@ -196,21 +199,22 @@ impl Caller {
         request
     }
 
-    fn check_name_error(&self, error: Option<Error>) {
+    fn check_name_error(&self, client: &Client, error: Option<Error>) {
         if let Some(error) =
             error.filter(|error| *error != Errno::ENOENT && *error != Errno::EEXIST)
         {
-            self.history.check_error(self.node, &error);
+            self.history.check_error(self.node, client.get_timeout().is_some(), &error);
         }
     }
 
     async fn open_random_file(&mut self, client: &Client) {
         let client = client.with_timeout(self.random.draw_from(&self.workload.timeouts));
         let path = self.draw_path();
-        let is_writable = !self.random.draw_one_in(4);
+        let is_writable =
+            !self.random.draw_one_in(4) && (self.node == 0 || !self.workload.has_sole_writer);
         let result =
             limit_polls(self.draw_poll_limit(), self.open_path(&client, &path, is_writable)).await;
-        self.check_name_error(result.err());
+        self.check_name_error(&client, result.err());
     }
 
     /// Creates a missing file if `is_writable`.
@@ -231,6 +235,7 @@ impl Caller {
             node: self.node,
             number: self.history.advance_time(),
             inode: file.get_handle().inode,
+            has_timeout: client.get_timeout().is_some(),
         };
         self.open_file = Some(OpenFile { file, handle, is_writable, next_read_offset: 0 });
         Ok(())

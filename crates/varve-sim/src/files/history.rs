@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use varve_check::coherence::{FileCall, FileOperation, check_file_history};
-use varve_client::Error;
+use varve_client::{Cause, Error};
 use varve_proto::{Errno, InodeId, Timestamp};
 use varve_txn::coverage::record_mark;
 
@@ -16,6 +16,7 @@ pub(super) struct Handle {
     pub node: usize,
     pub number: u64,
     pub inode: InodeId,
+    pub has_timeout: bool,
 }
 
 #[derive(Default)]
@@ -23,6 +24,10 @@ pub(super) struct History {
     is_tracing: bool,
     /// False if one stripe's time, from a faster clock, can hide a later write to another stripe.
     has_ordered_times: bool,
+    /// No node can lose writes or locks, because the others only read.
+    has_sole_writer: bool,
+    /// By client.
+    has_unreachable_timeout: Vec<bool>,
     /// Counts the starts and ends of calls, which orders them exactly.
     time: Cell<u64>,
     calls: RefCell<BTreeMap<InodeId, Vec<FileCall>>>,
@@ -54,9 +59,17 @@ fn describe_operation(operation: &FileOperation) -> String {
 }
 
 impl History {
-    pub(super) fn new(config: &ClusterConfig) -> Self {
+    pub(super) fn new(config: &ClusterConfig, client_count: usize, has_sole_writer: bool) -> Self {
+        let options = config.client_options[..client_count].iter();
+        let has_unreachable_timeout = options.map(|it| it.unreachable_timeout.is_some()).collect();
         let has_ordered_times = config.max_drift_ppm == 0 || config.data_server_count == 1;
-        Self { is_tracing: config.is_tracing, has_ordered_times, ..Self::default() }
+        Self {
+            is_tracing: config.is_tracing,
+            has_ordered_times,
+            has_sole_writer,
+            has_unreachable_timeout,
+            ..Self::default()
+        }
     }
 
     pub(super) fn advance_time(&self) -> u64 {
@@ -109,7 +122,10 @@ impl History {
         call.is_successful = result.is_ok();
         match result {
             Ok(operation) => call.operation = operation,
-            Err(error) => self.check_error(handle.node, &error),
+            // The reservation of an append expires after one hold term.
+            Err(Error::OutcomeUnknown { .. })
+                if matches!(call.operation, FileOperation::Append { .. }) => {}
+            Err(error) => self.check_error(handle.node, handle.has_timeout, &error),
         }
     }
 
@@ -118,16 +134,23 @@ impl History {
     }
 
     /// Panics unless a fault of this run explains `error`.
-    pub(super) fn check_error(&self, node: usize, error: &Error) {
+    pub(super) fn check_error(&self, node: usize, has_timeout: bool, error: &Error) {
         // A stat of a reclaimed file gives `ENOENT`.
         if (*error == Errno::ESTALE || *error == Errno::ENOENT)
             && self.silences.borrow().iter().any(|silence| silence.node == node)
         {
+            assert!(!self.has_sole_writer, "node {node} got {error}, but no other node writes");
             record_mark("silent_node_got_estale");
         } else if *error == Errno::ENOSPC && self.has_filled_disk.get() {
             record_mark("write_got_enospc");
         } else {
             assert!(error.is_retryable(), "node {node} got an error without a cause: {error}");
+            let is_cancelled = matches!(error, Error::OutcomeUnknown { cause: Cause::Closed, .. });
+            let client = node % self.has_unreachable_timeout.len();
+            assert!(
+                is_cancelled || has_timeout || self.has_unreachable_timeout[client],
+                "a call of node {node} without a timeout did not wait: {error}"
+            );
         }
     }
 

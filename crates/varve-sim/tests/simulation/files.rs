@@ -12,7 +12,7 @@ use varve_sim::{
 use crate::support::{MILLISECOND, SECOND};
 
 const SEED_COUNT: u64 = 1000;
-const HOLD_TERM: Duration = Duration::from_secs(3);
+pub(crate) const HOLD_TERM: Duration = Duration::from_secs(3);
 
 const EXPECTED_MARKS: &[&str] = &[
     "data_server_crashed_inside_an_operation",
@@ -33,7 +33,7 @@ fn quick_file_seeds_pass() {
 }
 
 /// Returns a cluster with one data server, and a file of five bytes that both clients have open.
-fn open_shared_file() -> (Cluster, [Rc<File>; 2]) {
+pub(crate) fn open_shared_file() -> (Cluster, [Rc<File>; 2]) {
     let mut config = ClusterConfig { data_server_count: 1, ..ClusterConfig::new(2, 1) };
     config.settings.hold_term = HOLD_TERM;
     config.is_tracing = std::env::var_os("VARVE_TRACE").is_some();
@@ -102,7 +102,7 @@ fn write_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize, data: [
     cluster.finish_task(&task);
 }
 
-fn read_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize) -> Vec<u8> {
+pub(crate) fn read_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize) -> Vec<u8> {
     let file = files[client].clone();
     cluster.run_task(client, async move |_| file.read_at(0, 10).await.unwrap().into())
 }

@@ -15,4 +15,5 @@ mod regressions;
 mod replication;
 mod requests;
 mod seeds;
+mod silent_nodes;
 mod support;

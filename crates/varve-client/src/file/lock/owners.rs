@@ -55,6 +55,10 @@ impl LockOwners {
         }
     }
 
+    pub(in crate::file) fn has_any_lock(&self) -> bool {
+        self.find_grant().is_some()
+    }
+
     pub(super) fn has_granted_locks(&self, owner: LockOwner) -> bool {
         self.owners.get(&owner).is_some_and(|state| !state.granted_locks.is_empty())
     }

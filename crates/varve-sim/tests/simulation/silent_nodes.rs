@@ -1,0 +1,141 @@
+//! What other clients may do with a silent client's file, and what that client may do afterwards.
+
+use std::rc::Rc;
+
+use varve_client::{File, OpenOptions};
+use varve_proto::{DataServerId, Errno};
+use varve_sim::{Cluster, DataFault, Fault, Machine};
+
+use crate::files::{HOLD_TERM, open_shared_file, read_bytes};
+use crate::support::{MILLISECOND, SECOND};
+
+/// Returns a file with the committed bytes `first`, and client 0's buffered append `+1`.
+fn buffer_append() -> (Cluster, [Rc<File>; 2]) {
+    let (mut cluster, files) = open_shared_file();
+    cluster.run_for(2 * HOLD_TERM);
+    let file = files[0].clone();
+    cluster.run_task(0, async move |_| {
+        assert!(file.claim_mapping().await.unwrap());
+        file.append(b"+1").await.unwrap();
+    });
+    (cluster, files)
+}
+
+fn get_size(cluster: &mut Cluster) -> u64 {
+    cluster.run_task(1, async |client| client.stat("/file").await.unwrap().size)
+}
+
+#[test]
+fn reads_of_a_paused_writers_file_neither_wait_nor_evict_it() {
+    let (mut cluster, files) = buffer_append();
+    cluster.apply_fault(Fault::PauseClient(0));
+    for _ in 0..4 {
+        let start_time = cluster.get_time();
+        for _ in 0..10 {
+            assert_eq!(read_bytes(&mut cluster, &files, 1), b"first");
+            assert_eq!(get_size(&mut cluster), 5);
+        }
+        assert!(cluster.get_time() - start_time < 1500 * MILLISECOND);
+        cluster.run_for(HOLD_TERM);
+    }
+    cluster.apply_fault(Fault::ResumeClient(0));
+    let file = files[0].clone();
+    cluster.run_task(0, async move |_| file.append(b"+2").await.unwrap());
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1+2");
+}
+
+#[test]
+fn first_write_after_a_pause_is_visible_when_it_returns() {
+    let (mut cluster, files) = buffer_append();
+    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
+    cluster.apply_fault(Fault::PauseClient(0));
+    assert_eq!(get_size(&mut cluster), 5);
+    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: SECOND / 5 });
+    cluster.apply_fault(Fault::ResumeClient(0));
+    let file = files[0].clone();
+    cluster.run_task(0, async move |_| file.append(b"+2").await.unwrap());
+    assert_eq!(get_size(&mut cluster), 9);
+}
+
+#[test]
+fn holder_with_a_slow_flush_is_not_silent() {
+    let (mut cluster, files) = buffer_append();
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetDiskLatency(4 * SECOND)));
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1");
+}
+
+#[test]
+fn pause_of_the_home_does_not_make_a_holder_silent() {
+    let (mut cluster, files) = buffer_append();
+    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
+    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    let block_reports = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
+    cluster.apply_fault(block_reports(true));
+    let stat = cluster.spawn_task(1, async |client| client.stat("/file").await.unwrap().size);
+    cluster.run_for(50 * MILLISECOND);
+    // The home reads the report just after it has run its timers.
+    cluster.apply_fault(Fault::PauseServer(home));
+    cluster.run_for(1900 * MILLISECOND);
+    cluster.apply_fault(Fault::ResumeServer(home));
+    cluster.run_for(50 * MILLISECOND);
+    cluster.apply_fault(block_reports(false));
+    assert_eq!(cluster.finish_task(&stat), 7);
+}
+
+#[test]
+fn writer_waits_in_open_and_the_evicted_client_fails_only_if_it_lost_writes() {
+    for is_synced in [true, false] {
+        let (mut cluster, files) = buffer_append();
+        if is_synced {
+            let file = files[0].clone();
+            cluster.run_task(0, async move |_| file.sync().await.unwrap());
+        }
+        cluster.apply_fault(Fault::PauseClient(0));
+        let file = cluster
+            .run_task(1, async |client| client.open("/file", OpenOptions::WRITE).await.unwrap());
+        let start_time = cluster.get_time();
+        cluster.run_task(1, async move |_| {
+            file.append(b"!").await.unwrap();
+            file.close().await.unwrap();
+        });
+        assert!(cluster.get_time() - start_time < SECOND / 5);
+        cluster.apply_fault(Fault::ResumeClient(0));
+        let file = files[0].clone();
+        let result = cluster.run_task(0, async move |_| file.append(b"+2").await);
+        let expected = match is_synced {
+            true => (Ok(8), b"first+1!+2".to_vec()),
+            false => (Err(Errno::ESTALE.into()), b"first!".to_vec()),
+        };
+        assert_eq!((result, read_bytes(&mut cluster, &files, 1)), expected);
+    }
+}
+
+#[test]
+fn client_without_a_timeout_writes_through_an_outage_of_all_servers() {
+    let (mut cluster, _files) = open_shared_file();
+    let file = cluster.run_task(0, async |client| {
+        let file = client.with_timeout(None).create_and_open("/log", 0o666).await.unwrap();
+        file.append(b"before").await.unwrap();
+        file
+    });
+    let servers = cluster.get_all_servers();
+    servers.iter().for_each(|server| cluster.apply_fault(Fault::CutPower(server)));
+    let crash = DataFault::Crash { loses_power: true, downtime: 100 * SECOND };
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
+    cluster.run_for(2 * HOLD_TERM);
+    let job = cluster.spawn_task(0, async move |_| {
+        file.append(b" after").await.unwrap();
+        file.close().await.unwrap();
+    });
+    cluster.run_for(50 * SECOND);
+    servers.iter().for_each(|server| cluster.apply_fault(Fault::StartServer(server)));
+    let read = cluster.spawn_task(1, async |client| {
+        let file = client.with_timeout(None).open("/log", OpenOptions::READ).await.unwrap();
+        file.read_at(0, 6).await.unwrap()
+    });
+    cluster.run_for(50 * SECOND);
+    cluster.finish_task(&job);
+    assert_eq!(cluster.finish_task(&read), b"before"[..]);
+    assert_eq!(cluster.run_task(1, async |client| client.stat("/log").await.unwrap().size), 12);
+}
