@@ -9,8 +9,6 @@ pub struct HostConfig {
     /// A random number, new at each start.
     pub incarnation: u64,
     pub server_count: usize,
-    /// The count of servers at the cluster's creation.
-    pub initial_server_count: usize,
     /// For each shard, the server on which it is formatted.
     pub first_leaders: Vec<MetadataServerId>,
     /// Applies until the cluster map is first written.

@@ -13,6 +13,7 @@ use crate::{Conditions, HostConfig, HostMessage, Job, TransferMessage};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Notice {
     Info(String),
+    Warning(String),
     Error(String),
 }
 

@@ -15,6 +15,7 @@ use varve_replica::{Effect, Replicator};
 
 use crate::client_router::ClientRouter;
 use crate::context::Context;
+use crate::empty_disk::{self, EmptyDisk};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
 use crate::peer_router::PeerRouter;
@@ -51,6 +52,7 @@ pub struct Host {
     start_time: MonotonicTime,
     stores: StoreSet,
     shards: LedShards,
+    empty_disk: EmptyDisk,
     /// Each shard's leader, as the led shards know it, and the sequence number of that map.
     leaders: (u64, Arc<[MetadataServerId]>),
     /// The first call for each shard, if its next takeover here is a forced recovery.
@@ -70,17 +72,17 @@ impl Host {
         let replication = varve_replica::Config {
             server: config.server,
             incarnation: config.incarnation,
-            initial_server_count: config.initial_server_count,
             server_count: config.server_count,
             first_leaders: config.first_leaders.clone(),
             replica_count: config.replica_count,
             settings: config.settings.replication.clone(),
         };
         let replicator = Replicator::new(replication, restored.states, now)?;
-        let mut server = Self {
+        let mut host = Self {
             start_time: now,
             stores: StoreSet::new(config.incarnation),
             shards: LedShards::default(),
+            empty_disk: EmptyDisk::default(),
             leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
             peers: PeerRouter::new(config.server),
@@ -101,13 +103,22 @@ impl Host {
             },
         };
         for (shard, replica) in restored.replicas {
-            server.stores.restore_replica(shard, replica, &mut server.context)?;
-            if !server.get_replicator().is_active() {
-                server.start_leading(Leadership { shard, epoch: LeaderEpoch(0) });
+            let is_empty = empty_disk::is_empty(&replica);
+            host.stores.restore_replica(shard, replica, &mut host.context)?;
+            match (host.get_replicator().is_active(), is_empty) {
+                (true, _) => {}
+                (false, true) => host.empty_disk.waiting_shards.insert(shard),
+                (false, false) => host.start_leading(Leadership { shard, epoch: LeaderEpoch(0) }),
             }
         }
-        server.start_due_work();
-        Ok(server)
+        host.start_due_work();
+        let map = host.get_replicator().get_map();
+        if !host.empty_disk.waiting_shards.is_empty() || (map.is_active() && map.sequence == 0) {
+            let text = "this disk is new: waiting for a server that knows the cluster, or for all \
+                        servers of a new cluster";
+            host.context.notices.push_back(Notice::Info(text.into()));
+        }
+        Ok(host)
     }
 
     /// Sets the clock. Call it after reading the sockets, and before handing over their frames.
@@ -123,6 +134,13 @@ impl Host {
 
     /// Runs the timers, and starts what the input since the last call has made possible.
     pub fn start_due_work(&mut self) {
+        if self.get_replicator().is_active() {
+            self.empty_disk = EmptyDisk::default();
+        }
+        for shard in self.empty_disk.take_confirmed_shards(self.context.config.server_count).iter()
+        {
+            self.start_leading(Leadership { shard, epoch: LeaderEpoch(0) });
+        }
         for shard in self.context.logs.list_unreplicated() {
             self.stop_leading(shard);
             let store = self.stores.get_store(shard);
@@ -143,8 +161,10 @@ impl Host {
     /// Tells the led shards of changed leaders, so that they spread witnesses and stripes over servers.
     fn update_leaders(&mut self) {
         let map = self.get_replicator().get_map();
-        if map.sequence != self.leaders.0 {
+        let shard_count = map.groups.len();
+        if map.sequence != self.leaders.0 || shard_count != self.leaders.1.len() {
             self.leaders = (map.sequence, map.groups.iter().map(|entry| entry.leader).collect());
+            self.update_conditions(|conditions| conditions.shard_count = shard_count);
             for leadership in Vec::from_iter(self.iterate_leaderships()) {
                 self.send_leaders(leadership);
             }
@@ -205,9 +225,6 @@ impl Host {
                     }
                     // The leader lease begins only when all earlier leases have ended.
                     self.call_server(leadership, Box::new(ShardStateMachine::skip_restart_wait));
-                    self.context
-                        .notices
-                        .push_back(Notice::Info(format!("leading shard {group} in epoch {epoch}")));
                 }
                 Effect::StopLeading { group } => self.stop_leading(to_shard(group)),
                 Effect::PrepareHandover { group } => {
@@ -217,6 +234,11 @@ impl Host {
                 }
                 Effect::FetchCopy { group, source } => {
                     self.stores.receiver.start_copy(to_shard(group), source, &mut self.context);
+                }
+                Effect::LogEvent { is_warning, text } => {
+                    let notice =
+                        if is_warning { Notice::Warning(text) } else { Notice::Info(text) };
+                    self.context.notices.push_back(notice);
                 }
                 Effect::CancelCopy { group } => {
                     self.stores.receiver.abort_copies(|_, shard| to_group(shard) == group);
@@ -286,13 +308,10 @@ impl Host {
         }
     }
 
-    /// Reports added servers and shards. See [`HostConfig`] for the parameters.
-    pub fn extend_cluster(&mut self, server_count: usize, first_leaders: Vec<MetadataServerId>) {
-        self.update_conditions(|conditions| conditions.shard_count = first_leaders.len());
-        let Context { config, logs, .. } = &mut self.context;
-        config.server_count = server_count;
-        config.first_leaders.clone_from(&first_leaders);
-        logs.replicator.extend_cluster(config.server_count, first_leaders);
+    /// Reports the failure domain of each server that the driver knows of, added ones included.
+    pub fn set_servers(&mut self, failure_domains: Vec<Option<String>>) {
+        self.context.config.server_count = failure_domains.len();
+        self.context.logs.replicator.set_servers(failure_domains);
         self.clients.announce_map(&mut self.context);
     }
 
@@ -314,7 +333,10 @@ impl Host {
         match traffic {
             PeerTraffic::Control => {}
             PeerTraffic::Commit => {
-                self.peers.add_server(peer, &mut self.shards, &mut self.context.queues)
+                self.peers.add_server(peer, &mut self.shards, &mut self.context.queues);
+                if !self.empty_disk.waiting_shards.is_empty() {
+                    HostMessage::EmptyDisk.send_to(peer, &mut self.context.queues);
+                }
             }
             // What was sent without a connection is lost.
             PeerTraffic::Bulk => return self.stores.handle_disconnection(peer, &mut self.context),
@@ -363,7 +385,11 @@ impl Host {
                 let destination = Leadership { shard: destination, epoch };
                 self.peers.deliver_frame(peer, source, destination, frame, &mut self.shards);
             }
+            HostMessage::EmptyDisk => self.empty_disk.record_empty_peer(peer),
             HostMessage::ShardStarted { shard, epoch } => {
+                if epoch == LeaderEpoch(0) {
+                    self.empty_disk.record_running_peer();
+                }
                 self.peers.add_route(Leadership { shard, epoch }, peer, &mut self.shards);
             }
             HostMessage::ShardStopped { shard } => {
@@ -409,7 +435,8 @@ impl Host {
 
     /// Returns whether each shard that this server leads has begun to answer requests.
     pub fn is_serving(&self) -> bool {
-        self.shards.0.values().all(|led| led.is_serving)
+        self.empty_disk.waiting_shards.is_empty()
+            && self.shards.0.values().all(|led| led.is_serving)
     }
 
     /// Runs `call` in the shard's next iteration, or drops it if `leadership` ends before.

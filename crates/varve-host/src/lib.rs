@@ -8,6 +8,7 @@ mod client_router;
 mod config;
 mod context;
 mod copy;
+mod empty_disk;
 mod frame_queue;
 mod host;
 mod job;

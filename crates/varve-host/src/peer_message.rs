@@ -27,6 +27,8 @@ pub enum HostMessage<'a> {
     ShardStopped {
         shard: ShardId,
     },
+    /// The sender keeps no replicas, and its shard has never served.
+    EmptyDisk,
     Replication(varve_replica::Message),
     Transfer(TransferMessage),
 }
@@ -71,9 +73,10 @@ impl HostMessage<'_> {
     #[inline]
     pub(crate) fn send_to(&self, server: MetadataServerId, queues: &mut FrameQueues) {
         let traffic = match self {
-            Self::ShardFrame { .. } | Self::ShardStarted { .. } | Self::ShardStopped { .. } => {
-                PeerTraffic::Commit
-            }
+            Self::EmptyDisk
+            | Self::ShardFrame { .. }
+            | Self::ShardStarted { .. }
+            | Self::ShardStopped { .. } => PeerTraffic::Commit,
             Self::Replication(message) => message.get_traffic(),
             Self::Transfer(_) => PeerTraffic::Bulk,
         };

@@ -17,7 +17,6 @@ fn start_host() -> (Host, Endpoint) {
         server: MetadataServerId(0),
         incarnation: 1,
         server_count: 1,
-        initial_server_count: 1,
         first_leaders: vec![MetadataServerId(0); 2],
         replica_count: 1,
         settings: HostSettings { client_queue_bytes: QUEUE_BYTES, ..HostSettings::default() },

@@ -227,6 +227,7 @@ impl EventLoop {
         while let Some(notice) = self.host.pop_notice() {
             match notice {
                 Notice::Info(text) => tracing::info!("{text}"),
+                Notice::Warning(text) => tracing::warn!("{text}"),
                 Notice::Error(text) => tracing::error!("{text}"),
             }
         }
@@ -289,9 +290,7 @@ impl EventLoop {
                 self.disk_space = (free_bytes, total_bytes);
                 self.update_conditions();
             }
-            Event::Servers { server_count, first_leaders } => {
-                self.host.extend_cluster(server_count, first_leaders)
-            }
+            Event::Servers { failure_domains } => self.host.set_servers(failure_domains),
             Event::CallHost(call) => call(&mut self.host),
             Event::SetClosed(is_closed) => {
                 self.host.update_conditions(|conditions| conditions.is_closed = is_closed);

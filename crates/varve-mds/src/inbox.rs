@@ -43,8 +43,7 @@ pub(crate) enum Event {
     },
     /// The count of servers whose addresses are known, and the first leader of each shard.
     Servers {
-        server_count: usize,
-        first_leaders: Vec<MetadataServerId>,
+        failure_domains: Vec<Option<String>>,
     },
     /// Runs on the event loop, so it must be short.
     CallHost(Box<dyn FnOnce(&mut Host) + Send>),

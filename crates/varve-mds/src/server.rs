@@ -147,7 +147,6 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
         server: host,
         incarnation: generate_random_number()?,
         server_count: options.config.metadata_servers.len(),
-        initial_server_count: options.config.initial_server_count,
         first_leaders: options.config.list_first_leaders(),
         replica_count: options.config.replica_count,
         settings: options.host_settings.clone(),

@@ -48,9 +48,14 @@ impl Stripe {
         self.record_change(id, time);
         let count_directories =
             |node: Option<Node>| u32::from(node.is_some_and(|node| node.is_directory()));
-        self.entry_count = self.entry_count + u64::from(new.is_some()) - u64::from(old.is_some());
-        self.subdirectory_count =
-            self.subdirectory_count + count_directories(new) - count_directories(old);
+        self.entry_count = self
+            .entry_count
+            .saturating_add(new.is_some().into())
+            .saturating_sub(old.is_some().into());
+        self.subdirectory_count = self
+            .subdirectory_count
+            .saturating_add(count_directories(new))
+            .saturating_sub(count_directories(old));
         let was_explicit = std::mem::take(&mut self.is_modify_time_explicit);
         self.times.modify = if was_explicit { time } else { self.times.modify.max(time) };
     }

@@ -1,18 +1,23 @@
 //! Operators' requests, and what a replicator reports about itself.
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, MetadataServerId};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{
+    MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, MetadataServerId, MetadataServerSet,
+};
 
 use crate::map::MapChange;
 use crate::{ClusterMap, GroupId, LogPoint, ServerState};
 
 /// Each request is answered by a [`ReplicationStatus`] at once. A change has succeeded when a later
 /// status shows it in the map.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicationRequest {
     GetStatus,
     SetReplicaCount(usize),
     SetServerState(MetadataServerId, ServerState),
+    SetFailureDomain(MetadataServerSet, String),
+    SetGroupCount(usize),
     /// Makes the receiving server the group's sole member, if the entry still has `version`.
     /// Durable records that its replica lacks are lost.
     ForceRecovery {
@@ -55,6 +60,10 @@ pub struct ReplicationStatus {
     pub has_quorum: bool,
     /// Its disk is much slower than the others, or hangs.
     pub is_disk_slow: bool,
+    /// It has lost its link to another running server, and gives up its roles.
+    pub is_yielding: bool,
+    /// Its disk holds a vote for some map.
+    pub has_vote: bool,
     /// Any votes that its disk lost before this start have been replaced.
     pub is_voter_repaired: bool,
 }
@@ -86,6 +95,44 @@ impl ClusterMap {
             return Err(format!("metadata server {server} has not been drained"));
         }
         Ok(MapChange::ServerState { version: self.policy_version + 1, server, state })
+    }
+
+    pub(crate) fn plan_failure_domain(
+        &self,
+        servers: MetadataServerSet,
+        name: String,
+    ) -> Result<MapChange, String> {
+        if !self.is_active() {
+            return Err("the cluster keeps one copy of its metadata".into());
+        }
+        match (servers - MetadataServerSet::from_count(self.servers.len())).get_first() {
+            Some(server) => Err(format!("the cluster has no metadata server {server}")),
+            None => {
+                Ok(MapChange::FailureDomain { version: self.policy_version + 1, servers, name })
+            }
+        }
+    }
+
+    pub(crate) fn plan_group_count(
+        &self,
+        group_count: usize,
+        is_reachable: impl Fn(MetadataServerId) -> bool,
+    ) -> Result<MapChange, String> {
+        if !(self.groups.len()..=MAX_SHARD_COUNT).contains(&group_count) {
+            return Err(format!(
+                "the shard count is {group_count}; expected {} to {MAX_SHARD_COUNT}, because it \
+                 can only grow",
+                self.groups.len()
+            ));
+        }
+        if self.replica_count == 1 {
+            return Err("several shards per server need a replica count of at least 2".into());
+        }
+        // A new group has no other member that could replace its first leader.
+        if let Some(server) = self.iterate_active_servers().find(|server| !is_reachable(*server)) {
+            return Err(format!("metadata server {server} is down; start or drain it first"));
+        }
+        Ok(MapChange::GroupCount { version: self.policy_version + 1, group_count })
     }
 
     fn check_capacity(&self, replica_count: usize, server_count: usize) -> Result<(), String> {

@@ -23,6 +23,8 @@ pub enum Effect {
     FetchCopy { group: GroupId, source: MetadataServerId },
     /// The copy is no longer needed. The driver still ends it with one of those two calls.
     CancelCopy { group: GroupId },
+    /// A line for the server's messages. A warning reports a failure or a loss of redundancy.
+    LogEvent { is_warning: bool, text: String },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -52,9 +54,10 @@ impl StateKey {
 
     pub(crate) fn to_number(self) -> u32 {
         match self {
-            Self::Acceptor => 0,
-            Self::Map => 1,
+            // `migration` reads the keys 0 and 1.
             Self::Probe => 2,
+            Self::Acceptor => 3,
+            Self::Map => 4,
             Self::Replica(group) => Self::FIRST_REPLICA_KEY + u32::from(group.0),
         }
     }

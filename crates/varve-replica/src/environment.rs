@@ -1,24 +1,29 @@
 //! What all parts of a replicator share: the clock, the health of servers and the effect queue.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
 use varve_proto::codec::encode_value;
 use varve_proto::{MetadataServerId, MonotonicTime};
 
+use crate::connectivity::Connectivity;
 use crate::disk_monitor::{DiskMonitor, WriteNumber};
 use crate::effect::StateKey;
 use crate::health::Health;
 use crate::message::Body;
 use crate::storage::StorageReports;
-use crate::{Effect, Message, Settings, Write};
+use crate::{ClusterMap, Effect, Message, Settings, Write};
 
 pub(crate) struct Environment {
     pub(crate) server: MetadataServerId,
     pub(crate) settings: Settings,
     pub(crate) now: MonotonicTime,
     pub(crate) random: fastrand::Rng,
+    /// The latest map that this server knows.
+    pub(crate) map: Arc<ClusterMap>,
+    pub(crate) connectivity: Connectivity,
     pub(crate) health: Health,
     pub(crate) disk: DiskMonitor,
     pub(crate) storage: StorageReports,
@@ -41,6 +46,10 @@ impl Environment {
         for peer in self.health.iterate_connected_peers() {
             self.effects.push_back(Effect::Send { peer, message: Message(body.clone()) });
         }
+    }
+
+    pub(crate) fn log_event(&mut self, is_warning: bool, text: String) {
+        self.effects.push_back(Effect::LogEvent { is_warning, text });
     }
 
     pub(crate) fn start_write(&mut self, write: Write) -> WriteNumber {

@@ -21,6 +21,8 @@ pub(crate) struct HealthReport {
     peak_disk_latency: Duration,
     is_slow: bool,
     is_stopping: bool,
+    /// It has lost its link to another running server, and gives up its roles.
+    is_yielding: bool,
     /// The server hears a quorum of voters.
     has_quorum: bool,
 }
@@ -95,7 +97,7 @@ impl Health {
         self.record_message(self.server, now);
         for health in self.servers.values_mut() {
             health.is_reachable &= now - health.receive_time < settings.failure_timeout;
-            if health.is_reachable && !health.report.is_slow {
+            if health.is_reachable && !health.report.is_slow && !health.report.is_yielding {
                 health.healthy_time = now;
             }
         }
@@ -115,6 +117,7 @@ impl Health {
             peak_disk_latency: disk.get_peak_latency(now),
             is_slow: now < self.slow_deadline,
             is_stopping: self.is_stopping(),
+            is_yielding: self.is_yielding(),
             has_quorum,
         };
         self.record_report(self.server, report);
@@ -149,7 +152,8 @@ impl Health {
 
     /// Returns the server that batches proposals and plans placement. Servers may disagree on it.
     pub(crate) fn get_map_proposer(&self) -> Option<MetadataServerId> {
-        self.iterate_reachable().find(|(_, report)| report.has_quorum).map(|(server, _)| server)
+        let candidates = self.iterate_reachable().filter(|(_, report)| report.has_quorum);
+        candidates.min_by_key(|(_, report)| report.is_yielding).map(|(server, _)| server)
     }
 
     pub(crate) fn iterate_connected_peers(&self) -> impl Iterator<Item = MetadataServerId> {
@@ -164,15 +168,31 @@ impl Health {
         self.servers.get(&server).is_some_and(|health| health.is_reachable)
     }
 
-    /// Returns whether `server` has reported that it is slow or stopping.
-    pub(crate) fn is_impaired(&self, server: MetadataServerId) -> bool {
-        let report = self.servers.get(&server).map(|health| health.report);
-        report.is_some_and(|report| report.is_slow || report.is_stopping)
+    /// Returns why `server` gives up its roles, if it has reported that it does.
+    pub(crate) fn describe_impairment(&self, server: MetadataServerId) -> Option<&'static str> {
+        match self.servers.get(&server)?.report {
+            HealthReport { is_stopping: true, .. } => Some("it is stopping"),
+            HealthReport { is_slow: true, .. } => Some("its disk is slow or hangs"),
+            HealthReport { is_yielding: true, .. } => Some("it is cut off from another server"),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_server_stopping(&self, server: MetadataServerId) -> bool {
+        self.servers.get(&server).is_some_and(|health| health.report.is_stopping)
+    }
+
+    pub(crate) fn set_yielding(&mut self, is_yielding: bool) {
+        self.record_report(self.server, HealthReport { is_yielding, ..self.get_own_report() });
+    }
+
+    pub(crate) fn is_yielding(&self) -> bool {
+        self.get_own_report().is_yielding
     }
 
     /// Returns whether `server` should be given replicas and leaderships.
     pub(crate) fn is_usable(&self, server: MetadataServerId) -> bool {
-        self.is_reachable(server) && !self.is_impaired(server)
+        self.is_reachable(server) && self.describe_impairment(server).is_none()
     }
 
     pub(crate) fn get_receive_time(&self, server: MetadataServerId) -> MonotonicTime {

@@ -1,7 +1,9 @@
 //! One epoch of a group's leader: log shipping, the durable position, the lease and the handover.
 
+mod awaited_follower;
 mod in_sync_set;
 mod stream;
+mod voter_lease;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,15 +12,11 @@ use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
 use self::in_sync_set::InSyncSet;
 use self::stream::Stream;
+use self::voter_lease::VoterLease;
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
 use crate::message::{FollowerMessage, LeaderMessage};
 use crate::{Effect, GroupEntry, GroupId, Member, Settings};
-
-/// A suspect disk alone never shortens clients' leases below this.
-const MIN_GRANT_TERM: Duration = Duration::from_millis(400);
-/// A leader with a hung disk stops this long before its leases end, while its successor replays.
-const TAKEOVER_TIME: Duration = Duration::from_millis(400);
 
 pub(crate) struct Leader {
     group: GroupId,
@@ -32,6 +30,8 @@ pub(crate) struct Leader {
     is_confirmed: bool,
     streams: BTreeMap<MetadataServerId, Stream>,
     in_sync_set: InSyncSet,
+    /// `Some` while the group has fewer members than the replica count.
+    voter_lease: Option<VoterLease>,
     /// A follower that has reached this position, the log's end at the previous tick, may join.
     join_position: LogPosition,
     tick_end_position: LogPosition,
@@ -53,9 +53,10 @@ impl Leader {
             epoch: entry.epoch,
             serve_time,
             start_record_end: None,
-            is_confirmed: entry.members.len() > 1,
+            is_confirmed: entry.members.len() > 1 || !entry.is_established,
             streams: BTreeMap::new(),
-            in_sync_set: InSyncSet::new(settings.lease_term),
+            in_sync_set: InSyncSet::new(group, settings.lease_term),
+            voter_lease: None,
             join_position: log.get_end().position,
             tick_end_position: log.get_end().position,
             grant_limit: None,
@@ -78,6 +79,7 @@ impl Leader {
         log: &mut ReplicaLog,
         environment: &mut Environment,
     ) {
+        self.update_voter_lease(entry, log, environment);
         self.in_sync_set.apply_entry(entry, environment);
         self.streams.retain(|server, _| entry.involves_server(*server));
         for server in entry.iterate_servers() {
@@ -93,12 +95,35 @@ impl Leader {
         self.update_durable_position(log);
     }
 
+    /// Starts or ends the lease from the voters. The in-sync set must not have shrunk yet.
+    pub(crate) fn update_voter_lease(
+        &mut self,
+        entry: &GroupEntry,
+        log: &ReplicaLog,
+        environment: &mut Environment,
+    ) {
+        if entry.members.len() >= environment.map.replica_count {
+            self.voter_lease = None;
+        } else if self.voter_lease.is_none() {
+            self.voter_lease = Some(VoterLease::new(self.get_lease_deadline(log, environment.now)));
+            VoterLease::send_requests(self.group, self.epoch, environment);
+        }
+    }
+
+    pub(crate) fn record_lease_grant(
+        &mut self,
+        voter: MetadataServerId,
+        send_time: MonotonicTime,
+        environment: &Environment,
+    ) {
+        if let Some(lease) = &mut self.voter_lease {
+            lease.record_grant(voter, send_time, environment);
+        }
+    }
+
     /// Ships the batch that was just appended to `log`.
     pub(crate) fn handle_append(&mut self, log: &ReplicaLog, environment: &mut Environment) {
-        if self.start_record_end.is_none() {
-            self.start_record_end = Some(log.get_end().position);
-            self.in_sync_set.set_start_record_time(environment.now);
-        }
+        self.start_record_end.get_or_insert(log.get_end().position);
         for stream in self.streams.values_mut() {
             stream.send_batches(log, environment);
         }
@@ -117,7 +142,9 @@ impl Leader {
 
     pub(crate) fn get_lease_deadline(&self, log: &ReplicaLog, now: MonotonicTime) -> MonotonicTime {
         if now >= self.serve_time && self.covers_start_record(log.get_durable_position()) {
-            self.in_sync_set.get_lease_deadline(now)
+            let limit =
+                self.voter_lease.as_ref().map_or(MonotonicTime::NEVER, VoterLease::get_deadline);
+            self.in_sync_set.get_lease_deadline(now).min(limit)
         } else {
             MonotonicTime::default()
         }
@@ -161,6 +188,9 @@ impl Leader {
         match message {
             FollowerMessage::Summary(summary) if self.is_confirmed => {
                 stream.handle_summary(sender.incarnation, summary, log, environment);
+                if stream.get_acknowledged_position().is_none() {
+                    self.in_sync_set.record_copy_request(sender.server);
+                }
             }
             FollowerMessage::Summary(_) => {}
             FollowerMessage::Reject => stream.restart_probing(),
@@ -202,12 +232,15 @@ impl Leader {
         for stream in self.streams.values() {
             stream.send_heartbeat(log, environment);
         }
+        if self.voter_lease.is_some() {
+            VoterLease::send_requests(self.group, self.epoch, environment);
+        }
     }
 
     pub(crate) fn check_followers(&mut self, log: &mut ReplicaLog, environment: &Environment) {
         self.join_position = self.tick_end_position.min(log.get_synced_position());
         self.tick_end_position = log.get_end().position;
-        self.in_sync_set.check_followers(log, environment);
+        self.in_sync_set.check_followers(log, self.start_record_end.is_some(), environment);
         self.update_durable_position(log);
     }
 
@@ -216,11 +249,19 @@ impl Leader {
         &mut self,
         entry: &GroupEntry,
         is_listed: bool,
+        log: &ReplicaLog,
         environment: &Environment,
     ) -> Option<GroupEntry> {
         // When all servers stop, each keeps the full set, so that any two can restart the group.
         let may_remove = is_listed && !environment.health.is_stopping();
-        self.in_sync_set.create_proposal(entry, may_remove, environment)
+        let proposal = self.in_sync_set.create_proposal(entry, may_remove, environment);
+        // A group that has served without replicas continues while its second copy is made.
+        let serves_alone = environment.map.replica_count == 1 || log.has_unreplicated_records();
+        if !entry.is_established && is_listed && serves_alone {
+            let proposal = proposal.unwrap_or_else(|| entry.create_successor());
+            return Some(GroupEntry { is_established: true, ..proposal });
+        }
+        proposal
     }
 
     /// Returns the log bytes that the slowest follower lacks, among those that receive the log.
@@ -242,41 +283,70 @@ impl Leader {
             .min_by_key(|server| environment.storage.get_leader_penalty(*server, self.group))
     }
 
-    /// Starts, continues or cancels a handover. Returns the successor once the leader should stop.
+    fn find_handover_cause(
+        &self,
+        successor: MetadataServerId,
+        entry: &GroupEntry,
+        environment: &Environment,
+    ) -> Option<&'static str> {
+        let is_stable = self.in_sync_set.get_membership_time(successor, environment)
+            >= Some(environment.settings.stabilization_delay);
+        let [penalty, own_penalty] = [successor, environment.server]
+            .map(|server| environment.storage.get_leader_penalty(server, self.group));
+        if let Some(cause) = environment.health.describe_impairment(environment.server) {
+            Some(cause)
+        } else if penalty < own_penalty {
+            Some("its store is damaged or its disk is full")
+        } else if is_stable && penalty == own_penalty && entry.targets.first() == Some(&successor) {
+            Some("it is not the preferred leader")
+        } else if entry.targets.contains(&successor) && !entry.targets.contains(&environment.server)
+        {
+            Some("it is no longer a target")
+        } else {
+            None
+        }
+    }
+
+    /// Starts, continues or cancels a handover. Returns the successor and the cause once the
+    /// leader should stop.
     pub(crate) fn advance_handover(
         &mut self,
         entry: &GroupEntry,
         environment: &mut Environment,
-    ) -> Option<MetadataServerId> {
-        let successor = self.find_successor(entry, environment).filter(|&successor| {
-            let is_stable = self.in_sync_set.get_membership_time(successor, environment)
-                >= Some(environment.settings.stabilization_delay);
-            let [penalty, own_penalty] = [successor, environment.server]
-                .map(|server| environment.storage.get_leader_penalty(server, self.group));
-            !environment.health.is_usable(environment.server)
-                || penalty < own_penalty
-                || (is_stable
-                    && penalty == own_penalty
-                    && entry.targets.first() == Some(&successor))
-                || (entry.targets.contains(&successor)
-                    && !entry.targets.contains(&environment.server))
-        });
+    ) -> Option<(MetadataServerId, &'static str)> {
+        let successor = self.find_successor(entry, environment);
+        let cause = successor.and_then(|it| self.find_handover_cause(it, entry, environment));
+        let successor = successor.filter(|_| cause.is_some());
+        let lease_term = environment.settings.lease_term;
         let now = environment.now;
-        // Leases start to run out while it is still open whether the disk recovers.
+        // Fix `grant_limit` at the first slow write, so that a later handover waits less. A suspect
+        // disk alone never shortens clients' leases below 40% of their term.
         self.grant_limit = (successor.is_some() || environment.health.is_disk_suspect())
-            .then(|| self.grant_limit.unwrap_or(now + environment.settings.lease_term))
-            .filter(|limit| successor.is_some() || *limit - now > MIN_GRANT_TERM);
+            .then(|| self.grant_limit.unwrap_or(now + lease_term))
+            .filter(|limit| successor.is_some() || *limit - now > lease_term * 2 / 5);
         if successor.is_some() && !self.is_handing_over {
             environment.effects.push_back(Effect::PrepareHandover { group: self.group });
         }
         self.is_handing_over = successor.is_some();
+        // With a hung disk, the leader stops before its leases end, while its successor replays.
         let lead_time =
-            if environment.health.is_disk_hung() { TAKEOVER_TIME } else { Duration::ZERO };
-        successor.filter(|_| now + lead_time >= self.get_successor_serve_time(environment))
+            if environment.health.is_disk_hung() { lease_term * 2 / 5 } else { Duration::ZERO };
+        successor
+            .zip(cause)
+            .filter(|_| now + lead_time >= self.get_successor_serve_time(environment))
     }
 
     /// Tells `successor` to take over. The caller must discard this leader.
-    pub(crate) fn send_handover(&self, successor: MetadataServerId, environment: &mut Environment) {
+    pub(crate) fn send_handover(
+        &self,
+        successor: MetadataServerId,
+        cause: &str,
+        environment: &mut Environment,
+    ) {
+        let (server, group) = (environment.server, self.group);
+        let text =
+            format!("server {server} hands shard {group} to server {successor}, because {cause}");
+        environment.log_event(false, text);
         let remaining_time = self.get_successor_serve_time(environment) - environment.now;
         let message = LeaderMessage::Handover { remaining_time };
         self.streams[&successor].send_message(message, environment);

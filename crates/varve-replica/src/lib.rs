@@ -8,6 +8,7 @@
 //! completions, and carries out the [`Effect`]s.
 
 mod admin;
+mod connectivity;
 mod disk_monitor;
 mod effect;
 mod environment;
@@ -17,10 +18,12 @@ mod leader;
 mod log;
 mod map;
 mod message;
+mod migration;
 mod placement;
 mod register;
 mod replica;
 mod replicator;
+mod server_list;
 mod settings;
 mod storage;
 mod takeover;

@@ -122,6 +122,12 @@ impl ReplicaLog {
         batch_count.checked_sub(1).map_or(self.base, |index| self.batches[index].get_end())
     }
 
+    /// Returns true only if the log began before the cluster had a map.
+    pub(crate) fn has_unreplicated_records(&self) -> bool {
+        let last = self.find_last_point(LeaderEpoch(0));
+        last.epoch == LeaderEpoch(0) && last.position > LogPosition(0)
+    }
+
     pub(crate) fn create_summary(&self) -> LogSummary {
         let durable = self.get_point(self.durable_position).expect("durable bytes stay in the log");
         let epoch_ends = std::iter::successors(Some(self.get_end()), |end| {

@@ -3,7 +3,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{LeaderEpoch, LeaderHint, MIN_REPLICATED_SERVER_COUNT, MetadataServerId};
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{
+    LeaderEpoch, LeaderHint, MIN_REPLICATED_SERVER_COUNT, MetadataServerId, MetadataServerSet,
+};
 
 use crate::{Config, MAX_VOTER_COUNT};
 
@@ -33,10 +36,12 @@ pub struct GroupEntry {
     pub leader: MetadataServerId,
     /// The in-sync set.
     pub members: Vec<Member>,
-    /// The servers that should hold replicas. The first should lead.
+    /// The servers that should hold replicas. The first should lead, and the second succeed it.
+    /// While failed servers race their substitutes, there are more than the replica count.
     pub targets: Vec<MetadataServerId>,
-    /// Whether `members` has ever had more than one element.
-    pub was_replicated: bool,
+    /// The group may have served under this map, so an empty disk no longer counts as its copy.
+    /// A new group becomes established with its second member, and serves only then.
+    pub is_established: bool,
     /// The epoch of the latest forced recovery, which may have lost durable records, or 0.
     pub recovery_epoch: LeaderEpoch,
 }
@@ -49,7 +54,7 @@ impl GroupEntry {
             leader: first_leader,
             members: vec![Member { server: first_leader, incarnation: 0 }],
             targets: vec![first_leader],
-            was_replicated: false,
+            is_established: false,
             recovery_epoch: LeaderEpoch(0),
         }
     }
@@ -81,7 +86,7 @@ impl GroupEntry {
     pub(crate) fn insert_member(&mut self, member: Member) {
         self.members.retain(|other| other.server != member.server);
         self.members.push(member);
-        self.was_replicated |= self.members.len() > 1;
+        self.is_established |= self.members.len() > 1;
     }
 }
 
@@ -105,7 +110,9 @@ pub struct ClusterMap {
     pub(crate) voter_version: u64,
     pub replica_count: usize,
     pub servers: Vec<ServerState>,
-    /// Raised when an operator changes `replica_count` or `servers`.
+    /// Per server. A server without a name is a domain of its own.
+    pub failure_domains: Vec<Option<String>>,
+    /// Raised by each change of `replica_count`, of a server's state or of its failure domain.
     pub(crate) policy_version: u64,
     pub groups: Vec<GroupEntry>,
 }
@@ -131,10 +138,19 @@ pub(crate) enum MapChange {
         server: MetadataServerId,
         state: ServerState,
     },
-    /// Appends the servers and groups that the map lacks.
+    FailureDomain {
+        version: u64,
+        servers: MetadataServerSet,
+        name: String,
+    },
+    /// Adds groups up to this count.
+    GroupCount {
+        version: u64,
+        group_count: usize,
+    },
+    /// See [`ClusterMap::extend_servers`].
     Extension {
-        server_count: usize,
-        first_leaders: Vec<MetadataServerId>,
+        failure_domains: Vec<Option<String>>,
     },
 }
 
@@ -147,16 +163,27 @@ pub(crate) fn get_voter_count(server_count: usize) -> usize {
     }
 }
 
+/// Returns the indexes as a list for a message.
+pub(crate) fn format_servers(servers: impl IntoIterator<Item = MetadataServerId>) -> String {
+    let servers = MetadataServerSet::from_iter(servers);
+    Vec::from_iter(servers.iter().map(|server| server.to_string())).join(", ")
+}
+
+fn list_first_voters(server_count: usize) -> Vec<MetadataServerId> {
+    (0..).map(MetadataServerId).take(get_voter_count(server_count)).collect()
+}
+
 impl ClusterMap {
+    /// Returns what a server assumes while its disk has no map. It is not a chosen value.
     pub(crate) fn create_initial(config: &Config) -> Self {
-        let voter_count = get_voter_count(config.initial_server_count);
         Self {
             sequence: 0,
-            voters: (0..).map(MetadataServerId).take(voter_count).collect(),
+            voters: list_first_voters(config.server_count),
             next_voters: None,
             voter_version: 0,
             replica_count: config.replica_count,
             servers: vec![ServerState::Active; config.server_count],
+            failure_domains: vec![None; config.server_count],
             policy_version: 0,
             groups: config.first_leaders.iter().copied().map(GroupEntry::new).collect(),
         }
@@ -210,19 +237,74 @@ impl ClusterMap {
         has_majority(&self.voters) && self.next_voters.iter().all(has_majority)
     }
 
+    /// Returns whether the responding voters hold the latest chosen map, if any voter still does:
+    /// either those with a stored vote meet every majority, or no voter is absent.
+    pub fn can_read_latest_vote(
+        &self,
+        has_responded: impl Fn(MetadataServerId) -> bool,
+        has_vote: impl Fn(MetadataServerId) -> bool,
+    ) -> bool {
+        2 * self.voters.iter().filter(|voter| has_vote(**voter)).count() >= self.voters.len()
+            || self.voters.iter().copied().all(has_responded)
+    }
+
+    /// Returns the lowest index of a server in the failure domain of `server`.
+    pub fn get_domain_index(&self, server: MetadataServerId) -> usize {
+        let name = &self.failure_domains[server.to_index()];
+        let index = self.failure_domains.iter().position(|other| other.is_some() && other == name);
+        index.unwrap_or(server.to_index())
+    }
+
+    /// Returns whether [`Self::extend_servers`] would change the map.
+    pub(crate) fn is_extended_by(&self, failure_domains: &[Option<String>]) -> bool {
+        let mut pairs = self.failure_domains.iter().zip(failure_domains);
+        failure_domains.len() > self.servers.len()
+            || pairs.any(|(known, name)| known.is_none() && name.is_some())
+    }
+
+    /// Adds the servers and domains that the map lacks. `failure_domains` has one element per
+    /// server. Each added server brings one group, while there are free IDs.
+    pub(crate) fn extend_servers(&mut self, failure_domains: &[Option<String>]) {
+        for (server, name) in (0..=u8::MAX).map(MetadataServerId).zip(failure_domains) {
+            match self.failure_domains.get_mut(server.to_index()) {
+                Some(Some(_)) => {}
+                Some(unknown) => unknown.clone_from(name),
+                None => {
+                    self.servers.push(ServerState::Active);
+                    self.failure_domains.push(name.clone());
+                    if self.groups.len() < MAX_SHARD_COUNT {
+                        self.groups.push(GroupEntry::new(server));
+                    }
+                }
+            }
+        }
+        if self.sequence == 0 {
+            self.voters = list_first_voters(self.servers.len());
+        }
+    }
+
+    /// Adds a group on the active server that should lead the fewest.
+    fn add_group(&mut self) {
+        let count_groups = |server: &MetadataServerId| {
+            self.groups.iter().filter(|entry| entry.targets[0] == *server).count()
+        };
+        let server = self.iterate_active_servers().min_by_key(count_groups);
+        self.groups.push(GroupEntry::new(server.expect("a cluster has an active server")));
+    }
+
     pub(crate) fn accepts_change(&self, change: &MapChange) -> bool {
         match change {
             MapChange::Entry { group, entry } => {
                 self.get_entry(*group).is_some_and(|current| entry.version == current.version + 1)
             }
             MapChange::Voters { version, .. } => *version == self.voter_version + 1,
-            MapChange::ReplicaCount { version, .. } => *version == self.policy_version + 1,
+            MapChange::ReplicaCount { version, .. }
+            | MapChange::FailureDomain { version, .. }
+            | MapChange::GroupCount { version, .. } => *version == self.policy_version + 1,
             MapChange::ServerState { version, server, .. } => {
                 *version == self.policy_version + 1 && server.to_index() < self.servers.len()
             }
-            MapChange::Extension { server_count, first_leaders } => {
-                *server_count > self.servers.len() || first_leaders.len() > self.groups.len()
-            }
+            MapChange::Extension { failure_domains } => self.is_extended_by(failure_domains),
         }
     }
 
@@ -248,11 +330,17 @@ impl ClusterMap {
                 self.policy_version = version;
                 self.servers[server.to_index()] = state;
             }
-            MapChange::Extension { server_count, first_leaders } => {
-                self.servers.resize(server_count.max(self.servers.len()), ServerState::Active);
-                let added_leaders = first_leaders.into_iter().skip(self.groups.len());
-                self.groups.extend(added_leaders.map(GroupEntry::new));
+            MapChange::FailureDomain { version, servers, name } => {
+                self.policy_version = version;
+                for server in (servers & MetadataServerSet::from_count(self.servers.len())).iter() {
+                    self.failure_domains[server.to_index()] = Some(name.clone());
+                }
             }
+            MapChange::GroupCount { version, group_count } => {
+                self.policy_version = version;
+                (self.groups.len()..group_count).for_each(|_| self.add_group());
+            }
+            MapChange::Extension { failure_domains } => self.extend_servers(&failure_domains),
         }
     }
 }

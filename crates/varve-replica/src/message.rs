@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::{LeaderEpoch, LogPosition, PeerTraffic};
 
+use crate::connectivity::LinkReport;
 use crate::health::HealthReport;
 use crate::log::LogSummary;
 use crate::map::MapChange;
@@ -33,6 +34,7 @@ pub(crate) enum Body {
     Heartbeat {
         map_sequence: u64,
         report: HealthReport,
+        links: LinkReport,
     },
     /// A chosen value of the register.
     Map(Arc<ClusterMap>),
@@ -49,6 +51,18 @@ pub(crate) enum Body {
         epoch: LeaderEpoch,
         incarnation: u64,
         message: FollowerMessage,
+    },
+    /// From the leader of a group with too few members to a voter. `send_time` is on its clock.
+    LeaseRequest {
+        group: GroupId,
+        epoch: LeaderEpoch,
+        send_time: u64,
+    },
+    /// The voter knows of no forced recovery after `epoch`.
+    LeaseGrant {
+        group: GroupId,
+        epoch: LeaderEpoch,
+        send_time: u64,
     },
     /// From a restarted member that has read `version` of the group's entry.
     CompareRequest {

@@ -2,137 +2,150 @@
 //!
 //! It changes only targets. Each group's leader then moves the in-sync set towards them.
 
+mod distribution;
+mod voters;
+
 use std::cmp::Reverse;
 
-use varve_proto::{MIN_REPLICATED_SERVER_COUNT, MetadataServerId};
+use varve_proto::MetadataServerId;
 
+use self::distribution::Distribution;
 use crate::environment::Environment;
-use crate::map::{MapChange, get_voter_count};
+use crate::map::MapChange;
 use crate::{ClusterMap, GroupEntry, ServerState};
 
-pub(crate) fn plan_changes(map: &ClusterMap, environment: &Environment) -> Vec<MapChange> {
-    let mut plan = Plan::new(map, environment);
-    for index in 0..map.groups.len() {
-        plan.repair_targets(index);
+#[derive(Default)]
+pub(crate) struct Placement {
+    /// The plan as of the latest heartbeat. It is empty unless this server is the map proposer.
+    changes: Vec<MapChange>,
+    /// The map's sequence number and the candidates for which the search last found no move.
+    balanced_state: Option<(u64, Vec<MetadataServerId>)>,
+}
+
+impl Placement {
+    pub(crate) fn get_changes(&self) -> &[MapChange] {
+        &self.changes
     }
-    if plan.is_settled() {
-        // One round moves at most one replica per server, which bounds the copying.
-        for _ in 0..plan.usable_servers.len() {
-            if plan.move_leader().or_else(|| plan.move_follower()).is_none() {
-                break;
+
+    pub(crate) fn plan_changes(&mut self, environment: &Environment) {
+        let map = &*environment.map;
+        self.changes.clear();
+        if environment.health.get_map_proposer() != Some(environment.server) {
+            return;
+        }
+        let mut plan = Plan::new(map, environment);
+        for index in 0..map.groups.len() {
+            plan.update_targets(index, |plan| Some(plan.repair_targets(index)));
+        }
+        let state = Some((map.sequence, plan.candidates.clone()));
+        if plan.is_first_placement {
+            // No copy exists yet, so moves are free.
+            while plan.replace_targets() {}
+        } else if plan.is_settled() && self.balanced_state != state {
+            let has_moved = plan.reorder_targets() || plan.replace_targets();
+            self.balanced_state = state.filter(|_| !has_moved);
+        }
+        self.changes.extend(voters::plan_voters(map, environment));
+        for ((group, entry), targets) in map.iterate_groups().zip(plan.targets) {
+            if targets != entry.targets {
+                let entry = GroupEntry { targets, ..entry.create_successor() };
+                self.changes.push(MapChange::Entry { group, entry });
             }
         }
     }
-    let mut changes = Vec::from_iter(plan_voters(map, environment));
-    for ((group, entry), targets) in map.iterate_groups().zip(plan.targets) {
-        if targets != entry.targets {
-            let entry = GroupEntry { targets, ..entry.create_successor() };
-            changes.push(MapChange::Entry { group, entry });
-        }
-    }
-    changes
-}
-
-fn plan_voters(map: &ClusterMap, environment: &Environment) -> Option<MapChange> {
-    let Environment { health, settings, .. } = environment;
-    let version = map.voter_version + 1;
-    if map.next_voters.is_some() {
-        // `map` is a chosen value, so the joint configuration has been chosen.
-        return Some(MapChange::Voters { version, next_voters: None });
-    }
-    let is_eligible = |server: &MetadataServerId| {
-        let silence = environment.measure_wait(health.get_receive_time(*server));
-        health.is_usable(*server)
-            || (map.voters.contains(server) && silence < settings.voter_replacement_delay)
-    };
-    let mut voters: Vec<_> = map.iterate_active_servers().filter(is_eligible).collect();
-    voters.sort_by_key(|server| !map.voters.contains(server));
-    voters.truncate(get_voter_count(voters.len()));
-    voters.sort_unstable();
-    let is_improvement = voters != map.voters
-        && voters.len() >= MIN_REPLICATED_SERVER_COUNT
-        && voters.iter().all(|voter| health.is_reachable(*voter));
-    is_improvement.then_some(MapChange::Voters { version, next_voters: Some(voters) })
 }
 
 struct Plan<'a> {
     map: &'a ClusterMap,
     environment: &'a Environment,
     /// The servers that can take further replicas.
-    usable_servers: Vec<MetadataServerId>,
+    candidates: Vec<MetadataServerId>,
+    /// Every group is about to get its first followers.
+    is_first_placement: bool,
     /// Per group.
     targets: Vec<Vec<MetadataServerId>>,
-    /// Per server, the groups whose targets include it, and those whose targets start with it.
-    replica_counts: Vec<usize>,
-    leader_counts: Vec<usize>,
+    distribution: Distribution,
 }
 
 impl<'a> Plan<'a> {
     fn new(map: &'a ClusterMap, environment: &'a Environment) -> Self {
-        let active_servers = map.iterate_active_servers();
-        let mut plan = Self {
+        let is_first_placement =
+            map.replica_count > 1 && map.groups.iter().all(|entry| entry.targets.len() == 1);
+        // The servers of a new cluster do not start at the same moment.
+        let is_new = is_first_placement && !map.groups.iter().any(|entry| entry.is_established);
+        let candidates = map.iterate_active_servers().filter(|&server| {
+            (is_new || environment.health.is_usable(server)) && !environment.storage.is_full(server)
+        });
+        Self {
             map,
             environment,
-            usable_servers: active_servers
-                .filter(|server| environment.health.is_usable(*server))
-                .collect(),
-            targets: vec![Vec::new(); map.groups.len()],
-            replica_counts: vec![0; map.servers.len()],
-            leader_counts: vec![0; map.servers.len()],
-        };
-        for (index, entry) in map.groups.iter().enumerate() {
-            plan.set_targets(index, entry.targets.clone());
+            candidates: candidates.collect(),
+            is_first_placement,
+            targets: map.groups.iter().map(|entry| entry.targets.clone()).collect(),
+            distribution: Distribution::new(map),
         }
-        plan
     }
 
-    fn set_targets(&mut self, index: usize, targets: Vec<MetadataServerId>) {
-        for (rank, server) in self.targets[index].iter().enumerate() {
-            self.replica_counts[server.to_index()] -= 1;
-            self.leader_counts[server.to_index()] -= usize::from(rank == 0);
-        }
-        for (rank, server) in targets.iter().enumerate() {
-            self.replica_counts[server.to_index()] += 1;
-            self.leader_counts[server.to_index()] += usize::from(rank == 0);
-        }
-        self.targets[index] = targets;
+    /// Calls `choose` while `distribution` lacks the group. Returns whether it chose targets.
+    fn update_targets(
+        &mut self,
+        index: usize,
+        choose: impl FnOnce(&Self) -> Option<Vec<MetadataServerId>>,
+    ) -> bool {
+        self.distribution.remove_targets(&self.targets[index]);
+        let has_chosen = choose(self).map(|targets| self.targets[index] = targets).is_some();
+        self.distribution.add_targets(&self.targets[index]);
+        has_chosen
     }
 
-    /// Gives the group `replica_count` targets, and replaces those that are draining or have failed.
-    fn repair_targets(&mut self, index: usize) {
+    /// Returns at least `replica_count` targets, with substitutes for draining and failed servers.
+    fn repair_targets(&self, index: usize) -> Vec<MetadataServerId> {
         let entry = &self.map.groups[index];
         let replica_count = self.map.replica_count;
         let (mut targets, replaceable): (Vec<_>, Vec<_>) =
-            entry.targets.iter().partition(|server| !self.should_replace(entry, **server));
+            (entry.targets.iter()).partition(|server| {
+                self.may_keep(entry, **server) && !self.has_failed(entry, **server)
+            });
         while targets.len() < replica_count
             && let Some(server) = self.choose_target(index, &targets)
         {
             targets.push(server);
         }
-        // Without a substitute, a server remains a target, so that it rejoins when it returns.
+        // A failed server remains a target beside its substitute, and rejoins if it is ready first.
         for server in replaceable {
-            if targets.len() < replica_count && !targets.contains(&server) {
+            let may_rejoin = entry.is_established && self.may_keep(entry, server);
+            if (may_rejoin || targets.len() < replica_count) && !targets.contains(&server) {
                 targets.push(server);
             }
         }
-        if targets.len() > replica_count {
-            targets.sort_by_key(|server| !entry.has_member(*server));
-            targets.truncate(replica_count);
+        if targets.iter().filter(|server| entry.has_member(**server)).count() >= replica_count {
+            targets.retain(|server| entry.has_member(*server));
+            while targets.len() > replica_count {
+                let subsets = (1..targets.len()).rev();
+                let subsets =
+                    subsets.map(|index| [&targets[..index], &targets[index + 1..]].concat());
+                let subset = subsets.min_by_key(|subset| self.distribution.compute_cost(subset));
+                targets = subset.expect("replica_count is at least 1");
+            }
         }
-        self.set_targets(index, targets);
+        targets
     }
 
-    fn should_replace(&self, entry: &GroupEntry, server: MetadataServerId) -> bool {
+    /// Returns whether `server` is active, and either has its copy or has space for one.
+    fn may_keep(&self, entry: &GroupEntry, server: MetadataServerId) -> bool {
+        self.map.servers[server.to_index()] == ServerState::Active
+            && (entry.has_member(server) || !self.environment.storage.is_full(server))
+    }
+
+    fn has_failed(&self, entry: &GroupEntry, server: MetadataServerId) -> bool {
         let Environment { health, settings, .. } = self.environment;
         let delay = match entry.members.len() {
-            1 if entry.was_replicated => settings.failure_timeout,
-            // The servers of a new cluster do not start at the same moment.
+            1 if entry.is_established => settings.failure_timeout,
             1 => settings.stabilization_delay,
             _ => settings.rebuild_delay,
         };
-        let has_failed = !entry.has_member(server)
-            && self.environment.measure_wait(health.get_healthy_time(server)) >= delay;
-        has_failed || self.map.servers[server.to_index()] != ServerState::Active
+        !entry.has_member(server)
+            && self.environment.measure_wait(health.get_healthy_time(server)) >= delay
     }
 
     fn choose_target(
@@ -142,8 +155,8 @@ impl<'a> Plan<'a> {
     ) -> Option<MetadataServerId> {
         let entry = &self.map.groups[index];
         let server_count = self.map.servers.len();
-        // Each of a server's groups starts its search at another distance, which spreads the load
-        // of that server's failure.
+        // Each of a server's groups starts its search at another distance. All servers use the same
+        // distances, so the first placement is even unless failure domains interfere.
         let get_distance = |server: MetadataServerId| {
             let distance =
                 (server.to_index() + server_count - entry.leader.to_index() - 1) % server_count;
@@ -151,63 +164,53 @@ impl<'a> Plan<'a> {
             let offset = index / server_count * (self.map.replica_count - 1) % follower_count;
             (distance + follower_count - offset) % follower_count
         };
-        if self.map.groups.iter().all(|entry| entry.targets.len() == 1 && !entry.was_replicated) {
-            // The first placement is even over all servers, including those that start later.
-            let servers =
-                self.map.iterate_active_servers().filter(|server| !targets.contains(server));
-            return servers.min_by_key(|server| get_distance(*server));
-        }
-        let servers =
-            self.usable_servers.iter().copied().filter(|server| !targets.contains(server));
-        servers.min_by_key(|&server| {
-            (
-                !entry.has_member(server),
-                self.replica_counts[server.to_index()],
-                get_distance(server),
-            )
+        let candidates = self.candidates.iter().copied().filter(|server| !targets.contains(server));
+        candidates.min_by_key(|&server| {
+            let cost = self.distribution.compute_cost(&[targets, &[server]].concat());
+            let free_bytes = self.environment.storage.get_free_bytes(server);
+            let load = (!self.is_first_placement).then_some((cost, Reverse(free_bytes)));
+            (!entry.has_member(server), cost.domain_pair_count, load, get_distance(server))
         })
     }
 
-    /// Returns whether every group's members are exactly its targets.
+    /// Returns whether every group's members are exactly its targets, and are usable.
     fn is_settled(&self) -> bool {
         self.map.groups.iter().zip(&self.targets).all(|(entry, targets)| {
-            entry.members.len() == targets.len()
-                && targets
-                    .iter()
-                    .all(|server| entry.has_member(*server) && self.usable_servers.contains(server))
+            let is_ready = |&server: &MetadataServerId| {
+                entry.has_member(server)
+                    && self.may_keep(entry, server)
+                    && self.environment.health.is_usable(server)
+            };
+            entry.members.len() == targets.len() && targets.iter().all(is_ready)
         })
     }
 
-    /// Returns the usable servers with the highest and the lowest count, if these differ by two.
-    fn find_imbalance(&self, counts: &[usize]) -> Option<(MetadataServerId, MetadataServerId)> {
-        let get_count = |server: &MetadataServerId| counts[server.to_index()];
-        let source = self.usable_servers.iter().copied().max_by_key(get_count)?;
-        let destination = self.usable_servers.iter().copied().min_by_key(get_count)?;
-        (get_count(&source) >= get_count(&destination) + 2).then_some((source, destination))
+    /// Makes the moves that need no copy. Returns whether there was one.
+    fn reorder_targets(&mut self) -> bool {
+        let mut has_moved = false;
+        for index in 0..self.targets.len() {
+            has_moved |= self.update_targets(index, |plan| {
+                plan.distribution.find_better_targets(&plan.targets[index], &[], false)
+            });
+        }
+        has_moved
     }
 
-    fn move_leader(&mut self) -> Option<()> {
-        let (source, destination) = self.find_imbalance(&self.leader_counts)?;
-        let indices = (0..self.targets.len()).filter(|index| self.targets[*index][0] == source);
-        let index = indices.max_by_key(|index| self.targets[*index].contains(&destination))?;
-        let mut targets = self.targets[index].clone();
-        // The first element is replaced: the destination itself, or else the fullest server.
-        targets.sort_by_key(|server| {
-            (*server != destination, Reverse(self.replica_counts[server.to_index()]))
-        });
-        targets[0] = destination;
-        self.set_targets(index, targets);
-        Some(())
-    }
-
-    fn move_follower(&mut self) -> Option<()> {
-        let (source, destination) = self.find_imbalance(&self.replica_counts)?;
-        let index = self.targets.iter().position(|targets| {
-            targets[1..].contains(&source) && !targets.contains(&destination)
-        })?;
-        let replace_source =
-            |&server: &MetadataServerId| if server == source { destination } else { server };
-        self.set_targets(index, self.targets[index].iter().map(replace_source).collect());
-        Some(())
+    /// Moves at most one replica to each server, which bounds the copying. Returns whether it did.
+    fn replace_targets(&mut self) -> bool {
+        let mut candidates = self.candidates.clone();
+        let mut has_moved = false;
+        for index in 0..self.targets.len() {
+            let previous = self.targets[index].clone();
+            has_moved |= self.update_targets(index, |plan| {
+                plan.distribution.find_better_targets(
+                    &previous,
+                    &candidates,
+                    plan.is_first_placement,
+                )
+            });
+            candidates.retain(|it| previous.contains(it) || !self.targets[index].contains(it));
+        }
+        has_moved
     }
 }

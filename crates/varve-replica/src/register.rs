@@ -2,6 +2,9 @@
 //!
 //! Each ballot reads a quorum, applies changes to the value with the highest ballot, and writes the
 //! result to a quorum. A ballot without changes is a read, which writes back too.
+//!
+//! An empty disk proves nothing. A server that knows no chosen map needs the replies of all servers,
+//! and otherwise a read needs enough voters with a stored vote to meet every earlier majority.
 
 mod acceptor;
 mod proposals;
@@ -35,6 +38,9 @@ pub(crate) struct Vote {
 pub(crate) enum RegisterMessage {
     /// Asks for a promise, and with `map` also for a vote.
     Request {
+        /// Of the proposer's latest chosen map. A receiver with a later one sends that first,
+        /// because it may no longer be a voter.
+        map_sequence: u64,
         ballot: Ballot,
         map: Option<Arc<ClusterMap>>,
     },

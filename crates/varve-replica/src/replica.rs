@@ -63,7 +63,7 @@ impl Replica {
     ) -> Self {
         let mut takeover = Takeover::default();
         takeover.set_version(entry.version);
-        takeover.record_leader_contact(environment.now);
+        takeover.record_new_leader(environment.now);
         Self {
             group,
             member: Member { server: environment.server, incarnation: environment.random.u64(1..) },
@@ -116,10 +116,16 @@ impl Replica {
     }
 
     pub(crate) fn apply_entry(&mut self, entry: &GroupEntry, environment: &mut Environment) {
-        if entry.version <= self.entry.version {
+        if *entry == self.entry {
             return;
         }
         let is_new_epoch = entry.epoch > self.entry.epoch;
+        if is_new_epoch
+            && entry.leader == self.member.server
+            && entry.members.contains(&self.member)
+        {
+            self.takeover.log_cause(self.group, &self.entry, entry, environment);
+        }
         self.entry = entry.clone();
         self.entry_time = environment.now;
         self.takeover.set_version(entry.version);
@@ -129,7 +135,7 @@ impl Replica {
         if is_new_epoch {
             self.stop_leading(environment);
             self.follower.raise_epoch(entry.epoch);
-            self.takeover.record_leader_contact(environment.now);
+            self.takeover.record_new_leader(environment.now);
             // A later leader may already have changed the log.
             let is_latest_epoch = self.follower.get_epoch() == entry.epoch;
             if entry.leader == self.member.server && self.is_member() && is_latest_epoch {
@@ -176,7 +182,7 @@ impl Replica {
         if let Some(leader) = &self.leader
             && let Some(successor) = leader.find_successor(&self.entry, environment)
         {
-            leader.send_handover(successor, environment);
+            leader.send_handover(successor, "its copy has failed or is stuck", environment);
             self.stop_leading(environment);
         }
     }
@@ -303,6 +309,18 @@ impl Replica {
         leader.handle_message(sender, message, log, environment)
     }
 
+    pub(crate) fn record_lease_grant(
+        &mut self,
+        voter: MetadataServerId,
+        epoch: LeaderEpoch,
+        send_time: MonotonicTime,
+        environment: &Environment,
+    ) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.get_epoch() == epoch) {
+            leader.record_lease_grant(voter, send_time, environment);
+        }
+    }
+
     /// Returns the incarnation, and what its disk holds.
     pub(crate) fn describe_for_comparison(&self) -> (u64, LogReport) {
         let report = self.create_candidate().map(|candidate| candidate.report);
@@ -367,8 +385,9 @@ impl Replica {
         }
         if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) {
             leader.check_followers(log, environment);
-            if let Some(successor) = leader.advance_handover(&self.entry, environment) {
-                leader.send_handover(successor, environment);
+            leader.update_voter_lease(&self.entry, log, environment);
+            if let Some((successor, cause)) = leader.advance_handover(&self.entry, environment) {
+                leader.send_handover(successor, cause, environment);
                 self.stop_leading(environment);
             }
         }
@@ -428,9 +447,9 @@ impl Replica {
     }
 
     pub(crate) fn create_proposal(&mut self, environment: &Environment) -> Option<GroupEntry> {
-        if let Some(leader) = &mut self.leader {
+        if let (Some(leader), Some(log)) = (&mut self.leader, &self.log) {
             let is_listed = environment.disk.is_durable(self.disk_state_write);
-            return leader.create_proposal(&self.entry, is_listed, environment);
+            return leader.create_proposal(&self.entry, is_listed, log, environment);
         }
         let is_suspended = environment.storage.is_suspended(self.member.server, self.group);
         let candidate = self.create_candidate().filter(|_| self.copy.is_none() && !is_suspended)?;
@@ -459,7 +478,9 @@ impl Replica {
 
     pub(crate) fn get_lease_deadline(&self, now: MonotonicTime) -> MonotonicTime {
         match (&self.leader, &self.log) {
-            (Some(leader), Some(log)) => leader.get_lease_deadline(log, now),
+            (Some(leader), Some(log)) if self.entry.is_established => {
+                leader.get_lease_deadline(log, now)
+            }
             _ => MonotonicTime::default(),
         }
     }

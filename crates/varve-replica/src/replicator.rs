@@ -8,25 +8,27 @@ use serde::de::DeserializeOwned;
 use varve_proto::codec::{DecodeError, decode_value, encode_value};
 use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
+use crate::connectivity::Connectivity;
 use crate::disk_monitor::DiskMonitor;
 use crate::effect::StateKey;
 use crate::environment::Environment;
 use crate::health::Health;
 use crate::log::ReplicaLog;
-use crate::map::MapChange;
+use crate::map::{MapChange, format_servers};
 use crate::message::{Body, LeaderMessage};
+use crate::placement::Placement;
 use crate::register::{Acceptor, Proposals, Proposer, RegisterMessage};
 use crate::replica::{DiskState, Replica};
+use crate::server_list::ServerList;
 use crate::storage::{StorageReport, StorageReports};
 use crate::{
     BALLOT_TIMEOUT, Batch, ClusterMap, Config, Effect, GroupId, LogPoint, Member, Message,
-    ReplicationRequest, ReplicationStatus, placement,
+    ReplicationRequest, ReplicationStatus, migration,
 };
 
 /// Replicates all groups of one server. It has no I/O, clock or thread.
 pub struct Replicator {
     environment: Environment,
-    map: Arc<ClusterMap>,
     /// One for each group of the map, whether or not this server holds a copy.
     replicas: Vec<Replica>,
     /// The stored states of groups that the map does not list yet.
@@ -36,12 +38,10 @@ pub struct Replicator {
     acceptor: Acceptor,
     proposer: Proposer,
     proposals: Proposals,
-    /// The servers and groups that the driver knows of.
-    extension: MapChange,
+    server_list: ServerList,
     /// With the time at which it is withdrawn.
     operator_change: Option<(MapChange, MonotonicTime)>,
-    /// The map proposer's plan, as of the latest heartbeat.
-    placement_changes: Vec<MapChange>,
+    placement: Placement,
     next_tick_time: MonotonicTime,
     is_heartbeat_due: bool,
 }
@@ -50,9 +50,10 @@ impl Replicator {
     /// `states` holds the latest durable bytes for each key of [`crate::Write::State`].
     pub fn new(
         config: Config,
-        states: BTreeMap<u32, Bytes>,
+        mut states: BTreeMap<u32, Bytes>,
         now: MonotonicTime,
     ) -> Result<Self, DecodeError> {
+        migration::convert_states(&mut states)?;
         let map = decode_state(&states, StateKey::Map)?;
         let map = map.unwrap_or_else(|| ClusterMap::create_initial(&config));
         let mut disk_states = BTreeMap::new();
@@ -61,29 +62,30 @@ impl Replicator {
                 disk_states.insert(group, decode_value(bytes)?);
             }
         }
-        let Config { server, incarnation, server_count, first_leaders, settings, .. } = config;
+        let Config { server, incarnation, settings, .. } = config;
         let mut replicator = Self {
             environment: Environment {
                 server,
                 settings,
                 now,
                 random: fastrand::Rng::with_seed(incarnation),
+                map: Arc::new(map),
+                connectivity: Connectivity::new(server),
                 health: Health::new(server, now),
                 disk: DiskMonitor::default(),
                 storage: StorageReports::default(),
                 effects: VecDeque::new(),
                 loopback: VecDeque::new(),
             },
-            map: Arc::new(map),
             replicas: Vec::new(),
             disk_states,
             unlisted_logs: BTreeMap::new(),
             acceptor: decode_state(&states, StateKey::Acceptor)?.unwrap_or_default(),
             proposer: Proposer::new(incarnation, now),
             proposals: Proposals::default(),
-            extension: MapChange::Extension { server_count, first_leaders },
+            server_list: ServerList::new(config.server_count),
             operator_change: None,
-            placement_changes: Vec::new(),
+            placement: Placement::default(),
             next_tick_time: now,
             is_heartbeat_due: true,
         };
@@ -102,18 +104,22 @@ impl Replicator {
         }
     }
 
-    /// Reports servers and groups that were added. See [`Config`] for the parameters.
-    pub fn extend_cluster(&mut self, server_count: usize, first_leaders: Vec<MetadataServerId>) {
-        self.extension = MapChange::Extension { server_count, first_leaders };
+    /// Reports the failure domain of each server that the driver knows of, added ones included.
+    pub fn set_servers(&mut self, failure_domains: Vec<Option<String>>) {
+        if self.environment.map.sequence == 0 {
+            Arc::make_mut(&mut self.environment.map).extend_servers(&failure_domains);
+            self.add_replicas();
+        }
+        self.server_list.set_failure_domains(failure_domains);
     }
 
     /// Returns false while the cluster has never had more than one replica. Nothing leads then.
     pub fn is_active(&self) -> bool {
-        self.map.is_active()
+        self.environment.map.is_active()
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {
-        &self.map
+        &self.environment.map
     }
 
     /// Sets the clock. Call it after receiving messages and before passing them in.
@@ -136,9 +142,11 @@ impl Replicator {
         if self.environment.now < self.get_next_deadline() {
             return;
         }
-        let Environment { now, settings, health, disk, .. } = &mut self.environment;
+        let Environment { now, settings, health, disk, map, connectivity, .. } =
+            &mut self.environment;
         self.next_tick_time = *now + settings.tick_interval;
-        health.update_state(*now, disk, &self.map, settings);
+        health.update_state(*now, disk, map, settings);
+        health.set_yielding(connectivity.update_report(*now, health, settings));
         let log_count = self.replicas.iter().filter_map(Replica::get_log).count();
         let retained_bytes = settings.retained_bytes / log_count.max(1) as u64;
         for replica in &mut self.replicas {
@@ -146,7 +154,7 @@ impl Replicator {
         }
         if self.is_heartbeat_due && self.is_active() {
             self.send_heartbeats();
-            self.plan_placement();
+            self.placement.plan_changes(&self.environment);
         }
         self.is_heartbeat_due = !self.is_heartbeat_due;
         self.update_proposals();
@@ -168,34 +176,34 @@ impl Replicator {
 
     fn create_heartbeat(&self) -> Body {
         let report = self.environment.health.get_own_report();
-        Body::Heartbeat { map_sequence: self.map.sequence, report }
-    }
-
-    fn plan_placement(&mut self) {
-        self.placement_changes.clear();
-        if self.environment.health.get_map_proposer() == Some(self.environment.server) {
-            self.placement_changes = placement::plan_changes(&self.map, &self.environment);
-        }
+        let links = self.environment.connectivity.get_own_report();
+        Body::Heartbeat { map_sequence: self.environment.map.sequence, report, links }
     }
 
     /// Collects the changes that this server needs now, and forwards them or starts a ballot.
     fn update_proposals(&mut self) {
-        let Self { environment, map, .. } = self;
+        let environment = &mut self.environment;
+        let map = &environment.map.clone();
         self.operator_change.take_if(|(change, deadline)| {
             environment.now >= *deadline || !map.accepts_change(change)
         });
         let mut changes = Vec::from_iter(self.operator_change.clone().map(|(change, _)| change));
-        if map.is_active() {
+        // A server without a chosen map knows nothing about the entries.
+        if map.sequence > 0 {
             for ((group, _), replica) in map.iterate_groups().zip(&mut self.replicas) {
                 let proposal = replica.create_proposal(environment);
                 changes.extend(proposal.map(|entry| MapChange::Entry { group, entry }));
             }
-            let planned_changes = self.placement_changes.iter().chain([&self.extension]);
+            let extension = self.server_list.plan_change(map, environment.server);
+            let planned_changes = self.placement.get_changes().iter().chain(&extension);
             changes.extend(planned_changes.filter(|change| map.accepts_change(change)).cloned());
         }
         self.proposals.set_own_changes(changes, environment);
+        // The first ballot needs all servers, so one proposer suffices.
+        let is_founder = map.is_active() && map.sequence == 0 && environment.server.0 == 0;
         if self.proposals.needs_ballot(map, environment)
-            || (map.is_active() && self.proposer.is_rewrite_due(environment.now))
+            || is_founder
+            || (map.sequence > 0 && self.proposer.is_rewrite_due(environment.now))
         {
             self.proposer.start_ballot(map, self.acceptor.get_promised_ballot(), environment);
         }
@@ -230,11 +238,10 @@ impl Replicator {
     fn handle_body(&mut self, peer: MetadataServerId, body: Body) {
         let mut affects_proposals = false;
         match body {
-            Body::Heartbeat { map_sequence, report } => {
+            Body::Heartbeat { map_sequence, report, links } => {
                 self.environment.health.record_report(peer, report);
-                if map_sequence < self.map.sequence {
-                    self.environment.send_message(peer, Body::Map(self.map.clone()));
-                }
+                self.environment.connectivity.record_report(peer, links, self.environment.now);
+                self.send_later_map(peer, map_sequence);
             }
             Body::Map(map) => self.adopt_map(map),
             Body::Propose(changes) => {
@@ -258,6 +265,21 @@ impl Replicator {
                         replica.handle_follower_message(sender, epoch, message, environment);
                 });
             }
+            Body::LeaseRequest { group, epoch, send_time } => {
+                let maps = [self.acceptor.get_voted_map(), Some(&self.environment.map)];
+                let is_recovered = maps.iter().flatten().any(|map| {
+                    map.get_entry(group).is_some_and(|entry| entry.recovery_epoch > epoch)
+                });
+                if self.environment.map.sequence > 0 && !is_recovered {
+                    self.environment
+                        .send_message(peer, Body::LeaseGrant { group, epoch, send_time });
+                }
+            }
+            Body::LeaseGrant { group, epoch, send_time } => {
+                self.update_replica(group, |replica, environment| {
+                    replica.record_lease_grant(peer, epoch, MonotonicTime(send_time), environment);
+                });
+            }
             Body::CompareRequest { group, version } => {
                 self.update_replica(group, |replica, environment| {
                     let (incarnation, report) = replica.describe_for_comparison();
@@ -278,16 +300,25 @@ impl Replicator {
         }
     }
 
+    fn send_later_map(&mut self, peer: MetadataServerId, known_sequence: u64) {
+        if known_sequence < self.environment.map.sequence {
+            self.environment.send_message(peer, Body::Map(self.environment.map.clone()));
+        }
+    }
+
     fn handle_register_message(&mut self, peer: MetadataServerId, message: RegisterMessage) {
+        if let RegisterMessage::Request { map_sequence, .. } = message {
+            self.send_later_map(peer, map_sequence);
+        }
         let Self { environment, proposer, proposals, .. } = self;
         match message {
-            RegisterMessage::Request { ballot, map } => {
+            RegisterMessage::Request { ballot, map, .. } => {
                 self.acceptor.handle_request(peer, ballot, map, environment);
             }
             RegisterMessage::Response { ballot, response } => {
                 let chosen =
                     proposer.handle_response(peer, ballot, response, proposals, environment);
-                if let Some(map) = chosen.filter(|map| map.sequence > self.map.sequence) {
+                if let Some(map) = chosen.filter(|map| map.sequence > environment.map.sequence) {
                     environment.broadcast_message(&Body::Map(map.clone()));
                     self.adopt_map(map);
                 }
@@ -296,14 +327,18 @@ impl Replicator {
     }
 
     fn adopt_map(&mut self, map: Arc<ClusterMap>) {
-        if map.sequence <= self.map.sequence {
+        if map.sequence <= self.environment.map.sequence {
             return;
         }
-        self.map = map;
-        self.environment.write_state(StateKey::Map, &self.map);
-        self.proposer.handle_chosen_map(&self.map);
+        if map.voters != self.environment.map.voters {
+            let voters = format_servers(map.voters.iter().copied());
+            self.environment.log_event(false, format!("the voters are now servers {voters}"));
+        }
+        self.environment.map = map.clone();
+        self.environment.write_state(StateKey::Map, &map);
+        self.proposer.handle_chosen_map(&map);
         self.proposals.record_progress(self.environment.now);
-        for (replica, entry) in self.replicas.iter_mut().zip(&self.map.groups) {
+        for (replica, entry) in self.replicas.iter_mut().zip(&map.groups) {
             replica.apply_entry(entry, &mut self.environment);
         }
         self.add_replicas();
@@ -311,7 +346,9 @@ impl Replicator {
     }
 
     fn add_replicas(&mut self) {
-        for (group, entry) in self.map.iterate_groups().skip(self.replicas.len()) {
+        for (group, entry) in
+            self.environment.map.clone().iterate_groups().skip(self.replicas.len())
+        {
             let disk_state = self.disk_states.remove(&group).unwrap_or_default();
             let mut replica = Replica::new(group, entry.clone(), disk_state, &mut self.environment);
             if let Some(log) = self.unlisted_logs.remove(&group) {
@@ -446,7 +483,7 @@ impl Replicator {
     pub fn is_ready_to_stop(&self) -> bool {
         let environment = &self.environment;
         let can_vote = |voter| voter == environment.server || environment.health.is_usable(voter);
-        !self.map.has_quorum(can_vote)
+        !self.environment.map.has_quorum(can_vote)
             || self.replicas.iter().all(|replica| replica.is_ready_to_stop(environment))
     }
 
@@ -454,17 +491,19 @@ impl Replicator {
         let Environment { server, now, health, .. } = &self.environment;
         ReplicationStatus {
             server: *server,
-            map: ClusterMap::clone(&self.map),
+            map: ClusterMap::clone(&self.environment.map),
             replicas: self.replicas.iter().filter_map(|replica| replica.get_status(*now)).collect(),
-            has_quorum: self.map.has_quorum(|voter| health.is_reachable(voter)),
+            has_quorum: self.environment.map.has_quorum(|voter| health.is_reachable(voter)),
             is_disk_slow: health.is_disk_slow(),
+            is_yielding: health.is_yielding(),
+            has_vote: self.acceptor.get_voted_map().is_some(),
             is_voter_repaired: self.proposer.is_repaired(*now),
         }
     }
 
     /// Starts what `request` asks for, or returns why it is refused.
     pub fn submit_request(&mut self, request: ReplicationRequest) -> Result<(), String> {
-        let map = &self.map;
+        let map = &self.environment.map;
         let change = match request {
             ReplicationRequest::GetStatus => return Ok(()),
             ReplicationRequest::SetReplicaCount(count) if count == map.replica_count => {
@@ -476,6 +515,13 @@ impl Replicator {
                     return Ok(());
                 }
                 map.plan_server_state(server, state)?
+            }
+            ReplicationRequest::SetFailureDomain(servers, name) => {
+                map.plan_failure_domain(servers, name)?
+            }
+            ReplicationRequest::SetGroupCount(count) if count == map.groups.len() => return Ok(()),
+            ReplicationRequest::SetGroupCount(count) => {
+                map.plan_group_count(count, |server| self.environment.health.is_reachable(server))?
             }
             ReplicationRequest::ForceRecovery { group, version } => {
                 let replica = self.replicas.get_mut(usize::from(group.0));

@@ -17,8 +17,6 @@ pub struct Config {
     pub server: MetadataServerId,
     /// A random number, new at each start.
     pub incarnation: u64,
-    /// The count of servers at the cluster's creation. It determines the first voters.
-    pub initial_server_count: usize,
     pub server_count: usize,
     /// For each group, the server on which it is formatted.
     pub first_leaders: Vec<MetadataServerId>,
@@ -37,8 +35,10 @@ pub struct Settings {
     pub tick_interval: Duration,
     /// Silence after which a server or a leader counts as failed.
     pub failure_timeout: Duration,
-    /// Lag behind the leader's own fsync after which a follower counts as dead, not just slow.
-    pub hung_follower_timeout: Duration,
+    /// Silence, or a hung disk, for which a leader gives up even its last follower.
+    pub last_follower_timeout: Duration,
+    /// The same for a follower that reports no fault, but acknowledges nothing at all.
+    pub stalled_follower_timeout: Duration,
     /// A disk is slow if its writes take this long, and much longer than those of other servers.
     pub slow_disk_latency: Duration,
     /// A disk is hung if one write takes this long, and much longer than those of other servers.
@@ -80,7 +80,8 @@ impl Settings {
             lease_term,
             tick_interval: lease_term / 20,
             failure_timeout: lease_term / 2,
-            hung_follower_timeout: lease_term * 6 / 5,
+            last_follower_timeout: lease_term * 6 / 5,
+            stalled_follower_timeout: lease_term * 5,
             slow_disk_latency: lease_term / 10,
             hung_disk_latency: lease_term / 2,
             stabilization_delay: lease_term * 3,

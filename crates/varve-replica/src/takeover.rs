@@ -10,13 +10,12 @@ use crate::environment::Environment;
 use crate::message::Body;
 use crate::{GroupEntry, GroupId, LogPoint, Member};
 
-/// Candidates wait this much longer for each member that is preferred to them.
-const CANDIDATE_INTERVAL: Duration = Duration::from_millis(200);
-
 #[derive(Default)]
 pub(crate) struct Takeover {
     /// When the leader was last heard from, or changed.
     contact_time: MonotonicTime,
+    /// When the leader last changed.
+    epoch_time: MonotonicTime,
     /// The leader has named this replica as its successor.
     is_successor: bool,
     /// The version of the entry that `reports` and `is_forced` apply to.
@@ -46,6 +45,36 @@ pub(crate) struct LogReport {
 }
 
 impl Takeover {
+    pub(crate) fn record_new_leader(&mut self, now: MonotonicTime) {
+        self.epoch_time = now;
+        self.record_leader_contact(now);
+    }
+
+    /// Logs why this server has replaced `previous` with `entry`, in which it leads.
+    pub(crate) fn log_cause(
+        &self,
+        group: GroupId,
+        previous: &GroupEntry,
+        entry: &GroupEntry,
+        environment: &mut Environment,
+    ) {
+        let GroupEntry { epoch, leader, .. } = *entry;
+        let (is_warning, cause) = if entry.recovery_epoch == epoch {
+            (true, "an operator has forced its recovery".into())
+        } else if previous.epoch.0 == 0 {
+            (false, "it is the first leader".into())
+        } else if self.is_successor {
+            (false, format!("server {} has handed it over", previous.leader))
+        } else if previous.leader == leader {
+            (false, "it has restarted as the leader".into())
+        } else {
+            (true, format!("its leader, server {}, is silent or stuck", previous.leader))
+        };
+        let text =
+            format!("server {leader} takes over shard {group} in epoch {epoch}, because {cause}");
+        environment.log_event(is_warning, text);
+    }
+
     pub(crate) fn record_leader_contact(&mut self, now: MonotonicTime) {
         self.contact_time = now;
         self.is_successor = false;
@@ -140,8 +169,19 @@ impl Takeover {
         });
         let rank =
             preferred_servers.position(|other| other == server).unwrap_or(entry.members.len());
-        environment.measure_wait(self.contact_time)
-            >= environment.settings.failure_timeout + CANDIDATE_INTERVAL * rank as u32
+        let Environment { connectivity, settings, map, .. } = environment;
+        let mut timeout = settings.failure_timeout + settings.lease_term / 5 * rank as u32;
+        if connectivity.has_quorum_without_link(entry.leader, map) {
+            // The leader is not silent, and is about to remove this member.
+            timeout += settings.last_follower_timeout;
+        }
+        self.measure_leader_silence(entry, environment) >= timeout
+    }
+
+    /// A leader that does not hear this server counts as silent, because it cannot commit.
+    fn measure_leader_silence(&self, entry: &GroupEntry, environment: &Environment) -> Duration {
+        let mutual_time = environment.connectivity.get_mutual_time(entry.leader);
+        environment.measure_wait(self.contact_time.min(mutual_time.max(self.epoch_time)))
     }
 
     /// Returns whether the candidate has every durable batch, given at most one old disk.
@@ -156,7 +196,7 @@ impl Takeover {
         // A member that crashed just after it joined is unlisted, but may have the only full log.
         let is_greatest_of_all = self.reports.len() == entry.members.len() - 1
             && self.reports.values().all(is_at_least)
-            && (!entry.was_replicated
+            && (!entry.is_established
                 || self.reports.values().chain([&own]).any(|it| it.is_listed));
         candidate.is_synced && (exceeds_second_disk || is_greatest_of_all)
     }

@@ -190,9 +190,8 @@ impl Cluster {
         let own_disk = self.replace_disk(id, disk);
         self.apply_fault(Fault::StartServer(id));
         self.run_until(PROGRESS_TIMEOUT, |cluster| {
-            cluster
-                .get_state_machine(id.to_unreplicated_shard())
-                .is_none_or(|shard| shard.is_serving())
+            let shard = cluster.get_state_machine(id.to_unreplicated_shard());
+            cluster.get_host(id).is_none() || shard.is_some_and(|shard| shard.is_serving())
         });
         let cause = self.get_exit_cause(id);
         assert!(

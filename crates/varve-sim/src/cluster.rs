@@ -76,6 +76,10 @@ impl Cluster {
             server.start_process(&mut cluster.environment);
         }
         cluster.wait_until_replicated();
+        // A shard on an empty disk starts only once its server has heard from the others.
+        cluster.run_until(PROGRESS_TIMEOUT, |cluster| {
+            cluster.get_all_shards().iter().all(|shard| cluster.get_state_machine(shard).is_some())
+        });
         cluster.wait_until_connected(cluster.get_all_shards());
         cluster
     }

@@ -65,10 +65,8 @@ impl Control {
         loop {
             let latest = config.borrow_and_update().clone();
             let server_count = latest.metadata_servers.len();
-            self.inbox.push_event(Event::Servers {
-                server_count,
-                first_leaders: latest.list_first_leaders(),
-            });
+            let domains = latest.metadata_servers.iter().map(|entry| entry.failure_domain.clone());
+            self.inbox.push_event(Event::Servers { failure_domains: domains.collect() });
             for peer in (started_count..server_count).map(|index| MetadataServerId(index as u8)) {
                 for traffic in PeerTraffic::ALL {
                     if peer < self.server {

@@ -8,120 +8,28 @@ use std::time::Duration;
 
 use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 
+use super::awaited_follower::{AwaitedFollower, Condition, Stage, TimedPosition};
 use crate::environment::Environment;
 use crate::log::ReplicaLog;
-use crate::{GroupEntry, Member};
-
-/// A position of the leader's log, and a time at which the log had reached it.
-#[derive(Clone, Copy)]
-struct TimedPosition {
-    position: LogPosition,
-    time: MonotonicTime,
-}
-
-#[derive(Clone, Copy)]
-enum Stage {
-    /// The follower must acknowledge this position, and a message sent at this time or later.
-    Joining(TimedPosition),
-    /// It has done so. The leader can still stop waiting for it.
-    Ready,
-    /// It is in a proposal, so the leader waits for it until the entry's version changes.
-    Proposed,
-    Listed,
-}
-
-struct Follower {
-    member: Member,
-    stage: Stage,
-    acknowledged_position: LogPosition,
-    lease_deadline: MonotonicTime,
-    wait_start_time: MonotonicTime,
-    response_time: MonotonicTime,
-    /// A position that the leader has synced and the follower has not.
-    lag: Option<TimedPosition>,
-    /// Another incarnation has responded from the follower's server.
-    is_restarted: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Condition {
-    Healthy,
-    Slow,
-    Dead,
-}
-
-impl Follower {
-    fn new(member: Member, stage: Stage, now: MonotonicTime) -> Self {
-        Self {
-            member,
-            stage,
-            acknowledged_position: LogPosition::default(),
-            lease_deadline: MonotonicTime::default(),
-            wait_start_time: now,
-            response_time: now,
-            lag: None,
-            is_restarted: false,
-        }
-    }
-
-    fn is_listed(&self) -> bool {
-        matches!(self.stage, Stage::Listed)
-    }
-
-    fn get_lag_time(&self, environment: &Environment) -> Duration {
-        self.lag.map_or(Duration::ZERO, |lag| environment.measure_wait(lag.time))
-    }
-
-    /// A restarted member cannot rejoin before `start_record_time`, so it is not blamed until then.
-    fn get_condition(
-        &self,
-        start_record_time: MonotonicTime,
-        environment: &Environment,
-    ) -> Condition {
-        let Environment { health, settings, .. } = environment;
-        let response_time = self.response_time.max(start_record_time);
-        let contact_time = response_time.min(health.get_receive_time(self.member.server));
-        let lag_time = self.get_lag_time(environment);
-        if environment.measure_wait(contact_time) >= settings.failure_timeout
-            || lag_time >= settings.hung_follower_timeout
-        {
-            Condition::Dead
-        } else if self.is_restarted
-            || lag_time >= settings.failure_timeout
-            || health.is_impaired(self.member.server)
-        {
-            Condition::Slow
-        } else {
-            Condition::Healthy
-        }
-    }
-}
+use crate::map::format_servers;
+use crate::{GroupEntry, GroupId, Member};
 
 pub(super) struct InSyncSet {
     lease_term: Duration,
-    followers: Vec<Follower>,
-    /// When the leader appended the first record of its epoch.
-    start_record_time: MonotonicTime,
+    group: GroupId,
+    followers: Vec<AwaitedFollower>,
     /// For servers that lagged, the time before which they do not rejoin.
     rejoin_times: BTreeMap<MetadataServerId, MonotonicTime>,
 }
 
 impl InSyncSet {
-    pub(super) fn new(lease_term: Duration) -> Self {
-        Self {
-            lease_term,
-            followers: Vec::new(),
-            start_record_time: MonotonicTime::NEVER,
-            rejoin_times: BTreeMap::new(),
-        }
-    }
-
-    pub(super) fn set_start_record_time(&mut self, now: MonotonicTime) {
-        self.start_record_time = now;
+    pub(super) fn new(group: GroupId, lease_term: Duration) -> Self {
+        Self { lease_term, group, followers: Vec::new(), rejoin_times: BTreeMap::new() }
     }
 
     /// Adopts a new version of the entry, on which no earlier proposal can succeed.
-    pub(super) fn apply_entry(&mut self, entry: &GroupEntry, environment: &Environment) {
+    pub(super) fn apply_entry(&mut self, entry: &GroupEntry, environment: &mut Environment) {
+        self.log_changes(entry, environment);
         self.followers.retain_mut(|follower| {
             match follower.stage {
                 _ if entry.members.contains(&follower.member) => follower.stage = Stage::Listed,
@@ -133,9 +41,40 @@ impl InSyncSet {
         });
         for &member in entry.members.iter().filter(|member| member.server != environment.server) {
             if !self.is_awaited(member) {
-                self.followers.push(Follower::new(member, Stage::Listed, environment.now));
+                self.followers.push(AwaitedFollower::new(member, Stage::Listed, environment.now));
             }
         }
+    }
+
+    fn log_changes(&self, entry: &GroupEntry, environment: &mut Environment) {
+        let mut changes = Vec::new();
+        let mut has_loss = false;
+        for follower in &self.followers {
+            let AwaitedFollower { member: Member { server, .. }, removal_condition, .. } =
+                *follower;
+            if follower.is_listed() && !entry.has_member(server) {
+                changes.push(format!("server {server} has left, because {removal_condition}"));
+                has_loss |= removal_condition != Condition::Healthy;
+            } else if !follower.is_listed() && entry.members.contains(&follower.member) {
+                changes.push(format!("server {server} has caught up"));
+            }
+        }
+        if !changes.is_empty() {
+            let text = format!(
+                "shard {} has {} of {} copies, on servers {}: {}",
+                self.group,
+                entry.members.len(),
+                environment.map.replica_count,
+                format_servers(entry.members.iter().map(|member| member.server)),
+                changes.join("; ")
+            );
+            environment.log_event(has_loss, text);
+        }
+    }
+
+    /// Returns whether the leader is the only member that has not restarted.
+    fn lacks_second_copy(&self) -> bool {
+        self.iterate_listed().all(|follower| follower.is_restarted)
     }
 
     fn is_awaited(&self, member: Member) -> bool {
@@ -161,6 +100,13 @@ impl InSyncSet {
         }
     }
 
+    /// Records that the replica on `server` cannot catch up from the log.
+    pub(super) fn record_copy_request(&mut self, server: MetadataServerId) {
+        for follower in &mut self.followers {
+            follower.needs_copy |= follower.member.server == server && follower.is_restarted;
+        }
+    }
+
     /// Returns whether `sender` has become ready to be proposed.
     pub(super) fn record_acknowledgement(
         &mut self,
@@ -172,10 +118,8 @@ impl InSyncSet {
         let Some(follower) = self.followers.iter_mut().find(|other| other.member == sender) else {
             return false;
         };
-        follower.acknowledged_position = follower.acknowledged_position.max(position);
+        follower.record_acknowledgement(position, now);
         follower.lease_deadline = follower.lease_deadline.max(send_time + self.lease_term);
-        follower.response_time = now;
-        follower.lag.take_if(|lag| position >= lag.position);
         let is_ready = matches!(follower.stage, Stage::Joining(required)
             if position >= required.position && send_time >= required.time);
         if is_ready {
@@ -192,41 +136,57 @@ impl InSyncSet {
         log: &ReplicaLog,
         environment: &Environment,
     ) -> bool {
-        let now = environment.now;
+        let Environment { now, ref health, .. } = *environment;
+        let server = member.server;
+        // A slow second copy is better than none.
+        let is_acceptable = || {
+            health.is_usable(server)
+                || (self.lacks_second_copy() && !health.is_server_stopping(server))
+        };
         if self.is_awaited(member)
-            || !environment.health.is_usable(member.server)
-            || self.rejoin_times.get(&member.server).is_some_and(|time| now < *time)
+            || !is_acceptable()
+            || self.rejoin_times.get(&server).is_some_and(|time| now < *time)
         {
             return false;
         }
         let required = TimedPosition { position: log.get_end().position, time: now };
-        self.followers.push(Follower {
-            acknowledged_position: position,
-            // It becomes a member only after it has acknowledged a lease that ends no earlier.
-            lease_deadline: now + self.lease_term,
-            ..Follower::new(member, Stage::Joining(required), now)
-        });
+        let mut follower = AwaitedFollower::new(member, Stage::Joining(required), now);
+        follower.acknowledged_position = position;
+        // Safe because `Stage::Ready` requires the acknowledgement of a `send_time` from `now` on.
+        follower.lease_deadline = now + self.lease_term;
+        self.followers.push(follower);
         true
     }
 
+    /// Returns the worst condition in which a follower can become a member.
+    fn get_join_limit(&self) -> Condition {
+        if self.lacks_second_copy() { Condition::Lagging } else { Condition::Healthy }
+    }
+
     /// Measures lag, and stops waiting for the joining followers that fail before their proposal.
-    pub(super) fn check_followers(&mut self, log: &ReplicaLog, environment: &Environment) {
-        let Environment { now, settings, .. } = environment;
-        let synced = TimedPosition { position: log.get_synced_position(), time: *now };
-        let has_start_record = self.start_record_time <= *now;
-        for follower in self.followers.iter_mut().filter(|follower| !follower.is_restarted) {
-            if has_start_record && follower.acknowledged_position < synced.position {
-                follower.lag.get_or_insert(synced);
-            }
-            let is_responding = *now - follower.response_time < settings.failure_timeout / 2;
-            if is_responding && follower.get_lag_time(environment) >= settings.failure_timeout {
-                self.rejoin_times
-                    .insert(follower.member.server, *now + settings.stabilization_delay);
+    pub(super) fn check_followers(
+        &mut self,
+        log: &ReplicaLog,
+        has_start_record: bool,
+        environment: &Environment,
+    ) {
+        let Environment { now, ref settings, .. } = *environment;
+        for follower in &mut self.followers {
+            if !has_start_record {
+                follower.restart_timeouts(now);
+            } else if !follower.is_restarted {
+                let position = log.get_synced_position();
+                follower.record_synced_position(TimedPosition { position, time: now });
+                if follower.is_slow(environment) {
+                    let rejoin_time = now + settings.stabilization_delay;
+                    self.rejoin_times.insert(follower.member.server, rejoin_time);
+                }
             }
         }
+        let join_limit = self.get_join_limit();
         self.followers.retain(|follower| {
             matches!(follower.stage, Stage::Proposed | Stage::Listed)
-                || follower.get_condition(self.start_record_time, environment) == Condition::Healthy
+                || follower.get_condition(self.group, environment) <= join_limit
         });
     }
 
@@ -238,11 +198,11 @@ impl InSyncSet {
     ) -> Option<Duration> {
         let follower = self.iterate_listed().find(|follower| follower.member.server == server)?;
         let is_healthy = follower.lease_deadline > environment.now
-            && follower.get_condition(self.start_record_time, environment) == Condition::Healthy;
+            && follower.get_condition(self.group, environment) == Condition::Healthy;
         is_healthy.then(|| environment.now - follower.wait_start_time)
     }
 
-    fn iterate_listed(&self) -> impl Iterator<Item = &Follower> {
+    fn iterate_listed(&self) -> impl Iterator<Item = &AwaitedFollower> {
         self.followers.iter().filter(|follower| follower.is_listed())
     }
 
@@ -255,12 +215,12 @@ impl InSyncSet {
     ) -> Option<GroupEntry> {
         let mut proposal = entry.create_successor();
         let mut has_join = false;
+        let join_limit = self.get_join_limit();
         for follower in &mut self.followers {
             if matches!(follower.stage, Stage::Ready | Stage::Proposed) {
                 // Without a follower that has failed since, the proposal just raises the version.
                 has_join = true;
-                if follower.get_condition(self.start_record_time, environment) == Condition::Healthy
-                {
+                if follower.get_condition(self.group, environment) <= join_limit {
                     follower.stage = Stage::Proposed;
                     proposal.insert_member(follower.member);
                 }
@@ -269,31 +229,37 @@ impl InSyncSet {
         if may_remove {
             self.remove_members(&mut proposal, environment);
         }
+        // The targets that were ready first have won, so the other copies can be cancelled.
+        let is_member = |server: &MetadataServerId| proposal.has_member(*server);
+        let ready_targets = Vec::from_iter(proposal.targets.iter().copied().filter(is_member));
+        if ready_targets.len() == environment.map.replica_count {
+            proposal.targets = ready_targets;
+        }
         (has_join || proposal.members != entry.members).then_some(proposal)
     }
 
-    fn remove_members(&self, proposal: &mut GroupEntry, environment: &Environment) {
-        let get_condition =
-            |follower: &Follower| follower.get_condition(self.start_record_time, environment);
+    fn remove_members(&mut self, proposal: &mut GroupEntry, environment: &Environment) {
         let has_all_targets = proposal.targets.iter().all(|&server| {
             server == environment.server || self.get_membership_time(server, environment).is_some()
         });
-        for follower in self.iterate_listed() {
-            let is_removed = match get_condition(follower) {
-                Condition::Dead => true,
-                // Slowness never leaves the leader as the only member that has not restarted.
-                Condition::Slow => self.followers.iter().any(|other| {
-                    other.member != follower.member
-                        && proposal.members.contains(&other.member)
-                        && !other.is_restarted
-                        && get_condition(other) != Condition::Dead
-                }),
+        for index in 0..self.followers.len() {
+            let follower = &self.followers[index];
+            let condition = follower.get_condition(self.group, environment);
+            let is_removed = match condition {
+                _ if !follower.is_listed() => false,
+                Condition::Failed(_) => true,
                 Condition::Healthy => {
                     has_all_targets && !proposal.targets.contains(&follower.member.server)
                 }
+                _ => self.followers.iter().any(|other| {
+                    other.member != follower.member
+                        && proposal.members.contains(&other.member)
+                        && follower.is_dispensable_beside(other, self.group, environment)
+                }),
             };
             if is_removed {
                 proposal.members.retain(|member| *member != follower.member);
+                self.followers[index].removal_condition = condition;
             }
         }
     }

@@ -30,6 +30,10 @@ impl Acceptor {
         self.promised
     }
 
+    pub(crate) fn get_voted_map(&self) -> Option<&ClusterMap> {
+        self.last_vote.as_ref().map(|vote| &*vote.map)
+    }
+
     pub(crate) fn handle_request(
         &mut self,
         proposer: MetadataServerId,

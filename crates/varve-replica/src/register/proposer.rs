@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use varve_proto::{MetadataServerId, MonotonicTime};
+use varve_proto::{MetadataServerId, MetadataServerSet, MonotonicTime};
 
 use super::{Ballot, Proposals, RegisterMessage, Response, Vote};
 use crate::environment::Environment;
@@ -18,6 +18,8 @@ const MAX_BACKOFF: Duration = Duration::from_secs(2);
 struct Attempt {
     ballot: Ballot,
     start_time: MonotonicTime,
+    /// Of the chosen map that was known at the start. With 0, the ballot may found the map.
+    known_sequence: u64,
     /// The quorums of both maps must respond. In the read phase, they are the chosen map that was
     /// known at the start and the highest vote. In the write phase, the maps read and written.
     previous_map: Arc<ClusterMap>,
@@ -25,22 +27,41 @@ struct Attempt {
     is_writing: bool,
     asked_voters: BTreeSet<MetadataServerId>,
     responded_voters: BTreeSet<MetadataServerId>,
+    /// The voters whose promise reported a vote, so that their disks are not empty.
+    informed_voters: BTreeSet<MetadataServerId>,
 }
 
 impl Attempt {
     fn send_requests(&mut self, environment: &mut Environment) {
-        for voter in self.previous_map.iterate_voters().chain(self.vote.map.iterate_voters()) {
+        let voters = self.previous_map.iterate_voters().chain(self.vote.map.iterate_voters());
+        for voter in voters.chain(self.get_founders().iter()) {
             if self.asked_voters.insert(voter) {
                 let map = self.is_writing.then(|| self.vote.map.clone());
-                let request = RegisterMessage::Request { ballot: self.ballot, map };
+                let request = RegisterMessage::Request {
+                    map_sequence: self.known_sequence,
+                    ballot: self.ballot,
+                    map,
+                };
                 environment.send_message(voter, Body::Register(request));
             }
         }
     }
 
+    /// Returns the servers that must all respond, because any of them may know a chosen map.
+    fn get_founders(&self) -> MetadataServerSet {
+        let server_count =
+            if self.known_sequence == 0 { self.previous_map.servers.len() } else { 0 };
+        MetadataServerSet::from_count(server_count)
+    }
+
     fn has_quorum(&self) -> bool {
         let has_responded = |voter| self.responded_voters.contains(&voter);
-        self.previous_map.has_quorum(has_responded) && self.vote.map.has_quorum(has_responded)
+        let has_vote = |voter| self.informed_voters.contains(&voter);
+        self.get_founders().iter().all(has_responded)
+            && [&self.previous_map, &self.vote.map].into_iter().all(|map| {
+                map.has_quorum(has_responded)
+                    && (self.is_writing || map.can_read_latest_vote(has_responded, has_vote))
+            })
     }
 
     fn start_write_phase(&mut self, proposals: &Proposals) {
@@ -50,6 +71,7 @@ impl Attempt {
         }
         let mut map = ClusterMap::clone(&self.previous_map);
         proposals.iterate_changes().for_each(|change| map.apply_change(change));
+        map.sequence = map.sequence.max(1);
         self.vote = Vote { ballot: self.ballot, map: Arc::new(map) };
         self.is_writing = true;
         self.asked_voters.clear();
@@ -106,11 +128,13 @@ impl Proposer {
         let attempt = self.attempt.insert(Attempt {
             ballot: Ballot { round, server: environment.server, incarnation: self.incarnation },
             start_time: environment.now,
+            known_sequence: chosen_map.sequence,
             previous_map: chosen_map.clone(),
             vote: Vote { ballot: Ballot::default(), map: chosen_map.clone() },
             is_writing: false,
             asked_voters: BTreeSet::new(),
             responded_voters: BTreeSet::new(),
+            informed_voters: BTreeSet::new(),
         });
         attempt.send_requests(environment);
     }
@@ -120,9 +144,14 @@ impl Proposer {
     }
 
     /// Abandons a ballot that may wait for voters that `chosen_map` has replaced.
-    pub(crate) fn handle_chosen_map(&mut self, chosen_map: &ClusterMap) {
-        self.attempt
-            .take_if(|attempt| attempt.previous_map.voter_version < chosen_map.voter_version);
+    pub(crate) fn handle_chosen_map(&mut self, chosen_map: &Arc<ClusterMap>) {
+        self.attempt.take_if(|attempt| {
+            attempt.known_sequence == 0
+                || attempt.previous_map.voter_version < chosen_map.voter_version
+        });
+        if let Some(attempt) = self.attempt.as_mut().filter(|attempt| !attempt.is_writing) {
+            attempt.previous_map = chosen_map.clone();
+        }
     }
 
     /// Repeats the request that the previous connection to `peer` may have lost.
@@ -154,8 +183,11 @@ impl Proposer {
                 return None;
             }
             Response::Promised { .. } if attempt.is_writing => return None,
-            Response::Promised { last_vote: Some(vote) } if vote.ballot > attempt.vote.ballot => {
-                attempt.vote = vote;
+            Response::Promised { last_vote: Some(vote) } => {
+                attempt.informed_voters.insert(voter);
+                if vote.ballot > attempt.vote.ballot {
+                    attempt.vote = vote;
+                }
             }
             Response::Promised { .. } | Response::Accepted => {}
         }

@@ -22,6 +22,8 @@ pub(crate) struct World {
     pub(crate) random: fastrand::Rng,
     pub(crate) network: Network,
     pub(crate) oracle: Oracle,
+    /// What the servers have logged.
+    pub(crate) events: Vec<(Duration, MetadataServerId, String)>,
     /// Bound on the delay of a message or a write.
     pub(crate) max_delay: Duration,
     pub(crate) copy_time: Duration,
@@ -40,7 +42,6 @@ pub(crate) struct Cluster {
     pub(crate) world: World,
     pub(crate) servers: Vec<Server>,
     pub(crate) settings: Settings,
-    initial_server_count: usize,
     replica_count: usize,
 }
 
@@ -52,17 +53,13 @@ impl Cluster {
             random: fastrand::Rng::with_seed(seed),
             network: Network::default(),
             oracle: Oracle::default(),
+            events: Vec::new(),
             max_delay: Duration::ZERO,
             copy_time: Duration::from_millis(100),
             append_probability: 1.0,
         };
-        let mut cluster = Self {
-            world,
-            servers: Vec::new(),
-            settings: Settings::default(),
-            initial_server_count: server_count,
-            replica_count,
-        };
+        let mut cluster =
+            Self { world, servers: Vec::new(), settings: Settings::default(), replica_count };
         (0..server_count).for_each(|_| cluster.add_server());
         cluster
     }
@@ -80,7 +77,7 @@ impl Cluster {
         self.servers.push(Server::new(server, Self::format_disk(server), &mut self.world));
         let servers = self.list_servers();
         for process in self.servers.iter_mut().filter_map(|server| server.process.as_mut()) {
-            process.replicator.extend_cluster(servers.len(), servers.clone());
+            process.replicator.set_servers(vec![None; servers.len()]);
         }
     }
 
@@ -104,7 +101,6 @@ impl Cluster {
         let config = Config {
             server,
             incarnation: self.world.random.u64(..),
-            initial_server_count: self.initial_server_count,
             server_count: self.servers.len(),
             first_leaders: self.list_servers(),
             replica_count: self.replica_count,
@@ -207,14 +203,42 @@ impl Cluster {
         }
     }
 
+    /// Returns the latest events, the map, and each server's replicas.
+    pub(crate) fn format_state(&self) -> String {
+        let events = self.world.events.iter().rev().take(30).rev();
+        let mut lines =
+            Vec::from_iter(events.map(|(time, server, text)| format!("{time:?} {server}: {text}")));
+        if let Some(map) = self.world.oracle.get_latest_map() {
+            lines.push(format!(
+                "{:?}",
+                (&map.voters, &map.next_voters, map.replica_count, &map.servers)
+            ));
+            lines.extend(map.iterate_groups().map(|(group, entry)| format!("{group}: {entry:?}")));
+        }
+        for process in self.servers.iter().filter_map(|server| server.process.as_ref()) {
+            let status = process.replicator.get_status();
+            let replicas = status.replicas.iter().map(|replica| {
+                let end = replica.log_end.map(|end| (end.epoch.0, end.position.0));
+                (replica.group.0, replica.role, replica.is_listed, end)
+            });
+            lines.push(format!(
+                "server {}, map {}: {:?}",
+                status.server,
+                status.map.sequence,
+                Vec::from_iter(replicas)
+            ));
+        }
+        lines.join("\n").replace("MetadataServerId", "").replace("Member ", "")
+    }
+
     #[track_caller]
     pub(crate) fn run_until(&mut self, description: &str, condition: impl Fn(&Self) -> bool) {
         let deadline = self.world.now + CONVERGENCE_TIMEOUT;
         while !condition(self) {
             assert!(
                 self.world.now < deadline,
-                "timed out waiting until {description}: {:?}",
-                self.world.oracle.get_latest_map()
+                "timed out waiting until {description}:\n{}",
+                self.format_state()
             );
             self.run_for(Duration::from_millis(100));
         }

@@ -163,7 +163,9 @@ fn drained_server_can_be_removed_and_added_server_takes_its_share() {
     let mut cluster = start_cluster(5);
     let server = MetadataServerId(0);
     let removal = ReplicationRequest::SetServerState(server, ServerState::Removed);
-    assert!(submit_request(&mut cluster, removal).unwrap_err().contains("not been drained"));
+    assert!(
+        submit_request(&mut cluster, removal.clone()).unwrap_err().contains("not been drained")
+    );
     submit_request(&mut cluster, ReplicationRequest::SetServerState(server, ServerState::Draining))
         .unwrap();
     cluster.run_until("the server is drained", |it| !it.get_map().involves_server(server));

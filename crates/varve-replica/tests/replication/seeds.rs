@@ -203,7 +203,8 @@ impl Run {
         });
         assert!(
             has_only_empty_members && self.unrepaired_server.is_some(),
-            "no convergence without faults: {map:?}\n{replicas:?}"
+            "no convergence without faults:\n{}",
+            self.cluster.format_state()
         );
         false
     }

@@ -165,6 +165,7 @@ impl Server {
                     process.copies.get_mut(&group).expect("a copy is running").end_time = world.now;
                 }
                 Effect::PrepareHandover { .. } => {}
+                Effect::LogEvent { text, .. } => world.events.push((world.now, self.server, text)),
             }
         }
     }

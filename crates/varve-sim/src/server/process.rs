@@ -77,7 +77,6 @@ impl Process {
                 host.generation,
             ))),
             server_count: environment.config.server_count,
-            initial_server_count: environment.config.server_count,
             first_leaders: (0..environment.config.get_shard_count())
                 .map(|index| MetadataServerId((index % environment.config.server_count) as u8))
                 .collect(),

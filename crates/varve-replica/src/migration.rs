@@ -1,0 +1,71 @@
+//! Converts the stored states of disk format 2, whose map has no failure domains.
+//!
+//! Format 3 stores the map and the vote under new keys, so the old values stay valid until each is
+//! first written again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use varve_proto::MetadataServerId;
+use varve_proto::codec::{DecodeError, decode_value, encode_value};
+
+use crate::effect::StateKey;
+use crate::register::Ballot;
+use crate::{ClusterMap, GroupEntry, ServerState};
+
+const FORMAT_2_ACCEPTOR_KEY: u32 = 0;
+const FORMAT_2_MAP_KEY: u32 = 1;
+
+#[derive(Deserialize)]
+struct Format2Map {
+    sequence: u64,
+    voters: Vec<MetadataServerId>,
+    next_voters: Option<Vec<MetadataServerId>>,
+    voter_version: u64,
+    replica_count: usize,
+    servers: Vec<ServerState>,
+    policy_version: u64,
+    groups: Vec<GroupEntry>,
+}
+
+/// The promise and the last vote.
+type Format2Acceptor = (Ballot, Option<(Ballot, Format2Map)>);
+
+fn convert_map(mut map: Format2Map) -> ClusterMap {
+    // In format 2, a group served as soon as it had a leader.
+    map.groups.iter_mut().for_each(|entry| entry.is_established |= entry.epoch.0 > 0);
+    ClusterMap {
+        sequence: map.sequence,
+        voters: map.voters,
+        next_voters: map.next_voters,
+        voter_version: map.voter_version,
+        replica_count: map.replica_count,
+        failure_domains: vec![None; map.servers.len()],
+        servers: map.servers,
+        policy_version: map.policy_version,
+        groups: map.groups,
+    }
+}
+
+pub(crate) fn convert_states(states: &mut BTreeMap<u32, Bytes>) -> Result<(), DecodeError> {
+    convert_state(states, FORMAT_2_MAP_KEY, StateKey::Map, convert_map)?;
+    convert_state(states, FORMAT_2_ACCEPTOR_KEY, StateKey::Acceptor, |acceptor: Format2Acceptor| {
+        let (promised, last_vote) = acceptor;
+        (promised, last_vote.map(|(ballot, map)| (ballot, convert_map(map))))
+    })
+}
+
+fn convert_state<Old: DeserializeOwned, New: Serialize>(
+    states: &mut BTreeMap<u32, Bytes>,
+    old_key: u32,
+    key: StateKey,
+    convert: impl FnOnce(Old) -> New,
+) -> Result<(), DecodeError> {
+    if let Some(bytes) = states.remove(&old_key).filter(|_| !states.contains_key(&key.to_number()))
+    {
+        states.insert(key.to_number(), encode_value(&convert(decode_value(&bytes)?)).into());
+    }
+    Ok(())
+}
