@@ -117,7 +117,10 @@ async fn request_applies_once_across_clients_and_restarts() -> Result<(), Error>
     let request: Request = codec::decode_value(&codec::encode_value(&request)).unwrap();
     assert_eq!(client.submit_request(&request).await?, first_result);
     client.acknowledge_request(&request).await?;
-    assert_eq!(client.submit_request(&request).await, Err(Error::Expired { shard: ShardId(0) }));
+    assert_eq!(
+        client.submit_request(&request).await,
+        Err(Error::Expired { server: MetadataServerId(0), shard: ShardId(0) })
+    );
     assert_eq!(client.stat("/once").await.unwrap_err(), Errno::ENOENT);
     Ok(())
 }

@@ -127,6 +127,7 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) credentials: Arc<Credentials>,
     timeout: Option<Duration>,
+    call_label: u32,
 }
 
 impl fmt::Debug for Client {
@@ -149,19 +150,32 @@ impl Client {
 
     pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
         let timeout = shared.engine.get_config().options.timeout;
-        Self { shared, credentials: Arc::default(), timeout }
+        Self { shared, credentials: Arc::default(), timeout, call_label: 0 }
     }
 
     /// Returns a handle that acts as `credentials`.
     #[must_use]
     pub fn with_credentials(&self, credentials: impl Into<Arc<Credentials>>) -> Self {
-        Self { shared: self.shared.clone(), credentials: credentials.into(), timeout: self.timeout }
+        Self { shared: self.shared.clone(), credentials: credentials.into(), ..*self }
     }
 
     /// Returns a handle whose calls retry for `timeout`, or forever with `None`.
     #[must_use]
     pub fn with_timeout(&self, timeout: impl Into<Option<Duration>>) -> Self {
         Self { timeout: timeout.into(), ..self.clone() }
+    }
+
+    /// Returns a handle whose calls [`Self::fail_blocked_calls`] selects by `call_label`. The default is 0.
+    #[must_use]
+    pub fn with_call_label(&self, call_label: u32) -> Self {
+        Self { call_label, ..self.clone() }
+    }
+
+    /// Fails, as their timeout would, the metadata calls with `call_label` that wait for
+    /// `failed_shards`. A change that has been unanswered for 5 s beyond its server's queueing delay
+    /// is taken to wait for them.
+    pub fn fail_blocked_calls(&self, call_label: u32, failed_shards: ShardSet) {
+        self.get_engine().fail_blocked_calls(call_label, failed_shards);
     }
 
     pub fn get_credentials(&self) -> &Credentials {
@@ -275,7 +289,8 @@ impl Client {
         if self.is_local() {
             return Ok(Either::Right(Box::pin(self.clone().forward_call(request, deadline))));
         }
-        PendingCall::start_call(engine, request, &self.credentials, deadline).map(Either::Left)
+        PendingCall::start_call(engine, request, &self.credentials, self.call_label, deadline)
+            .map(Either::Left)
     }
 
     #[inline]

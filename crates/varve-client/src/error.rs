@@ -4,25 +4,25 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use varve_proto::{DataServerId, Errno, ShardId};
+use varve_proto::{DataServerId, Errno, MetadataServerId, ShardId};
 
-/// Why a call did not succeed.
+/// Why a call did not succeed. A `server` is the one that the client took for the leader of `shard`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The file system refused the call, and nothing changed.
     #[error(transparent)]
     Errno(#[from] Errno),
     /// Nothing changed, and the call may be repeated. Reads fail only this way.
-    #[error("not applied: metadata server {shard} {cause}")]
-    NotApplied { shard: ShardId, cause: Cause },
+    #[error("not applied: metadata server {server} {cause}")]
+    NotApplied { server: MetadataServerId, shard: ShardId, cause: Cause },
     /// The change may have been applied, or may be applied later. Only a [`crate::Request`] can be
     /// submitted again without the risk of applying it twice.
-    #[error("outcome unknown: metadata server {shard} {cause}")]
-    OutcomeUnknown { shard: ShardId, cause: Cause },
+    #[error("outcome unknown: metadata server {server} {cause}")]
+    OutcomeUnknown { server: MetadataServerId, shard: ShardId, cause: Cause },
     /// The request was acknowledged or its session expired. It may have been applied, and it is
     /// never executed again.
-    #[error("outcome unknown: the request ID has expired on metadata server {shard}")]
-    Expired { shard: ShardId },
+    #[error("outcome unknown: the request ID has expired on metadata server {server}")]
+    Expired { server: MetadataServerId, shard: ShardId },
     /// A read got no data, buffered writes are not durable yet, or a write or truncation of a
     /// write-shared file has an unknown outcome. The call may be repeated.
     #[error("data server {server} {cause}")]
@@ -69,12 +69,22 @@ impl Error {
         )
     }
 
+    /// Returns the metadata server that blocked the call.
+    pub fn get_server(&self) -> Option<MetadataServerId> {
+        match self {
+            Self::NotApplied { server, .. }
+            | Self::OutcomeUnknown { server, .. }
+            | Self::Expired { server, .. } => Some(*server),
+            _ => None,
+        }
+    }
+
     /// Returns the shard that blocked the call.
     pub fn get_shard(&self) -> Option<ShardId> {
         match self {
             Self::NotApplied { shard, .. }
             | Self::OutcomeUnknown { shard, .. }
-            | Self::Expired { shard } => Some(*shard),
+            | Self::Expired { shard, .. } => Some(*shard),
             _ => None,
         }
     }
@@ -100,8 +110,22 @@ impl Error {
     /// Converts the error of a preparatory change, whose outcome does not matter to the caller.
     pub(crate) fn into_not_applied(self) -> Self {
         match self {
-            Self::OutcomeUnknown { shard, cause } => Self::NotApplied { shard, cause },
-            Self::Expired { shard } => Self::NotApplied { shard, cause: Cause::Timeout },
+            Self::OutcomeUnknown { server, shard, cause } => {
+                Self::NotApplied { server, shard, cause }
+            }
+            Self::Expired { server, shard } => {
+                Self::NotApplied { server, shard, cause: Cause::Timeout }
+            }
+            error => error,
+        }
+    }
+
+    /// Converts the error of a step that follows another, which may have been applied.
+    pub(crate) fn into_outcome_unknown(self) -> Self {
+        match self {
+            Self::NotApplied { server, shard, cause } => {
+                Self::OutcomeUnknown { server, shard, cause }
+            }
             error => error,
         }
     }

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use varve_client::{Cause, Error};
 use varve_net::{AdminConnection, AdminRequest, AdminResponse, ClusterConfig, ClusterId, Role};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{DirectoryHandle, ShardId, ShardSet};
+use varve_proto::{DirectoryHandle, LeaderEpoch, LeaderHint, MetadataServerId, ShardId, ShardSet};
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
 use crate::driver::{FsckReport, Progress, check_namespace};
@@ -18,6 +18,7 @@ const SNAPSHOT_ATTEMPT_COUNT: usize = 20;
 
 pub(crate) struct ShardConnection {
     pub(crate) shard: ShardId,
+    server: MetadataServerId,
     connection: AdminConnection,
     timeout: Duration,
 }
@@ -29,20 +30,20 @@ impl ShardConnection {
         request: &AdminRequest,
         is_change: bool,
     ) -> Result<AdminResponse> {
-        let shard = self.shard;
+        let Self { server, shard, .. } = *self;
         let cause =
             match tokio::time::timeout(self.timeout, self.connection.send_request(request)).await {
                 Ok(Ok(response)) => return Ok(response),
                 Ok(Err(error)) if error.kind() == ErrorKind::Other => {
-                    bail!("metadata server {shard}: {error}")
+                    bail!("metadata server {server}: {error}")
                 }
                 Ok(Err(error)) => Cause::Unreachable(error.to_string().into()),
                 Err(_) => Cause::Timeout,
             };
         bail!(if is_change {
-            Error::OutcomeUnknown { shard, cause }
+            Error::OutcomeUnknown { server, shard, cause }
         } else {
-            Error::NotApplied { shard, cause }
+            Error::NotApplied { server, shard, cause }
         })
     }
 
@@ -86,26 +87,31 @@ impl Cluster {
         let credentials = config.load_credentials(Role::Server)?;
         let shard_count = config.get_shard_count();
         let connect_shard = async |shard| {
-            let attempt = AdminConnection::connect_shard(config, &credentials, shard);
-            let connection = match tokio::time::timeout(timeout, attempt).await {
+            let mut leader =
+                LeaderHint { server: config.get_first_leader(shard), epoch: LeaderEpoch(0) };
+            let attempt = AdminConnection::connect_leader(config, &credentials, shard, &mut leader);
+            let result = tokio::time::timeout(timeout, attempt).await;
+            let server = leader.server;
+            let connection = match result {
                 Ok(Ok(connection)) => connection,
                 Ok(Err(error)) if error.is_misconfiguration() => {
-                    bail!("metadata server {shard}: {error}")
+                    bail!("metadata server {server}: {error}")
                 }
                 Ok(Err(error)) => bail!(Error::NotApplied {
+                    server,
                     shard,
                     cause: Cause::Unreachable(error.to_string().into())
                 }),
-                Err(_) => bail!(Error::NotApplied { shard, cause: Cause::Timeout }),
+                Err(_) => bail!(Error::NotApplied { server, shard, cause: Cause::Timeout }),
             };
-            let mut connection = ShardConnection { shard, connection, timeout };
+            let mut connection = ShardConnection { shard, server, connection, timeout };
             let response = connection.send_admin_request(&AdminRequest::GetStatus, false).await?;
             // Inodes on a shard that is left out would appear to be missing.
             if let AdminResponse::Status { status, .. } = response
                 && status.shard_count > shard_count
             {
                 bail!(
-                    "the cluster file lists {shard_count} metadata servers, but shard {shard} knows of {}",
+                    "the cluster file lists {shard_count} shards, but shard {shard} knows of {}",
                     status.shard_count
                 );
             }

@@ -60,21 +60,21 @@ mod tests {
 
     #[test]
     fn each_failure_has_the_errno_that_its_callers_expect() {
-        let server = ShardId(1);
+        let (server, shard) = (varve_client::proto::MetadataServerId(1), ShardId(1));
         let cases = [
             (
-                Error::NotApplied { shard: server, cause: Cause::Timeout },
+                Error::NotApplied { server, shard, cause: Cause::Timeout },
                 "EAGAIN EAGAIN EIO EIO ENOLCK",
             ),
             (
-                Error::OutcomeUnknown { shard: server, cause: Cause::Timeout },
+                Error::OutcomeUnknown { server, shard, cause: Cause::Timeout },
                 "EAGAIN EIO EIO EIO ENOLCK",
             ),
             (
                 Error::DataUnavailable { server: DataServerId(0), cause: Cause::Timeout },
                 "EAGAIN EIO EIO EIO ENOLCK",
             ),
-            (Error::Expired { shard: server }, "EIO EIO EIO EIO EIO"),
+            (Error::Expired { server, shard }, "EIO EIO EIO EIO EIO"),
             (Errno::EAGAIN.into(), "EAGAIN EAGAIN EIO EIO EAGAIN"),
             (Errno::ENOSPC.into(), "ENOSPC ENOSPC ENOSPC ENOSPC ENOSPC"),
         ];

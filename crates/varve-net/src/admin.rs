@@ -107,34 +107,44 @@ impl AdminConnection {
         credentials: &TlsCredentials,
         shard: ShardId,
     ) -> Result<Self, ConnectError> {
-        let deadline = Instant::now() + FAILOVER_TIMEOUT;
         let mut leader =
             LeaderHint { server: config.get_first_leader(shard), epoch: LeaderEpoch(0) };
+        Self::connect_leader(config, credentials, shard, &mut leader).await
+    }
+
+    /// Like [`Self::connect_shard`]. It starts at `leader`, and leaves there the server last tried.
+    pub async fn connect_leader(
+        config: &ClusterConfig,
+        credentials: &TlsCredentials,
+        shard: ShardId,
+        leader: &mut LeaderHint,
+    ) -> Result<Self, ConnectError> {
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
         loop {
+            let server = leader.server;
             let attempt = async {
-                let mut connection =
-                    Self::connect_server(config, credentials, leader.server).await?;
+                let mut connection = Self::connect_server(config, credentials, server).await?;
                 connection.send_request(&AdminRequest::SelectShard(shard)).await?;
                 Ok::<_, ConnectError>(connection)
             };
-            let mut search = pin!(wait_for_new_leader(config, credentials, shard, leader));
+            let mut search = pin!(wait_for_new_leader(config, credentials, shard, *leader));
             let error = tokio::select! {
                 result = attempt => match result {
                     Err(error) if !error.is_misconfiguration() => error,
                     result => return result,
                 },
                 new_leader = &mut search => {
-                    leader = new_leader;
+                    *leader = new_leader;
                     continue;
                 }
             };
             if config.replica_count == 1 && leader.epoch == LeaderEpoch(0) {
                 // The cluster file may be older than a change of the replica count.
-                leader = timeout(4 * LEADER_QUERY_INTERVAL, search).await.map_err(|_| error)?;
+                *leader = timeout(4 * LEADER_QUERY_INTERVAL, search).await.map_err(|_| error)?;
             } else if Instant::now() >= deadline {
                 return Err(error);
             } else {
-                leader = timeout(LEADER_QUERY_TIMEOUT, search).await.unwrap_or(leader);
+                *leader = timeout(LEADER_QUERY_TIMEOUT, search).await.unwrap_or(*leader);
             }
         }
     }

@@ -124,6 +124,9 @@ pub struct ClusterConfig {
     /// The directory that contains the cluster file.
     #[serde(skip)]
     pub base_directory: PathBuf,
+    /// The absolute path of the cluster file, if it was loaded from one.
+    #[serde(skip)]
+    pub file_path: Option<PathBuf>,
 }
 
 fn get_single_replica_count() -> usize {
@@ -161,6 +164,7 @@ impl ClusterConfig {
             metadata_servers,
             data_servers,
             base_directory: PathBuf::new(),
+            file_path: None,
         }
     }
 
@@ -171,6 +175,7 @@ impl ClusterConfig {
         if path.exists() {
             return Err(create_io_error(io::ErrorKind::AlreadyExists.into()));
         }
+        self.file_path = Some(std::path::absolute(path).map_err(create_io_error)?);
         self.base_directory = get_parent_directory(path).map_err(create_io_error)?;
         std::fs::create_dir_all(&self.base_directory).map_err(create_io_error)?;
         crate::generate_credentials(
@@ -190,6 +195,7 @@ impl ClusterConfig {
             .map_err(create_io_error)?;
         let mut config = Self::parse_bytes(&bytes)
             .map_err(|cause| ClusterFileError::Invalid { path: path.into(), cause })?;
+        config.file_path = Some(std::path::absolute(path).map_err(create_io_error)?);
         config.base_directory = get_parent_directory(path).map_err(create_io_error)?;
         Ok(config)
     }

@@ -2,7 +2,8 @@
 //!
 //! The lists of servers only grow, so a longer list is a newer one. Every server periodically
 //! exchanges its lists with a metadata server, and clients ask when they need to. What is learned is
-//! not stored: a process that restarts with an old cluster file learns it again.
+//! not stored: a process that restarts with an old cluster file learns it again. A client also reads
+//! its cluster file again before it connects, since all servers that it knew may have been replaced.
 
 use std::io;
 use std::sync::Arc;
@@ -27,6 +28,8 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// Age at which a learned address is read again before use, because it may have been corrected.
 const ADDRESS_LIFETIME: Duration = Duration::from_secs(10);
+const FILE_READ_INTERVAL: Duration = Duration::from_secs(1);
+const FILE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 const METADATA_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer, because there may be thousands of data servers.
 const DATA_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(10);
@@ -59,11 +62,15 @@ impl From<&ListedServer> for ServerEntry {
     }
 }
 
-/// A cluster's configuration, extended at run time. Entries of the cluster file never change.
+/// A cluster's configuration, extended at run time. Servers never change the cluster file's entries.
 #[derive(Debug)]
 pub struct ServerTable {
     file: ClusterConfig,
     current: watch::Sender<Arc<ClusterConfig>>,
+    /// The cluster file as it was last read.
+    latest_file: watch::Sender<ClusterConfig>,
+    /// When that was. It is locked during a read, so a file system that hangs occupies one thread.
+    read_time: Arc<Mutex<Instant>>,
     credentials: TlsCredentials,
     /// When the last search ended. It is locked during a search, so concurrent callers share one.
     search_time: Mutex<Option<Instant>>,
@@ -73,10 +80,43 @@ fn is_stale(search_time: Option<Instant>, max_age: Duration) -> bool {
     search_time.is_none_or(|time| time.elapsed() >= max_age)
 }
 
+/// Returns whether `current` has changed.
+fn merge_file(
+    current: &mut Arc<ClusterConfig>,
+    previous_file: &ClusterConfig,
+    file: &ClusterConfig,
+) -> bool {
+    let mut merged = ClusterConfig::clone(current);
+    for (kind, entries) in [
+        (ServerKind::Metadata, &mut merged.metadata_servers),
+        (ServerKind::Data, &mut merged.data_servers),
+    ] {
+        for (index, entry) in file.get_servers(kind).iter().enumerate() {
+            match entries.get_mut(index) {
+                None => entries.push(entry.clone()),
+                Some(known) if previous_file.get_servers(kind).get(index) != Some(entry) => {
+                    known.clone_from(entry)
+                }
+                Some(_) => {}
+            }
+        }
+    }
+    let has_changed = merged != **current;
+    *current = Arc::new(merged);
+    has_changed
+}
+
 impl ServerTable {
     pub fn new(config: ClusterConfig, credentials: TlsCredentials) -> Arc<Self> {
         let current = watch::Sender::new(Arc::new(config.clone()));
-        Arc::new(Self { file: config, current, credentials, search_time: Mutex::default() })
+        Arc::new(Self {
+            latest_file: watch::Sender::new(config.clone()),
+            read_time: Arc::new(Mutex::new(Instant::now())),
+            file: config,
+            current,
+            credentials,
+            search_time: Mutex::default(),
+        })
     }
 
     /// Returns the cluster file as it was read.
@@ -99,7 +139,8 @@ impl ServerTable {
 
     /// Returns the address of `server`, from the metadata servers if the cluster file lacks it.
     pub async fn find_address(&self, server: ServerAddress) -> io::Result<String> {
-        if self.file.get_server(server).is_none() {
+        self.reload_file().await;
+        if self.latest_file.borrow().get_server(server).is_none() {
             let is_known = || self.current.borrow().get_server(server).is_some();
             let max_age = if is_known() { ADDRESS_LIFETIME } else { SEARCH_INTERVAL };
             self.search_servers(max_age, is_known).await;
@@ -112,6 +153,7 @@ impl ServerTable {
 
     /// Learns of added servers, unless that was done within `max_age`.
     pub async fn refresh_config(&self, max_age: Duration) -> Arc<ClusterConfig> {
+        self.reload_file().await;
         self.search_servers(max_age, || true).await;
         self.get_config()
     }
@@ -172,6 +214,27 @@ impl ServerTable {
                 let _ = self.exchange_lists(server, Some(own)).await;
             }
         }
+    }
+
+    /// Adopts the entries of the cluster file that are new or changed since it was last read. A file
+    /// that is unreadable, or that describes another cluster, changes nothing.
+    async fn reload_file(&self) {
+        let Ok(mut read_time) = self.read_time.clone().try_lock_owned() else { return };
+        let is_due = read_time.elapsed() >= FILE_READ_INTERVAL;
+        let Some(path) = self.file.file_path.clone().filter(|_| is_due) else { return };
+        let (latest_file, current) = (self.latest_file.clone(), self.current.clone());
+        let cluster_id = self.file.cluster_id;
+        let task = tokio::task::spawn_blocking(move || {
+            if let Ok(file) = ClusterConfig::load_file(&path)
+                && file.cluster_id == cluster_id
+            {
+                let previous_file = latest_file.send_replace(file.clone());
+                current.send_if_modified(|current| merge_file(current, &previous_file, &file));
+            }
+            *read_time = Instant::now();
+        });
+        // A slower read serves the next attempt.
+        let _ = timeout(FILE_READ_TIMEOUT, task).await;
     }
 
     /// Asks metadata servers in turn, until one has answered and `is_found` holds.

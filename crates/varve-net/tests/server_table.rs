@@ -87,3 +87,21 @@ async fn client_credentials_and_invalid_addresses_add_no_server() {
         assert_eq!(server_table.get_config().get_server(ADDED_SERVER).is_some(), is_added);
     }
 }
+
+#[tokio::test]
+async fn client_adopts_changes_of_its_cluster_file_unless_that_names_another_cluster() {
+    let (directory, mut config, _) = start_cluster().await;
+    let client_table = create_table(&config, Role::Client, None);
+    config.data_servers.push(ServerEntry::new("127.0.0.1:3"));
+    for address in ["127.0.0.1:1", "127.0.0.1:2"] {
+        config.metadata_servers[0].address = address.into();
+        config.save_file(&directory.path().join(CLUSTER_FILE_NAME)).unwrap();
+        tokio::time::sleep(Duration::from_millis(1010)).await;
+        let mut changes = client_table.watch_config();
+        client_table.find_address(MetadataServerId(0).into()).await.unwrap();
+        let change = changes.wait_for(|config| config.data_servers.len() == 1);
+        let known = tokio::time::timeout(Duration::from_secs(30), change).await.unwrap().unwrap();
+        assert_eq!(known.metadata_servers[0].address, "127.0.0.1:1");
+        config.cluster_id = ClusterId::generate_random();
+    }
+}

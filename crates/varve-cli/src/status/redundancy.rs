@@ -26,7 +26,11 @@ pub(super) fn merge_rows(
         } else if let Err(error) = result {
             let cause = Cause::Unreachable(format!("{}: {error}", entry.address).into());
             row.state = "down";
-            row.error = Some(Error::NotApplied { shard: ShardId(index as u8), cause });
+            row.error = Some(Error::NotApplied {
+                server: varve_proto::MetadataServerId(index as u8),
+                shard: ShardId(index as u8),
+                cause,
+            });
         }
         rows.push(row);
     }

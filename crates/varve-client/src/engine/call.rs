@@ -64,6 +64,8 @@ pub(super) enum CallState {
 pub(super) struct Call {
     pub(super) request: CallRequest,
     pub(super) credentials: Arc<Credentials>,
+    /// See [`crate::Client::with_call_label`].
+    pub(super) label: u32,
     pub(super) state: CallState,
     pub(super) deadline: MonotonicTime,
     /// The shards that can answer.
@@ -143,6 +145,7 @@ impl Call {
     pub(super) fn new(
         request: CallRequest,
         credentials: &Arc<Credentials>,
+        label: u32,
         deadline: MonotonicTime,
     ) -> Result<Self, Errno> {
         request.check_sizes()?;
@@ -153,6 +156,7 @@ impl Call {
         Ok(Self {
             request,
             credentials: credentials.clone(),
+            label,
             state: CallState::Waiting(None),
             deadline,
             shards,

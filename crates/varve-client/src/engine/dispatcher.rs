@@ -204,12 +204,37 @@ impl Dispatcher {
             }
             _ => (coordinator, find_cause(coordinator).unwrap_or(Cause::Timeout)),
         };
+        let server = self.router.get_leader(shard);
         let error = if call.is_outcome_unknown() {
-            Error::OutcomeUnknown { shard, cause }
+            Error::OutcomeUnknown { server, shard, cause }
         } else {
-            Error::NotApplied { shard, cause }
+            Error::NotApplied { server, shard, cause }
         };
         self.calls.set_result(index, Err(error), &mut self.router.driver);
+    }
+
+    /// See [`crate::Client::fail_blocked_calls`].
+    pub(super) fn fail_blocked_calls(
+        &mut self,
+        label: u32,
+        failed_shards: ShardSet,
+        now: MonotonicTime,
+    ) {
+        let is_in_doubt = |call: &Call| {
+            call.is_outcome_unknown()
+                && call.sent_on.get_first().is_some_and(|shard| {
+                    now - call.send_time
+                        >= MAX_SERVICE_TIME + self.router.get_latency(shard, now).get_queue_delay()
+                })
+        };
+        let is_blocked = |call: &Call| {
+            failed_shards.contains_all(call.shards)
+                || call.refusals.is_some_and(|refusals| failed_shards.contains(refusals.blocker))
+                || !failed_shards.is_empty() && is_in_doubt(call)
+        };
+        for index in self.calls.find_waiting_calls(|call| call.label == label && is_blocked(call)) {
+            self.fail_call(index);
+        }
     }
 
     /// Returns the call's waker, so that it is dropped outside the mutex.

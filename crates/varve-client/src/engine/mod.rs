@@ -33,6 +33,7 @@ mod session;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use varve_proto::limits::MAX_SHARD_COUNT;
@@ -46,7 +47,7 @@ use self::dispatcher::Dispatcher;
 pub(crate) use self::pending_call::PendingCall;
 pub use self::receive::ProtocolError;
 use crate::cache::CacheReader;
-use crate::{ClientOptions, EntryRevocationListener};
+use crate::{Cause, ClientOptions, EntryRevocationListener, Error};
 
 /// The engine's only source of time. It must keep running while the process is suspended.
 pub trait Clock: Send + Sync + 'static {
@@ -87,7 +88,9 @@ impl EngineConfig {
             initial_server_count: server_count,
             server_count,
             shard_count: server_count,
-            first_leaders: (0..MAX_SHARD_COUNT as u8).map(MetadataServerId).collect(),
+            first_leaders: (0..MAX_SHARD_COUNT)
+                .map(|index| MetadataServerId((index % server_count) as u8))
+                .collect(),
             is_replicated: false,
             root_squash: false,
             seed,
@@ -258,6 +261,26 @@ impl Engine {
     /// Returns the server that this client takes for the leader of `shard`.
     pub fn get_leader(&self, shard: ShardId) -> MetadataServerId {
         self.dispatcher.lock().router.get_leader(shard)
+    }
+
+    /// Returns the [`Error::NotApplied`] of a call that `shard` has blocked.
+    pub(crate) fn create_error(&self, shard: ShardId, cause: Cause) -> Error {
+        Error::NotApplied { server: self.get_leader(shard), shard, cause }
+    }
+
+    pub(crate) fn fail_blocked_calls(&self, label: u32, failed_shards: ShardSet) {
+        self.update_state(|state| state.fail_blocked_calls(label, failed_shards, self.get_time()));
+    }
+
+    /// Makes sure that the client notices a new leader of `shard`. It sends nothing if any reply of
+    /// the server confirms the shard within `max_age` of the last confirmation.
+    pub(crate) fn watch_shard(&self, shard: ShardId, max_age: Duration) {
+        self.update_state(|state| {
+            if !state.is_closing() {
+                let (link, now) = (state.links.get_or_create_link(shard), self.get_time());
+                link.watch_shard(max_age, now + 2 * max_age, now, &mut state.router);
+            }
+        });
     }
 
     pub(crate) fn get_counters(&self) -> ClientCounters {

@@ -24,9 +24,10 @@ impl<E: Deref<Target = Engine>> PendingCall<E> {
         engine: E,
         request: CallRequest,
         credentials: &Arc<Credentials>,
+        label: u32,
         deadline: MonotonicTime,
     ) -> Result<Self, Error> {
-        let call = Call::new(request, credentials, deadline)?;
+        let call = Call::new(request, credentials, label, deadline)?;
         let index = engine.update_state(|state| state.start_call(call, || engine.get_time()));
         Ok(Self { engine, index: Some(index) })
     }

@@ -257,6 +257,7 @@ impl Receiver<'_> {
                 return dispatcher.retry_call(index, shard, now);
             }
         }
+        let server = dispatcher.router.get_leader(shard);
         let error = match refusal {
             _ if !call.is_waiting() => return dispatcher.remove_call_if_unreferenced(index),
             Refusal::Unavailable { shard } => return dispatcher.retry_call(index, shard, now),
@@ -264,10 +265,10 @@ impl Receiver<'_> {
                 let delay = Duration::from_millis(retry_delay_milliseconds.into());
                 return dispatcher.postpone_call(index, delay, now);
             }
-            Refusal::Expired => Error::Expired { shard },
+            Refusal::Expired => Error::Expired { server, shard },
             Refusal::ArgumentMismatch => {
                 let text =
-                    format!("metadata server {shard} has this request ID with other arguments");
+                    format!("metadata server {server} has this request ID with other arguments");
                 Error::Rejected(text.into())
             }
         };

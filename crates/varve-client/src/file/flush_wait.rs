@@ -42,7 +42,7 @@ impl OpenFile {
         copies.find_map(|(_, copy)| self.service.engine.get_status(copy.server).err()).or_else(
             || {
                 let is_unreachable = self.client.get_unreachable_shards().contains(shard);
-                is_unreachable.then_some(Error::NotApplied { shard, cause: Cause::Timeout })
+                is_unreachable.then(|| self.client.get_engine().create_error(shard, Cause::Timeout))
             },
         )
     }
@@ -149,7 +149,11 @@ impl OpenFile {
     fn describe_timeout(&self, stall_count: u64) -> Error {
         let state = self.state.lock();
         let stall = state.flush_queue.stalls.check_since(stall_count).err();
-        let timeout = Error::OutcomeUnknown { shard: self.inode.get_home(), cause: Cause::Timeout };
+        let timeout = self
+            .client
+            .get_engine()
+            .create_error(self.inode.get_home(), Cause::Timeout)
+            .into_outcome_unknown();
         stall.or_else(|| self.find_unreachable_server(state.get_data())).unwrap_or(timeout)
     }
 

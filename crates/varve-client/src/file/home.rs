@@ -77,7 +77,7 @@ impl<'a> FileHome<'a> {
         if self.get_engine().get_time() < deadline {
             return Ok(());
         }
-        Err(Error::NotApplied { shard: self.inode.get_home(), cause: Cause::FileInUse })
+        Err(self.client.get_engine().create_error(self.inode.get_home(), Cause::FileInUse))
     }
 }
 

@@ -24,9 +24,11 @@ use crate::{Client, Error};
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
 /// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
-/// An idle holder of an exclusive lease renews this often. It would otherwise not notice that a
+/// An idle holder of an exclusive lease checks its home this often. It would otherwise miss that a
 /// silent home has a successor, which could then neither recall the lease nor ask for the size.
-const HOLDER_RENEWAL_PERIOD: Duration = Duration::from_millis(750);
+const HOME_CHECK_PERIOD: Duration = Duration::from_millis(750);
+/// Such a holder renews this often per hold term, so that its lease survives nearly a term of silence.
+const HOLDER_RENEWALS_PER_TERM: u32 = 20;
 
 pub(crate) struct DataService {
     pub(super) engine: Arc<DataEngine>,
@@ -179,7 +181,9 @@ impl DataService {
             }
             let mut period = self.hold_term / 3;
             if state.get_lease().is_some() {
-                period = period.min(HOLDER_RENEWAL_PERIOD);
+                period =
+                    period.min(HOME_CHECK_PERIOD.max(self.hold_term / HOLDER_RENEWALS_PER_TERM));
+                file.client.get_engine().watch_shard(file.inode.get_home(), HOME_CHECK_PERIOD);
             }
             let remaining_term = state.open_lease.get_expiry() - now;
             if !state.open_lease.is_stale() && remaining_term < self.hold_term - period {

@@ -79,10 +79,14 @@ pub(super) async fn complete_barrier(home: FileHome<'_>) -> Result<(), Error> {
     match query_file_use(home, FileIntent::Stat, home.client.compute_deadline()).await {
         Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok(()),
         Err(error @ Error::DataUnavailable { .. }) => Err(error),
-        Err(Error::NotApplied { shard, cause }) => Err(Error::OutcomeUnknown { shard, cause }),
+        Err(error @ Error::NotApplied { .. }) => Err(error.into_outcome_unknown()),
         Err(error) => {
             let cause = Cause::Unreachable(error.to_string().into());
-            Err(Error::OutcomeUnknown { shard: home.inode.get_home(), cause })
+            Err(home
+                .client
+                .get_engine()
+                .create_error(home.inode.get_home(), cause)
+                .into_outcome_unknown())
         }
     }
 }

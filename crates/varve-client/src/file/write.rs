@@ -104,9 +104,7 @@ impl OpenFile {
             }
         };
         retry_write().await.map_err(|error| match error {
-            Error::NotApplied { shard: server, cause } if has_sent_data => {
-                Error::OutcomeUnknown { shard: server, cause }
-            }
+            error @ Error::NotApplied { .. } if has_sent_data => error.into_outcome_unknown(),
             error => error,
         })
     }
@@ -185,7 +183,11 @@ impl OpenFile {
             data = self.gain_write_access(client, deadline).await?.1;
         }
         // The reservation has expired, so the range stays a hole. The file remains usable.
-        Err(Error::OutcomeUnknown { shard: self.inode.get_home(), cause: Cause::Timeout })
+        Err(self
+            .client
+            .get_engine()
+            .create_error(self.inode.get_home(), Cause::Timeout)
+            .into_outcome_unknown())
     }
 
     /// Makes `bytes` durable on the data servers. Returns false if `data.epoch` is old.

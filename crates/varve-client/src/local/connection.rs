@@ -12,7 +12,7 @@ use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use varve_net::FrameDecoder;
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{Credentials, Errno, InodeId, ListingId, MonotonicTime, Node};
+use varve_proto::{Credentials, Errno, InodeId, ListingId, MetadataServerId, MonotonicTime, Node};
 
 use super::message::{
     LocalCall, LocalOutput, LocalReply, LocalRequest, MAX_WALK_NAME_COUNT, Proof, append_message,
@@ -130,9 +130,11 @@ impl LocalConnection {
         self.send_request(&LocalRequest::DropFile { number });
     }
 
+    /// `server` is named by the errors that the mount's process does not report itself.
     pub(crate) async fn run_call(
         &self,
         call: LocalCall,
+        server: MetadataServerId,
         credentials: &Credentials,
         deadline: MonotonicTime,
     ) -> Result<LocalOutput, Error> {
@@ -147,7 +149,7 @@ impl LocalConnection {
                 "a client of a mount acts only as its process's user and groups".into(),
             ));
         }
-        let server = call.get_shard();
+        let shard = call.get_shard();
         let mut admission_delay = MIN_ADMISSION_DELAY;
         loop {
             let timeout =
@@ -162,15 +164,15 @@ impl LocalConnection {
             match reply {
                 Ok(Ok(Some(result))) => return result,
                 Ok(Ok(None)) if timeout.is_some_and(|timeout| timeout < admission_delay) => {
-                    return Err(Error::NotApplied { shard: server, cause: Cause::Unavailable });
+                    return Err(Error::NotApplied { server, shard, cause: Cause::Unavailable });
                 }
                 Ok(Ok(None)) => tokio::time::sleep(admission_delay).await,
                 _ => {
                     let cause = Cause::Unreachable("the mount's process did not reply".into());
                     return Err(if call.is_change() {
-                        Error::OutcomeUnknown { shard: server, cause }
+                        Error::OutcomeUnknown { server, shard, cause }
                     } else {
-                        Error::NotApplied { shard: server, cause }
+                        Error::NotApplied { server, shard, cause }
                     });
                 }
             }

@@ -66,10 +66,10 @@ impl MountConnector {
         })?;
         let config = EngineConfig {
             cluster_id: cluster.cluster_id,
-            initial_server_count: cluster.initial_server_count,
+            shard_count: cluster.server_count,
             root_squash: cluster.root_squash,
             options: ClientOptions { cache_capacity: 0, ..options },
-            ..EngineConfig::new(cluster.server_count, 0)
+            ..EngineConfig::new(cluster.initial_server_count, 0)
         };
         // The engine has no driver. It supplies the configuration and the clock.
         let client = Client::from_engine(Engine::new(config, BootClock))

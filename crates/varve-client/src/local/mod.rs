@@ -41,7 +41,8 @@ impl Client {
         call: LocalCall,
         deadline: MonotonicTime,
     ) -> Result<LocalOutput, Error> {
-        self.get_local_connection().run_call(call, &self.credentials, deadline).await
+        let server = self.get_engine().get_leader(call.get_shard());
+        self.get_local_connection().run_call(call, server, &self.credentials, deadline).await
     }
 
     /// Sends `request` to the mount instead of the engine.

@@ -70,7 +70,10 @@ fn unsent_change_is_not_applied_and_is_never_sent_later() {
     harness.advance_milliseconds(1000);
     assert_eq!(harness.take_messages(2), []);
     let cause = Cause::Unreachable("refused".into());
-    assert_eq!(task.take_output(), Err(Error::NotApplied { shard: ShardId(2), cause }));
+    assert_eq!(
+        task.take_output(),
+        Err(Error::NotApplied { server: MetadataServerId(2), shard: ShardId(2), cause })
+    );
 }
 
 #[test]
@@ -91,10 +94,10 @@ fn refused_change_is_not_applied_unless_a_copy_was_lost() {
             harness.skip_time(Duration::from_millis(20));
             harness.engine.handle_tick();
         }
-        let (shard, cause) = (ShardId(3), Cause::Unavailable);
+        let (server, shard, cause) = (MetadataServerId(3), ShardId(3), Cause::Unavailable);
         let expected = match has_lost_copy {
-            true => Error::OutcomeUnknown { shard, cause },
-            false => Error::NotApplied { shard, cause },
+            true => Error::OutcomeUnknown { server, shard, cause },
+            false => Error::NotApplied { server, shard, cause },
         };
         assert_eq!(task.take_output(), Err(expected));
     }
@@ -106,7 +109,11 @@ fn unanswered_change_has_an_unknown_outcome() {
     let task = harness.start_change(create_unlink(2));
     harness.advance_milliseconds(31_000);
     harness.expect_change(2);
-    let expected = Error::OutcomeUnknown { shard: ShardId(2), cause: Cause::Timeout };
+    let expected = Error::OutcomeUnknown {
+        server: MetadataServerId(2),
+        shard: ShardId(2),
+        cause: Cause::Timeout,
+    };
     assert_eq!(task.take_output(), Err(expected));
 }
 
@@ -137,7 +144,10 @@ fn expired_session_is_replaced_only_if_no_copy_was_lost() {
     harness.advance_milliseconds(10);
     let (tag, _) = harness.expect_change(2);
     harness.send_reply(2, &ShardMessage::Refused { tag, refusal: Refusal::Expired });
-    assert_eq!(task.take_output(), Err(Error::Expired { shard: ShardId(2) }));
+    assert_eq!(
+        task.take_output(),
+        Err(Error::Expired { server: MetadataServerId(2), shard: ShardId(2) })
+    );
 }
 
 #[test]
@@ -222,10 +232,13 @@ fn close_keeps_sessions_with_prepared_requests() {
         [ClientMessage::CloseSession { session: SessionId(2) }, ClientMessage::ReleaseLeases];
     assert_eq!(harness.take_messages(3), expected.map(Received::Other));
     close.take_output();
-    let (shard, cause) = (ShardId(3), Cause::Closed);
-    assert_eq!(pending.take_output(), Err(Error::OutcomeUnknown { shard, cause: cause.clone() }));
+    let (server, shard, cause) = (MetadataServerId(3), ShardId(3), Cause::Closed);
+    assert_eq!(
+        pending.take_output(),
+        Err(Error::OutcomeUnknown { server, shard, cause: cause.clone() })
+    );
     let late = harness.start_change(create_unlink(3));
-    assert_eq!(late.take_output(), Err(Error::NotApplied { shard, cause }));
+    assert_eq!(late.take_output(), Err(Error::NotApplied { server, shard, cause }));
 }
 
 #[test]

@@ -87,3 +87,33 @@ fn rejection_by_all_servers_fails_the_call_at_once() {
     let message = task.take_output().unwrap_err().to_string();
     assert_eq!(message, "cannot connect to metadata server 2: wrong cluster");
 }
+
+#[test]
+fn errors_name_the_server_that_leads_the_blocking_shard() {
+    let mut harness = create_replicated_harness();
+    harness.move_shard(2, 3);
+    let task = harness.start_change(create_unlink(2));
+    harness.advance_milliseconds(30_100);
+    let error = task.take_output().unwrap_err();
+    assert_eq!(
+        (error.get_server(), error.get_shard()),
+        (Some(MetadataServerId(3)), Some(ShardId(2)))
+    );
+    assert_eq!(error.to_string(), "outcome unknown: metadata server 3 did not reply in time");
+}
+
+#[test]
+fn only_labeled_calls_that_wait_for_a_failed_shard_are_failed() {
+    let mut harness = Harness::new();
+    harness.down.insert(MetadataServerId(3));
+    let mut unlabeled = harness.start_change(create_unlink(3));
+    harness.client = harness.client.with_call_label(7).with_credentials(Credentials::default());
+    let mut tasks = [1, 2, 3].map(|shard| harness.start_change(create_unlink(shard)));
+    let (tag, _) = harness.expect_change(2);
+    harness.send_unavailable(2, tag, 3);
+    harness.client.fail_blocked_calls(7, ShardId(3).into());
+    assert_eq!(tasks.each_mut().map(Task::is_finished), [false, true, true]);
+    harness.advance_milliseconds(5000);
+    harness.client.fail_blocked_calls(7, ShardId(3).into());
+    assert!(tasks[0].is_finished() && !unlabeled.is_finished());
+}

@@ -7,7 +7,8 @@ use fastrand::Rng;
 use varve_check::coherence::FileOperation;
 use varve_client::{Cause, Client, Error, File, OpenOptions};
 use varve_proto::{
-    Errno, LockClass, LockMode, LockRequest, Node, STRIPE_UNIT_BYTES, ShardId, Timestamp,
+    Errno, LockClass, LockMode, LockRequest, MetadataServerId, Node, STRIPE_UNIT_BYTES, ShardId,
+    Timestamp,
 };
 
 use super::FINAL_NODE;
@@ -280,7 +281,12 @@ async fn limit_polls<T>(
     let mut call = std::pin::pin!(call);
     std::future::poll_fn(|context| {
         if poll_limit == 0 {
-            return Err(Error::OutcomeUnknown { shard: ShardId(0), cause: Cause::Closed }).into();
+            return Err(Error::OutcomeUnknown {
+                server: MetadataServerId(0),
+                shard: ShardId(0),
+                cause: Cause::Closed,
+            })
+            .into();
         }
         poll_limit -= 1;
         call.as_mut().poll(context)

@@ -66,7 +66,7 @@ fn confirmed_acknowledgement_survives_a_power_loss() {
     cluster.run_task(0, async move |client| client.acknowledge_request(&copy).await).unwrap();
     restart_server(&mut cluster, MetadataServerId(1));
     let result = submit_request(&mut cluster, 1, &request);
-    assert_eq!(result, Err(Error::Expired { shard: ShardId(1) }));
+    assert_eq!(result, Err(Error::Expired { server: MetadataServerId(1), shard: ShardId(1) }));
 }
 
 #[test]
@@ -82,7 +82,10 @@ fn copy_that_joins_an_acknowledged_request_expires_when_the_attempt_ends() {
     let copy = cluster.spawn_task(1, async move |it| it.submit_request(&request).await);
     cluster.run_for(MILLISECOND * 20);
     cluster.apply_fault(Fault::ResumeServer(MetadataServerId(2)));
-    assert_eq!(cluster.finish_task(&copy), Err(Error::Expired { shard: ShardId(1) }));
+    assert_eq!(
+        cluster.finish_task(&copy),
+        Err(Error::Expired { server: MetadataServerId(1), shard: ShardId(1) })
+    );
     assert!(cluster.read_tree().contains_key("/parent/new"));
 }
 
@@ -133,7 +136,10 @@ fn copy_that_arrives_after_later_requests_is_not_executed() {
         .unwrap();
     cluster.run_change(Change::Unlink { parent, name: create_name("file") }).unwrap();
     cluster.set_blocked(Machine::Client(1), get_machine(1), false);
-    assert_eq!(cluster.finish_task(&late_copy), Err(Error::Expired { shard: ShardId(1) }));
+    assert_eq!(
+        cluster.finish_task(&late_copy),
+        Err(Error::Expired { server: MetadataServerId(1), shard: ShardId(1) })
+    );
     assert_eq!(cluster.read_tree().len(), 1);
 }
 
@@ -165,6 +171,6 @@ fn session_ages_only_while_its_server_is_serving() {
     cluster.run_for(SECOND * 30);
     assert_eq!(
         submit_request(&mut cluster, 1, &request),
-        Err(Error::Expired { shard: ShardId(1) })
+        Err(Error::Expired { server: MetadataServerId(1), shard: ShardId(1) })
     );
 }

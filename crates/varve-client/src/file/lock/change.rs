@@ -48,7 +48,12 @@ impl LockChange<'_> {
                 () = &mut timer => break Cause::Timeout,
             }
         };
-        Err(Error::OutcomeUnknown { shard: self.file.inode.get_home(), cause })
+        Err(self
+            .file
+            .client
+            .get_engine()
+            .create_error(self.file.inode.get_home(), cause)
+            .into_outcome_unknown())
     }
 }
 
@@ -228,11 +233,7 @@ impl OpenFile {
     }
 
     async fn delay_unlock(&self, error: Error) {
-        let error = match error {
-            Error::NotApplied { shard, cause } => Error::OutcomeUnknown { shard, cause },
-            error => error,
-        };
-        self.lock_owners.lock().stalls.record_error(error);
+        self.lock_owners.lock().stalls.record_error(error.into_outcome_unknown());
         self.progress.notify_waiters();
         self.service.engine.sleep(RETRY_DELAY).await;
     }
