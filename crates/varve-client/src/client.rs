@@ -248,6 +248,9 @@ impl Client {
             service.flush_files(&self.with_timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await;
         }
         self.get_engine().start_close();
+        if let Some(service) = self.shared.data_service.get() {
+            service.engine.release_grants().await;
+        }
         poll_fn(|context| self.get_engine().poll_closed(context.waker())).await;
     }
 

@@ -11,6 +11,7 @@ use varve_net::{BulkFrame, TlsStream, read_bulk_frame, write_bulk_frames};
 use varve_objects::Store;
 use varve_proto::{
     DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG, MAX_DATA_PAYLOAD_BYTES,
+    STRIPE_UNIT_BYTES,
 };
 
 use crate::disk::LocalDisk;
@@ -108,6 +109,7 @@ impl Service {
                     continue;
                 }
                 DataRequest::Read { range, .. } => range.length as usize,
+                DataRequest::ReadUnit { .. } => STRIPE_UNIT_BYTES as usize,
                 DataRequest::List { .. } | DataRequest::Inspect { .. } => MAX_DATA_PAYLOAD_BYTES,
                 _ => payload.len(),
             };

@@ -11,7 +11,7 @@ use varve_log::server_directory::{
 };
 use varve_log::{DirectoryStorage, LogHeader, format_log};
 use varve_net::{ClusterConfig, ClusterId};
-use varve_objects::create_initial_row;
+use varve_objects::row::CheckpointRow;
 use varve_proto::{DataServerId, DiskVersion};
 
 use crate::incarnations::encode_record;
@@ -19,11 +19,10 @@ use crate::index_store::IndexStore;
 use crate::object_files::ObjectFiles;
 
 /// Version of the directory's layout, the journal's records and the index's rows.
-pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const FORMAT_VERSION: u32 = 3;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 const STAGED_IDENTITY_FILE_NAME: &str = "identity.toml.new";
 pub(crate) const INCARNATIONS_FILE_NAME: &str = "incarnations";
-pub(crate) const INDEX_DIRECTORY_NAME: &str = "index";
 pub(crate) const JOURNAL_DIRECTORY_NAME: &str = "journal";
 pub(crate) const OBJECTS_DIRECTORY_NAME: &str = "objects";
 const JOURNAL_SEGMENT_BYTES: u32 = 4 << 20;
@@ -117,8 +116,8 @@ fn create_files(
     };
     let storage = DirectoryStorage::new(directory.join(JOURNAL_DIRECTORY_NAME));
     format_log(&storage, &header, INITIAL_SEGMENT_COUNT)?;
-    IndexStore::create_directory(directory.join(INDEX_DIRECTORY_NAME))?
-        .write_rows(&[create_initial_row(0)])?;
+    IndexStore::format_directory(directory)?
+        .write_rows(vec![CheckpointRow::new(0, header).encode_row()], || false)?;
     // This record allocates a block, so that the server can start on a full disk.
     let first_record = encode_record(DiskVersion { position: 0, incarnation: 0 });
     create_file(directory, INCARNATIONS_FILE_NAME, &first_record)?;

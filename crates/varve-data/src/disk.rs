@@ -8,21 +8,20 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
-use rustix::io::Errno;
+use rustix::fs::{FallocateFlags, OFlags};
 use varve_log::DirectoryStorage;
 use varve_log::server_directory::lock_directory;
 use varve_net::{ClusterId, PAYLOAD_ALIGNMENT};
-use varve_objects::{Disk, DiskSpace, IndexWrite};
-use varve_proto::{DataServerId, DiskId, DiskVersion, InodeId};
+use varve_objects::{Disk, DiskSpace, IndexRow, IndexWrite};
+use varve_proto::{DataServerId, DiskId, DiskVersion, ObjectId};
 
 use crate::directory::{
-    FORMAT_VERSION, INCARNATIONS_FILE_NAME, INDEX_DIRECTORY_NAME, Identity, JOURNAL_DIRECTORY_NAME,
+    FORMAT_VERSION, INCARNATIONS_FILE_NAME, Identity, JOURNAL_DIRECTORY_NAME,
     OBJECTS_DIRECTORY_NAME,
 };
 use crate::incarnations::append_incarnation;
 use crate::index_store::IndexStore;
-use crate::migration::migrate_directory;
+use crate::migration::{convert_format_1, convert_format_2};
 use crate::object_files::ObjectFiles;
 
 /// Shorter ranges go through the page cache, so that the `fsync` writes them concurrently.
@@ -53,13 +52,29 @@ impl LocalDisk {
         let directory = lock_directory(path)?;
         let mut identity = Identity::read_file(cluster_id, server, path)?;
         let files = ObjectFiles::open_directory(path.join(OBJECTS_DIRECTORY_NAME))?;
-        if identity.data_format_version < FORMAT_VERSION {
-            migrate_directory(path, &mut identity, &files).context("cannot convert format 1")?;
+        if identity.data_format_version == 1 {
+            convert_format_1(path, &mut identity, &files).context("cannot convert format 1")?;
         }
-        let index =
-            IndexStore::open_directory(path.join(INDEX_DIRECTORY_NAME), is_full(&directory)?)
-                .context("cannot open the index")?;
-        Ok(Self { id: DiskId(identity.disk), path: path.into(), files, index, directory })
+        let index = IndexStore::open_directory(path, is_full(&directory))
+            .context("cannot open the index")?;
+        let disk = Self { id: DiskId(identity.disk), path: path.into(), files, index, directory };
+        if identity.data_format_version == 2 {
+            convert_format_2(&disk).context("cannot convert format 2")?;
+            identity.data_format_version = FORMAT_VERSION;
+            identity.write_file(path)?;
+        }
+        Ok(disk)
+    }
+
+    /// Takes one step towards two intact copies of the index. Returns false if there are two, or
+    /// if the disk is full.
+    pub fn advance_index_rebuild(&self) -> io::Result<bool> {
+        if is_full(&self.directory) { Ok(false) } else { self.index.advance_rebuild(false) }
+    }
+
+    /// Reads some rows from the key `start` on in both copies of the index. Returns the next key.
+    pub fn verify_index_rows(&self, start: &[u8]) -> Option<Vec<u8>> {
+        self.index.verify_rows(start)
     }
 }
 
@@ -77,8 +92,9 @@ fn measure_space(directory: &File) -> io::Result<DiskSpace> {
     })
 }
 
-fn is_full(directory: &File) -> io::Result<bool> {
-    measure_space(directory).map(|space| space.free_bytes == 0 || !space.has_free_inode())
+fn is_full(directory: &File) -> bool {
+    let free = measure_space(directory).map(|space| space.get_free_space());
+    free.is_ok_and(|free| free.bytes == 0 || free.object_count == 0)
 }
 
 impl Disk for LocalDisk {
@@ -106,31 +122,24 @@ impl Disk for LocalDisk {
         append_incarnation(&self.path.join(INCARNATIONS_FILE_NAME), position)
     }
 
-    fn open_object(&self, inode: InodeId) -> io::Result<Option<File>> {
-        self.files.open_object(inode)
+    fn open_object(&self, id: ObjectId) -> io::Result<Option<File>> {
+        self.files.open_object(id)
     }
 
-    fn open_or_create_object(&self, inode: InodeId) -> io::Result<File> {
-        self.files.open_or_create_object(inode)
+    fn open_or_create_object(&self, id: ObjectId) -> io::Result<File> {
+        self.files.open_or_create_object(id)
     }
 
-    fn remove_object(&self, inode: InodeId) -> io::Result<()> {
-        self.files.remove_object(inode)
+    fn remove_object(&self, id: ObjectId) -> io::Result<()> {
+        self.files.remove_object(id)
     }
 
-    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<InodeId>> {
+    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>> {
         self.files.list_objects(bucket_index)
     }
 
     fn get_length(&self, file: &File) -> io::Result<u64> {
         Ok(file.metadata()?.len())
-    }
-
-    fn find_data(&self, file: &File, offset: u64) -> io::Result<u64> {
-        match rustix::fs::seek(file, SeekFrom::Data(offset)) {
-            Err(Errno::NXIO) => self.get_length(file),
-            result => Ok(result?),
-        }
     }
 
     /// Reads into memory that is not zeroed first.
@@ -170,6 +179,12 @@ impl Disk for LocalDisk {
         let _ = rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length);
     }
 
+    fn discard_range(&self, file: &File, offsets: Range<u64>) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        // After a failure, the space returns with the next truncation or the deletion.
+        let _ = rustix::fs::fallocate(file, flags, offsets.start, offsets.end - offsets.start);
+    }
+
     fn set_length(&self, file: &File, length: u64) -> io::Result<()> {
         file.set_len(length)
     }
@@ -178,8 +193,8 @@ impl Disk for LocalDisk {
         file.sync_data()
     }
 
-    fn sync_object_name(&self, inode: InodeId) -> io::Result<()> {
-        self.files.get_bucket_directory(inode).sync_all()
+    fn sync_object_name(&self, id: ObjectId) -> io::Result<()> {
+        self.files.get_bucket_directory(id).sync_all()
     }
 
     fn sync_all_objects(&self) -> io::Result<()> {
@@ -190,21 +205,21 @@ impl Disk for LocalDisk {
         self.index.read_row(key)
     }
 
-    fn list_index_keys(&self, range: Range<Vec<u8>>, max_count: usize) -> io::Result<Vec<Vec<u8>>> {
-        self.index.list_keys(range, max_count)
+    fn list_index_rows(
+        &self,
+        range: Range<Vec<u8>>,
+        max_count: usize,
+    ) -> io::Result<Vec<IndexRow>> {
+        self.index.list_rows(range, max_count)
+    }
+
+    fn find_last_index_key(&self, range: Range<Vec<u8>>) -> io::Result<Option<Vec<u8>>> {
+        self.index.find_last_key(range)
     }
 
     fn write_index_rows(&self, writes: Vec<IndexWrite>) -> io::Result<()> {
-        // The error may remain from a time when the disk was full.
-        let result = self.index.write_rows(&writes).or_else(|_| {
-            self.index.reopen_database(is_full(&self.directory)?)?;
-            self.index.write_rows(&writes)
-        });
-        match result {
-            Err(error) if is_full(&self.directory)? => {
-                Err(io::Error::new(io::ErrorKind::StorageFull, error))
-            }
-            result => result,
-        }
+        // A deletion may free space between the failure and its classification.
+        let was_full = is_full(&self.directory);
+        self.index.write_rows(writes, || was_full || is_full(&self.directory))
     }
 }

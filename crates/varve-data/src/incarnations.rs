@@ -15,11 +15,19 @@ pub(crate) fn append_incarnation(path: &Path, position: u64) -> io::Result<Vec<D
     let mut file = File::options().read(true).write(true).open(path)?;
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
-    let mut starts: Vec<_> = bytes.chunks(RECORD_BYTES).map_while(decode_record).collect();
-    let offset = starts.len() * RECORD_BYTES;
+    let mut records = Vec::from_iter(bytes.chunks(RECORD_BYTES).map(decode_record));
     // Only the last record can be torn, and its incarnation has then served nothing.
-    if bytes.len() > offset + RECORD_BYTES {
-        return Err(io::Error::other(format!("{path:?} is damaged at offset {offset}")));
+    records.pop_if(|record| record.is_none());
+    let offset = records.len() * RECORD_BYTES;
+    let mut starts = Vec::<DiskVersion>::new();
+    for (index, record) in records.into_iter().enumerate() {
+        // The disk then vouches for no version of this incarnation or the one before, except for
+        // each object's latest.
+        let position = starts.last().map_or(0, |start| start.position);
+        starts.push(record.unwrap_or_else(|| {
+            tracing::error!(?path, index, "a record of an earlier start is damaged");
+            DiskVersion { position, incarnation: 0 }
+        }));
     }
     let start = DiskVersion { position, incarnation: fastrand::u32(..) };
     file.write_all_at(&encode_record(start), offset as u64)?;

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -14,20 +14,16 @@ use varve_net::{
     ClusterConfig, Connection, DescriptorClass, Role, ServerAddress, ServerIdentity, ServerTable,
     TlsCredentials, answer_scrape, check_descriptor_reserve,
 };
-use varve_objects::{Scrubber, Store, StoreSettings};
+use varve_objects::{Store, StoreSettings};
 use varve_proto::DataServerId;
 
 use crate::connection::Service;
 use crate::disk::LocalDisk;
+use crate::maintenance::{maintain_index, run_scrub};
 use crate::metrics::encode_metrics;
 
 /// Threads for TLS. Each one handles 1 to 2 GB/s.
 const MAX_NETWORK_THREAD_COUNT: usize = 8;
-/// The scrub starts a pass with the server, and then at this interval unless one is running.
-const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
-const SCRUB_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// What a step counts as at least, so that the rate also limits the seeks for small objects.
-const MIN_SCRUB_STEP_BYTES: u64 = 32 << 10;
 
 #[derive(Debug, clap::Args)]
 pub struct DataArgs {
@@ -55,14 +51,19 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     let credentials = config.load_credentials(Role::Server)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let settings = StoreSettings { hold_term: config.get_hold_term(), ..StoreSettings::default() };
     let store =
         LocalDisk::open_directory(config.cluster_id, DataServerId(args.server), &args.directory)
-            .and_then(|disk| Store::open_disk(disk, StoreSettings::default()))
+            .and_then(|disk| Store::open_disk(disk, settings))
             .with_context(|| format!("{server} cannot use {:?}", args.directory))?;
     let service = Arc::new(Service::new(store));
     std::thread::Builder::new().name("varve-scrub".into()).spawn({
         let service = service.clone();
         move || run_scrub(&service.store, u64::from(args.scrub_rate.get()) << 20)
+    })?;
+    std::thread::Builder::new().name("varve-index".into()).spawn({
+        let service = service.clone();
+        move || maintain_index(&service.store)
     })?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(std::thread::available_parallelism()?.get().min(MAX_NETWORK_THREAD_COUNT))
@@ -104,26 +105,9 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
     // Everything acknowledged is durable, and clients resend the rest.
     service.store.stop_checkpoints();
     runtime.shutdown_background();
+    // A stopped server then depends on no journal record.
+    service.store.write_checkpoint();
     result
-}
-
-fn run_scrub(store: &Store<LocalDisk>, bytes_per_second: u64) {
-    let mut scrubber = Scrubber::new(fastrand::u16(..));
-    let mut next_pass_time = Instant::now();
-    loop {
-        if Instant::now() >= next_pass_time {
-            scrubber.start_pass();
-            next_pass_time += SCRUB_INTERVAL;
-        }
-        match scrubber.run_step(store) {
-            None => std::thread::sleep(SCRUB_POLL_INTERVAL),
-            Some(_) if store.is_scrub_requested() => {}
-            Some(byte_count) => {
-                let seconds = byte_count.max(MIN_SCRUB_STEP_BYTES) as f64 / bytes_per_second as f64;
-                std::thread::sleep(Duration::from_secs_f64(seconds));
-            }
-        }
-    }
 }
 
 fn bind_listener(server: ServerAddress, address: &str) -> anyhow::Result<TcpListener> {

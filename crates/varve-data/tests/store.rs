@@ -14,11 +14,12 @@ use varve_objects::{Scrubber, Session, Store, StoreSettings};
 use varve_proto::codec::encode_value;
 use varve_proto::{
     ClientId, DataEpoch, DataError, DataOutput, DataRequest, DataServerId, DataServerStatus,
-    DiskVersion, InodeId, LogPosition, OBJECT_BUCKET_COUNT, ObjectRange, ObjectReference,
-    Timestamp, Truncation, compute_payload_checksum,
+    DiskVersion, InodeId, LogPosition, OBJECT_BUCKET_COUNT, ObjectId, ObjectRange, ObjectReference,
+    Truncation, WriteHeader, compute_payload_checksum,
 };
 
 const INODE: InodeId = InodeId(1 << 20);
+const OBJECT_ID: ObjectId = ObjectId { inode: INODE, index: 0 };
 const LARGE_BYTES: usize = 1 << 20;
 
 struct Fixture {
@@ -31,7 +32,11 @@ struct Fixture {
 fn create_write(object: ObjectReference, offset: u64, length: u32, data: &[u8]) -> DataRequest {
     let ranges = vec![ObjectRange { offset, length }];
     let checksum = compute_payload_checksum(&[data]);
-    DataRequest::Write { object, ranges, checksum, time: Timestamp(1), id: None }
+    DataRequest::Write {
+        object,
+        header: WriteHeader { ranges, checksum, uses_grant: false },
+        shared: None,
+    }
 }
 
 impl Fixture {
@@ -66,7 +71,9 @@ impl Fixture {
         let truncations =
             truncations.iter().map(|&(epoch, size)| Truncation { epoch, size }).collect();
         ObjectReference {
-            inode: INODE,
+            id: OBJECT_ID,
+            incarnation: None,
+            is_joining: false,
             epoch,
             truncations,
             confirmed_epoch: DataEpoch(0),
@@ -116,7 +123,7 @@ impl Fixture {
                 reply => panic!("unexpected reply {reply:?}"),
             }
         };
-        (0..OBJECT_BUCKET_COUNT).flat_map(list_bucket).map(|object| object.inode).collect()
+        (0..OBJECT_BUCKET_COUNT).flat_map(list_bucket).map(|object| object.id.inode).collect()
     }
 }
 
@@ -163,7 +170,7 @@ fn deleted_object_stays_deleted_after_replay() {
     fixture.write_bytes(fixture.get_object(DataEpoch(0), &[]), 0, b"abc");
     assert_eq!(fixture.list_inodes(), [INODE]);
     let path = fixture.get_object_path();
-    fixture.send_request(DataRequest::Delete { inodes: vec![INODE] }, &[]).unwrap();
+    fixture.send_request(DataRequest::Delete { objects: vec![OBJECT_ID] }, &[]).unwrap();
     fs::write(path, b"the unlink was lost").unwrap();
     assert_eq!(fixture.restart_store().list_inodes(), []);
 }
@@ -266,7 +273,7 @@ fn convert_format_1() -> Fixture {
     drop(store);
     let path = directory.path();
     let identity = fs::read_to_string(path.join("identity.toml")).unwrap();
-    fs::write(path.join("identity.toml"), identity.replace("version = 2", "version = 1")).unwrap();
+    fs::write(path.join("identity.toml"), identity.replace("version = 3", "version = 1")).unwrap();
     fs::write(path.join("checkpoint"), [[0; 8], [255; 8]].concat()).unwrap();
     let storage = DirectoryStorage::new(path.join("journal"));
     let mut journal = LogWriter::open(storage, LogPosition(0), |_| Ok::<_, LogError>(())).unwrap();
@@ -293,12 +300,11 @@ fn object_of_format_1_keeps_its_epoch_and_gains_checksums() {
 }
 
 #[test]
-fn truncated_object_without_checksums_is_neither_read_nor_extended() {
+fn later_write_does_not_hide_a_truncated_file_of_format_1() {
     let fixture = convert_format_1();
     let object = fixture.get_object(DataEpoch(3), &[]);
     fixture.open_object_file().set_len(9999).unwrap();
-    let result = fixture.send_request(create_write(object.clone(), 50_000, 1, b"x"), b"x");
-    assert_eq!(result.unwrap_err(), DataError::DamagedObject { offset: 9999 });
+    fixture.write_bytes(object.clone(), 50_000, b"x");
     assert_eq!(fixture.read_bytes(object).unwrap_err(), DataError::DamagedObject { offset: 8192 });
 }
 
@@ -307,7 +313,7 @@ fn checkpoints_release_the_journal_under_concurrent_writes() {
     const THREAD_COUNT: u64 = 8;
     let fixture = Fixture::new();
     let get_object = |fixture: &Fixture, index| ObjectReference {
-        inode: InodeId(index),
+        id: ObjectId { inode: InodeId(index), index: 1 },
         ..fixture.get_object(DataEpoch(0), &[])
     };
     std::thread::scope(|scope| {

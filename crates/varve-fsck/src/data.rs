@@ -10,7 +10,8 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use varve_client::{Client, ObjectClient};
 use varve_proto::{
-    DataServerId, DataState, DiskVersion, Errno, InodeId, OBJECT_BUCKET_COUNT, ObjectSummary,
+    DataServerId, DataState, DiskVersion, Errno, InodeId, OBJECT_BUCKET_COUNT, ObjectId,
+    ObjectSummary,
 };
 use varve_scan::{Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, get_bucket};
 
@@ -35,7 +36,7 @@ async fn read_data_state(client: &Client, inode: InodeId) -> Result<Option<DataS
 pub(crate) async fn find_damaged_objects(
     client: &Client,
     server: DataServerId,
-    objects: &[(InodeId, Option<DiskVersion>)],
+    objects: &[(ObjectId, Option<DiskVersion>)],
 ) -> Result<Vec<InodeId>> {
     let confirm_damage = async |inode| {
         let Some(data) = read_data_state(client, inode).await?.filter(|data| !data.is_reclaiming)
@@ -53,13 +54,10 @@ pub(crate) async fn find_damaged_objects(
     let mut damaged_objects = Vec::new();
     for objects in objects.chunks(QUERY_COUNT) {
         let summaries = ObjectClient::new(client).inspect_objects(server, objects.into()).await?;
-        let intact_inodes: BTreeSet<_> = summaries
-            .iter()
-            .filter(|object| !object.is_damaged)
-            .map(|object| object.inode)
-            .collect();
+        let intact_objects: BTreeSet<_> =
+            summaries.iter().filter(|object| !object.is_damaged).map(|object| object.id).collect();
         let suspects =
-            objects.iter().map(|(inode, _)| *inode).filter(|inode| !intact_inodes.contains(inode));
+            objects.iter().filter(|(id, _)| !intact_objects.contains(id)).map(|(id, _)| id.inode);
         damaged_objects
             .extend(try_join_all(suspects.map(&confirm_damage)).await?.into_iter().flatten());
     }
@@ -184,7 +182,7 @@ impl Checker<'_> {
                     .list_objects(server, bucket_index, after)
                     .await?;
                 let Some(last) = objects.last() else { break };
-                after = Some(last.inode);
+                after = Some(last.id);
                 results.counts.object_count += objects.len() as u64;
                 for objects in objects.chunks(MAX_BATCH_LENGTH) {
                     self.check_listed_objects(server, objects, &mut results).await?;
@@ -200,7 +198,7 @@ impl Checker<'_> {
         objects: &[ObjectSummary],
         results: &mut Results,
     ) -> Result<()> {
-        let inodes = Vec::from_iter(objects.iter().map(|object| object.inode));
+        let inodes = Vec::from_iter(objects.iter().map(|object| object.id.inode));
         let mut suspects = BTreeMap::new();
         for (object, state) in objects.iter().zip(self.read_data_states(&inodes).await?) {
             match state.filter(|data| data.layout.stripes.iter().any(|own| own.has_server(server)))
@@ -209,7 +207,7 @@ impl Checker<'_> {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object: *object });
                 }
                 Some(data) if object.epoch >= data.confirmed_epoch || data.is_reclaiming => {}
-                state => drop(suspects.insert(object.inode, state)),
+                state => drop(suspects.insert(object.id, state)),
             }
         }
         if suspects.is_empty() {
@@ -220,8 +218,8 @@ impl Checker<'_> {
             .inspect_objects(server, suspects.keys().map(|it| (*it, None)).collect())
             .await?
         {
-            match suspects.get(&object.inode) {
-                Some(None) if self.deletes_orphans => orphans.push(object.inode),
+            match suspects.get(&object.id) {
+                Some(None) if self.deletes_orphans => orphans.push(object.id),
                 Some(None) => self.add_fault(results, Fault::OrphanObject { server, object }),
                 Some(Some(data)) if object.epoch < data.confirmed_epoch => {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object });

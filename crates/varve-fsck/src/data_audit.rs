@@ -21,7 +21,7 @@ const MAX_AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
 const PAGE_INODE_COUNT: usize = 256;
 
 struct Schedule {
-    incarnation: u64,
+    incarnation: u32,
     next_time: Instant,
     interval: Duration,
 }

@@ -35,7 +35,7 @@ mod writer;
 pub use error::LogError;
 pub use format::{LOG_VERSION, LogHeader};
 pub use reader::{Batch, LogReader};
-pub use segment::{Segment, SegmentPlan, format_log, read_log_header};
+pub use segment::{Segment, SegmentPlan, format_log, read_log_header, write_log_header};
 pub use simulated::SimulatedStorage;
 pub use start::LogStart;
 pub use storage::{DirectoryStorage, Storage};

@@ -65,10 +65,27 @@ impl<S: Storage> LogReader<S> {
         }
         fragments.sort_unstable_by_key(|fragment| fragment.header.position);
         let start = find_oldest_start(&fragments);
-        Self::from_fragments(header, segments, fragments, start)
+        Ok(Self::from_fragments(header, segments, fragments, start))
+    }
+
+    /// Like [`Self::open`], but accepts damage at `start`, for [`Self::read_intact_batch`].
+    pub fn open_damaged(storage: &S, start: LogPosition) -> Result<Self, LogError> {
+        Self::scan_segments(read_log_header(storage)?, Segment::open_all(storage, false)?, start.0)
     }
 
     pub(crate) fn from_segments(
+        header: LogHeader,
+        segments: Vec<Segment<S>>,
+        start: u64,
+    ) -> Result<Self, LogError> {
+        let reader = Self::scan_segments(header, segments, start)?;
+        if start > 0 && reader.fragments.first().is_none_or(|first| first.header.position > start) {
+            return Err(LogError::MissingPosition(start));
+        }
+        Ok(reader)
+    }
+
+    fn scan_segments(
         header: LogHeader,
         segments: Vec<Segment<S>>,
         start: u64,
@@ -92,7 +109,7 @@ impl<S: Storage> LogReader<S> {
             }
         }
         fragments.sort_unstable_by_key(|fragment| fragment.header.position);
-        Self::from_fragments(header, segments, fragments, start)
+        Ok(Self::from_fragments(header, segments, fragments, start))
     }
 
     fn from_fragments(
@@ -100,11 +117,8 @@ impl<S: Storage> LogReader<S> {
         segments: Vec<Segment<S>>,
         mut fragments: Vec<Fragment>,
         start: u64,
-    ) -> Result<Self, LogError> {
+    ) -> Self {
         fragments.retain(|fragment| fragment.header.get_end() >= start);
-        if start > 0 && fragments.first().is_none_or(|first| first.header.position > start) {
-            return Err(LogError::MissingPosition(start));
-        }
         // A batch that contains `start` was durable as a whole.
         let durable_position = (fragments.iter().map(|fragment| fragment.header))
             .map(
@@ -116,15 +130,7 @@ impl<S: Storage> LogReader<S> {
         let consumed_count =
             usize::from(fragments.first().is_some_and(|first| first.header.get_end() == start));
         let (position, records) = (start, Vec::new());
-        Ok(Self {
-            header,
-            segments,
-            fragments,
-            consumed_count,
-            position,
-            durable_position,
-            records,
-        })
+        Self { header, segments, fragments, consumed_count, position, durable_position, records }
     }
 
     /// Returns the end position of the batches read so far.
@@ -154,6 +160,25 @@ impl<S: Storage> LogReader<S> {
             });
         }
         Ok(None)
+    }
+
+    /// Like [`Self::read_batch`], but skips damaged batches, which leaves gaps in the positions.
+    pub fn read_intact_batch(&mut self) -> Result<Option<Batch<'_>>, LogError> {
+        loop {
+            match self.read_batch().map(|batch| batch.map(|batch| batch.position)) {
+                Err(LogError::Damaged { .. }) => {}
+                result => {
+                    return Ok(result?.map(|position| Batch { position, records: &self.records }));
+                }
+            }
+            let is_later_batch = |Fragment { header, .. }: &Fragment| {
+                header.position == header.batch_start && header.position > self.position
+            };
+            let index = self.fragments.iter().position(is_later_batch);
+            self.position =
+                index.map_or(self.durable_position, |it| self.fragments[it].header.position);
+            self.consumed_count = index.unwrap_or(self.fragments.len());
+        }
     }
 
     /// Extends `records` by `fragment`. Returns false if it is damaged or leaves a gap.

@@ -102,7 +102,15 @@ pub fn format_log<S: Storage>(
         SegmentPlan { storage: storage.clone(), header: *header, number }.prepare_segment()?;
     }
     // The header file comes last, so an interrupted format leaves no usable log.
+    write_log_header(storage, header)
+}
+
+/// Creates or replaces the header file, not atomically. With a new `log_id`, the log is empty.
+pub fn write_log_header<S: Storage>(storage: &S, header: &LogHeader) -> Result<(), LogError> {
     let name = HEADER_FILE_NAME;
+    if storage.list_files().add_context("list", ".")?.iter().any(|listed| listed == name) {
+        storage.remove_file(name).add_context("remove", name)?;
+    }
     let file = storage.create_file(name).add_context("create", name)?;
     storage.write_at(&file, 0, &header.encode_bytes()).add_context("write", name)?;
     storage.sync_file(&file).add_context("fsync", name)?;

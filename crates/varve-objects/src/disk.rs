@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use varve_proto::{DiskId, DiskVersion, InodeId, OBJECT_BUCKET_COUNT};
+use varve_proto::{DiskId, DiskVersion, InodeId, OBJECT_BUCKET_COUNT, ObjectId, Space};
 
 /// Returns a hash whose high bits depend on all of `inode`. Part of the disk format.
 pub(crate) fn hash_inode(inode: InodeId) -> u16 {
@@ -25,14 +25,20 @@ pub struct DiskSpace {
 }
 
 impl DiskSpace {
-    pub fn has_free_inode(&self) -> bool {
-        self.free_inode_count > 0 || self.total_inode_count == 0
+    pub fn get_free_space(&self) -> Space {
+        let object_count =
+            if self.total_inode_count == 0 { u64::MAX } else { self.free_inode_count };
+        Space { bytes: self.free_bytes, object_count }
     }
 }
+
+/// A key and its value.
+pub type IndexRow = (Vec<u8>, Vec<u8>);
 
 #[derive(Debug, Clone)]
 pub enum IndexWrite {
     Put { key: Vec<u8>, value: Vec<u8> },
+    Delete(Vec<u8>),
     DeleteRange(Range<Vec<u8>>),
 }
 
@@ -49,16 +55,14 @@ pub trait Disk {
     /// Durably records a start at `position` with a random incarnation. Returns all starts in order.
     fn append_incarnation(&self, position: u64) -> io::Result<Vec<DiskVersion>>;
 
-    fn open_object(&self, inode: InodeId) -> io::Result<Option<Self::File>>;
-    fn open_or_create_object(&self, inode: InodeId) -> io::Result<Self::File>;
+    fn open_object(&self, id: ObjectId) -> io::Result<Option<Self::File>>;
+    fn open_or_create_object(&self, id: ObjectId) -> io::Result<Self::File>;
     /// Succeeds if there is no such file.
-    fn remove_object(&self, inode: InodeId) -> io::Result<()>;
+    fn remove_object(&self, id: ObjectId) -> io::Result<()>;
     /// Returns the files of `bucket_index`, in any order.
-    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<InodeId>>;
+    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>>;
 
     fn get_length(&self, file: &Self::File) -> io::Result<u64>;
-    /// Returns a lower bound on the first allocated offset from `offset` on, at most the length.
-    fn find_data(&self, file: &Self::File, offset: u64) -> io::Result<u64>;
     /// The result is short only at the end of the file.
     fn read_range(&self, file: &Self::File, offset: u64, length: usize) -> io::Result<Vec<u8>>;
     fn write_range(&self, file: &Self::File, offset: u64, data: &[u8]) -> io::Result<()>;
@@ -66,17 +70,21 @@ pub trait Disk {
     fn stream_range(&self, file: &Self::File, offset: u64, data: &[u8]) -> io::Result<()>;
     /// A hint, which may extend the file with zeros.
     fn allocate_range(&self, file: &Self::File, offset: u64, length: u64);
+    /// A hint that the bytes at `offsets` are unused. They may become zeros.
+    fn discard_range(&self, file: &Self::File, offsets: Range<u64>);
     fn set_length(&self, file: &Self::File, length: u64) -> io::Result<()>;
 
     /// Makes the contents and the length of `file` durable.
     fn sync_object(&self, file: &Self::File) -> io::Result<()>;
-    /// Makes the directory entry of the file of `inode` durable.
-    fn sync_object_name(&self, inode: InodeId) -> io::Result<()>;
+    /// Makes the directory entry of the file of `id` durable.
+    fn sync_object_name(&self, id: ObjectId) -> io::Result<()>;
     fn sync_all_objects(&self) -> io::Result<()>;
 
     fn read_index_row(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
-    /// Returns the first `max_count` keys of `range`.
-    fn list_index_keys(&self, range: Range<Vec<u8>>, max_count: usize) -> io::Result<Vec<Vec<u8>>>;
+    /// Returns the first `max_count` rows of `range`.
+    fn list_index_rows(&self, range: Range<Vec<u8>>, max_count: usize)
+    -> io::Result<Vec<IndexRow>>;
+    fn find_last_index_key(&self, range: Range<Vec<u8>>) -> io::Result<Option<Vec<u8>>>;
     /// Applies `writes` atomically and durably. A deletion affects no `Put` that follows it. Only
     /// `StorageFull` permits a retry.
     fn write_index_rows(&self, writes: Vec<IndexWrite>) -> io::Result<()>;

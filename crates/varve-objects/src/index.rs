@@ -1,249 +1,305 @@
 //! The index: its stored rows, and the updates that no checkpoint has stored yet.
+//!
+//! Every lookup reads memory before the disk, because a checkpoint moves rows in that direction.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{ClientId, DataEpoch, DataError, InodeId, WriteId};
+use varve_proto::codec::encode_value;
+use varve_proto::{ClientId, ObjectId, Space, WriteId};
 
-use crate::checksum::ChecksumPage;
 use crate::disk::{Disk, IndexWrite, get_bucket_index};
-use crate::record::{IndexUpdate, ObjectState, ObjectUpdate};
+use crate::record::{IndexUpdate, ObjectUpdate};
+use crate::row::{
+    CheckpointRow, DAMAGE_TABLE, OBJECT_TABLE, ObjectRow, UnitRow, UnitRows, decode_key,
+    decode_row, encode_bucket_key, encode_damage_row, encode_object_key, encode_unit_key,
+    encode_unit_keys, read_row,
+};
+use crate::write_ids::{UnitId, WriteIds};
 
-const SERVER_KEY: &[u8] = b"S";
-const OBJECT_TABLE: u8 = b'O';
-const PAGE_TABLE: u8 = b'P';
-/// Keys name a data group, so that each group is one key range. A server has only its own.
-const OWN_GROUP: u16 = 0;
-/// The server remembers the write IDs of at least this many most recent clients.
-const MIN_WRITER_COUNT: usize = 1 << 16;
-/// Write IDs of one client from its `oldest_pending` on.
-const MAX_PENDING_WRITE_COUNT: usize = 1 << 20;
+/// Rows that a listing of objects reads before it skips the remaining units of an object.
+const OBJECT_LISTING_ROW_COUNT: usize = 256;
 
-fn encode_key(table: u8, bucket_index: u16, inode: InodeId) -> Vec<u8> {
-    [&[table][..], &OWN_GROUP.to_be_bytes(), &bucket_index.to_be_bytes(), &inode.0.to_be_bytes()]
-        .concat()
-}
-
-fn encode_object_key(inode: InodeId) -> Vec<u8> {
-    encode_key(OBJECT_TABLE, get_bucket_index(inode), inode)
-}
-
-fn encode_page_key(inode: InodeId, page_index: u64) -> Vec<u8> {
-    let mut key = encode_key(PAGE_TABLE, get_bucket_index(inode), inode);
-    key.extend(page_index.to_be_bytes());
-    key
-}
-
-fn get_next_key(mut key: Vec<u8>) -> Vec<u8> {
-    key.push(0);
-    key
-}
-
-fn read_row<T: DeserializeOwned>(disk: &impl Disk, key: &[u8]) -> io::Result<Option<T>> {
-    let value = disk.read_index_row(key)?;
-    value.map(|bytes| decode_value(&bytes).map_err(io::Error::other)).transpose()
-}
-
-/// Returns the row that completes a new index, whose journal starts at `position`.
-pub fn create_initial_row(position: u64) -> IndexWrite {
-    ServerState { position, ..ServerState::default() }.encode_row()
-}
-
-/// Returns the row for a durable object file of disk format 1.
-pub fn create_legacy_row(inode: InodeId, epoch: DataEpoch, length: u64) -> IndexWrite {
-    let state =
-        ObjectState { epoch, legacy_size: length, is_name_durable: true, ..Default::default() };
-    IndexWrite::Put { key: encode_object_key(inode), value: encode_value(&state) }
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Writer {
-    last_position: u64,
-    oldest_pending: u64,
-    applied_sequences: BTreeSet<u64>,
-}
-
-/// What belongs to no single object, as of the journal position `position`.
-#[derive(Default, Serialize, Deserialize)]
-struct ServerState {
-    position: u64,
-    damaged_object_count: u64,
-    writers: FxHashMap<ClientId, Writer>,
-}
-
-impl ServerState {
-    fn read_from_disk(disk: &impl Disk) -> io::Result<Self> {
-        read_row(disk, SERVER_KEY)?.ok_or_else(|| io::Error::other("the index has no checkpoint"))
-    }
-
-    fn encode_row(&self) -> IndexWrite {
-        IndexWrite::Put { key: SERVER_KEY.into(), value: encode_value(self) }
-    }
-
+impl CheckpointRow {
     fn apply_update(&mut self, position: u64, update: &IndexUpdate) {
         assert!(position > self.position, "update at {position} follows {}", self.position);
         self.position = position;
-        let is_damaged = update.object.state.is_some_and(|state| state.damage.is_some());
-        self.damaged_object_count += u64::from(is_damaged);
-        self.damaged_object_count -= u64::from(update.was_damaged);
-        let Some((holder, id)) = update.write_id else { return };
-        let writer = self.writers.entry(holder).or_default();
-        writer.last_position = position;
-        writer.oldest_pending = writer.oldest_pending.max(id.oldest_pending);
-        writer.applied_sequences.insert(id.sequence);
-        writer.applied_sequences = writer.applied_sequences.split_off(&writer.oldest_pending);
-        if self.writers.len() >= 2 * MIN_WRITER_COUNT {
-            let mut positions: Vec<_> =
-                self.writers.values().map(|writer| writer.last_position).collect();
-            let median = *positions.select_nth_unstable(MIN_WRITER_COUNT).1;
-            self.writers.retain(|_, writer| writer.last_position >= median);
+        match update {
+            IndexUpdate::Object { id, write_ids: Some(write_ids), .. } => {
+                self.write_ids.apply_update(*id, write_ids, position);
+            }
+            IndexUpdate::Object { .. } => {}
+            IndexUpdate::GrantBound(bound) => self.grant_bound = *bound,
         }
     }
 }
 
 /// The merged updates of each object, with the position of the last.
 #[derive(Default)]
-struct MergedUpdates(FxHashMap<InodeId, (u64, ObjectUpdate)>);
+struct MergedUpdates(FxHashMap<ObjectId, (u64, ObjectUpdate)>);
 
 impl MergedUpdates {
+    fn from_updates<'a>(updates: impl IntoIterator<Item = &'a (u64, Arc<IndexUpdate>)>) -> Self {
+        let mut merged = Self::default();
+        updates.into_iter().for_each(|(position, update)| merged.add_update(*position, update));
+        merged
+    }
+
     fn add_update(&mut self, position: u64, update: &IndexUpdate) {
-        let (last_position, merged) = self.0.entry(update.inode).or_default();
-        *last_position = position;
-        merged.merge_update(&update.object);
+        if let IndexUpdate::Object { id, update, .. } = update {
+            let (last_position, merged) = self.0.entry(*id).or_default();
+            *last_position = position;
+            merged.merge_update(update);
+        }
+    }
+
+    fn get_update(&self, id: ObjectId) -> Option<&ObjectUpdate> {
+        self.0.get(&id).map(|(_, update)| update)
     }
 }
 
 struct State {
-    server: ServerState,
+    /// With all `updates`.
+    checkpoint: CheckpointRow,
+    damaged_objects: BTreeSet<ObjectId>,
     /// Since the last checkpoint, in journal order, each with the end position of its record.
     updates: VecDeque<(u64, Arc<IndexUpdate>)>,
     merged_updates: MergedUpdates,
 }
 
-pub(crate) struct Index(Mutex<State>);
+/// What the disk holds after the latest attempt at a checkpoint, if that succeeds.
+struct StoredState {
+    checkpoint: CheckpointRow,
+    /// Includes those of earlier attempts.
+    damaged_objects: BTreeSet<ObjectId>,
+}
+
+pub(crate) struct Index {
+    state: Mutex<State>,
+    /// Locked before `state`.
+    stored: Mutex<StoredState>,
+}
 
 impl Index {
-    /// Returns the index, and the journal position from which updates must be added again.
-    pub(crate) fn open_checkpoint(disk: &impl Disk) -> io::Result<(Self, u64)> {
-        let server = ServerState::read_from_disk(disk)?;
-        let position = server.position;
-        let state = State { server, updates: VecDeque::new(), merged_updates: Default::default() };
-        Ok((Self(Mutex::new(state)), position))
+    /// The updates after `checkpoint`, which is that of `disk`, must be added again.
+    pub(crate) fn open_disk(disk: &impl Disk, checkpoint: CheckpointRow) -> io::Result<Self> {
+        let rows = disk.list_index_rows(vec![DAMAGE_TABLE]..vec![DAMAGE_TABLE + 1], usize::MAX)?;
+        let damaged_objects = BTreeSet::from_iter(rows.iter().map(|(key, _)| decode_key(key).0));
+        let state = State {
+            checkpoint: checkpoint.clone(),
+            damaged_objects: damaged_objects.clone(),
+            updates: VecDeque::new(),
+            merged_updates: MergedUpdates::default(),
+        };
+        Ok(Self { state: state.into(), stored: StoredState { checkpoint, damaged_objects }.into() })
     }
 
     /// Updates must be added in journal order.
     pub(crate) fn add_update(&self, position: u64, update: IndexUpdate) {
-        let mut state = self.0.lock();
-        state.server.apply_update(position, &update);
+        let mut state = self.state.lock();
+        state.checkpoint.apply_update(position, &update);
+        if let IndexUpdate::Object { id, update, .. } = &update {
+            match update.row.and_then(|row| row.damage) {
+                Some(_) => state.damaged_objects.insert(*id),
+                None => state.damaged_objects.remove(id),
+            };
+        }
         state.merged_updates.add_update(position, &update);
         state.updates.push_back((position, Arc::new(update)));
     }
 
+    pub(crate) fn get_grant_bound(&self) -> Space {
+        self.state.lock().checkpoint.grant_bound
+    }
+
     pub(crate) fn get_damaged_object_count(&self) -> u64 {
-        self.0.lock().server.damaged_object_count
+        self.state.lock().damaged_objects.len() as u64
     }
 
-    /// Returns the journal position at which the rows of `inode` are durable.
-    pub(crate) fn get_object_position(&self, inode: InodeId) -> u64 {
-        self.0.lock().merged_updates.0.get(&inode).map_or(0, |(position, _)| *position)
+    pub(crate) fn list_damaged_objects(
+        &self,
+        after: Option<ObjectId>,
+        max_count: usize,
+    ) -> Vec<ObjectId> {
+        let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.state.lock().damaged_objects.range(range).take(max_count).copied().collect()
     }
 
-    /// Returns whether the write `id` was applied or abandoned.
-    pub(crate) fn is_duplicate(&self, holder: ClientId, id: WriteId) -> Result<bool, DataError> {
-        let state = self.0.lock();
-        let Some(writer) = state.server.writers.get(&holder) else { return Ok(false) };
-        if id.sequence < writer.oldest_pending || writer.applied_sequences.contains(&id.sequence) {
-            return Ok(true);
-        }
-        if writer.applied_sequences.len() >= MAX_PENDING_WRITE_COUNT
-            && id.sequence > id.oldest_pending
-            && id.oldest_pending <= writer.oldest_pending
-        {
-            let message = format!("{id:?} exceeds {MAX_PENDING_WRITE_COUNT} pending writes");
-            return Err(DataError::Failed(message));
-        }
-        Ok(false)
+    /// Returns the journal position at which the rows of `id` are durable.
+    pub(crate) fn get_object_position(&self, id: ObjectId) -> u64 {
+        self.state.lock().merged_updates.0.get(&id).map_or(0, |(position, _)| *position)
     }
 
-    pub(crate) fn read_state(
+    /// See [`WriteIds::is_duplicate`].
+    pub(crate) fn is_duplicate(&self, unit: UnitId, holder: ClientId, id: WriteId) -> bool {
+        WriteIds::is_duplicate(&self.state.lock().checkpoint.write_ids, unit, holder, id)
+    }
+
+    pub(crate) fn list_write_ids(&self, unit: UnitId) -> Vec<(ClientId, WriteId)> {
+        self.state.lock().checkpoint.write_ids.list_ids(unit)
+    }
+
+    pub(crate) fn read_object(
         &self,
         disk: &impl Disk,
-        inode: InodeId,
-    ) -> io::Result<Option<ObjectState>> {
-        if let Some((_, update)) = self.0.lock().merged_updates.0.get(&inode) {
-            return Ok(update.state);
+        id: ObjectId,
+    ) -> io::Result<Option<ObjectRow>> {
+        if let Some(update) = self.state.lock().merged_updates.get_update(id) {
+            return Ok(update.row);
         }
-        read_row(disk, &encode_object_key(inode))
+        read_row(disk, &encode_object_key(id))
     }
 
-    pub(crate) fn read_page(
+    pub(crate) fn read_unit(
         &self,
         disk: &impl Disk,
-        inode: InodeId,
-        page_index: u64,
-    ) -> io::Result<ChecksumPage> {
-        if let Some((_, update)) = self.0.lock().merged_updates.0.get(&inode) {
-            if let Some(page) = update.pages.get(&page_index) {
-                return Ok(page.clone());
-            } else if update.first_removed_page.is_some_and(|first| first <= page_index) {
-                return Ok(ChecksumPage::default());
+        id: ObjectId,
+        unit_index: u64,
+    ) -> io::Result<UnitRow> {
+        if let Some(update) = self.state.lock().merged_updates.get_update(id) {
+            if let Some(unit) = update.units.get(&unit_index) {
+                return Ok(unit.clone());
+            } else if update.first_removed_unit.is_some_and(|first| first <= unit_index) {
+                return Ok(UnitRow::default());
             }
         }
-        Ok(read_row(disk, &encode_page_key(inode, page_index))?.unwrap_or_default())
+        Ok(read_row(disk, &encode_unit_key(id, unit_index))?.unwrap_or_default())
+    }
+
+    /// Returns the units that are not holes from `first_index` up to the returned index, which is
+    /// `u64::MAX` at the end. They number at most twice `max_count`.
+    pub(crate) fn list_units(
+        &self,
+        disk: &impl Disk,
+        id: ObjectId,
+        first_index: u64,
+        max_count: usize,
+    ) -> io::Result<(UnitRows, u64)> {
+        let mut updated_units = UnitRows::new();
+        let mut stored_end = u64::MAX;
+        if let Some(update) = self.state.lock().merged_updates.get_update(id) {
+            let units = update.units.range(first_index..).take(max_count);
+            updated_units.extend(units.map(|(index, unit)| (*index, unit.clone())));
+            stored_end = update.first_removed_unit.unwrap_or(u64::MAX).max(first_index);
+        }
+        let mut units = UnitRows::new();
+        let keys = encode_unit_keys(id, first_index..stored_end);
+        for (key, value) in disk.list_index_rows(keys, max_count)? {
+            units.insert(decode_key(&key).1.expect("the key is a unit's"), decode_row(&value)?);
+        }
+        let get_end = |units: &UnitRows| units.keys().nth(max_count - 1).map(|index| index + 1);
+        let end_index = get_end(&units).into_iter().chain(get_end(&updated_units)).min();
+        let end_index = end_index.unwrap_or(u64::MAX);
+        units.append(&mut updated_units);
+        units.retain(|index, unit| *index < end_index && !unit.is_hole());
+        Ok((units, end_index))
+    }
+
+    /// Returns the offset at which the units below `end_index` end.
+    pub(crate) fn find_length(
+        &self,
+        disk: &impl Disk,
+        id: ObjectId,
+        mut end_index: u64,
+    ) -> io::Result<u64> {
+        while end_index > 0 {
+            let mut updated_index = None;
+            let mut stored_end = end_index;
+            if let Some(update) = self.state.lock().merged_updates.get_update(id) {
+                updated_index = update.units.range(..end_index).next_back().map(|entry| *entry.0);
+                stored_end = stored_end.min(update.first_removed_unit.unwrap_or(u64::MAX));
+            }
+            let stored_key = disk.find_last_index_key(encode_unit_keys(id, 0..stored_end))?;
+            let Some(index) = stored_key.and_then(|key| decode_key(&key).1).max(updated_index)
+            else {
+                break;
+            };
+            let unit = self.read_unit(disk, id, index)?;
+            if !unit.is_hole() {
+                return Ok(unit.get_end(index));
+            }
+            end_index = index;
+        }
+        Ok(0)
     }
 
     /// Returns the next `max_count` objects of `bucket_index`. Some may have been removed.
-    pub(crate) fn list_inodes(
+    pub(crate) fn list_objects(
         &self,
         disk: &impl Disk,
         bucket_index: u16,
-        after: Option<InodeId>,
+        mut after: Option<ObjectId>,
         max_count: usize,
-    ) -> io::Result<BTreeSet<InodeId>> {
-        // Memory comes first, because a checkpoint moves rows from there to the disk.
+    ) -> io::Result<BTreeSet<ObjectId>> {
         let is_listed =
-            |inode: &InodeId| get_bucket_index(*inode) == bucket_index && Some(*inode) > after;
-        let mut inodes: BTreeSet<_> =
-            self.0.lock().merged_updates.0.keys().copied().filter(is_listed).collect();
-        let get_key_after = |inode| get_next_key(encode_key(OBJECT_TABLE, bucket_index, inode));
-        let start = after.map_or(encode_key(OBJECT_TABLE, bucket_index, InodeId(0)), get_key_after);
-        for key in disk.list_index_keys(start..get_key_after(InodeId(u64::MAX)), max_count)? {
-            inodes.extend(key.last_chunk().map(|bytes| InodeId(u64::from_be_bytes(*bytes))));
+            |id: &ObjectId| get_bucket_index(id.inode) == bucket_index && Some(*id) > after;
+        let mut ids: BTreeSet<_> =
+            self.state.lock().merged_updates.0.keys().copied().filter(is_listed).collect();
+        let mut stored_ids = BTreeSet::new();
+        while stored_ids.len() < max_count {
+            let start = match after {
+                Some(id) => encode_unit_key(id, u64::MAX),
+                None => encode_bucket_key(OBJECT_TABLE, bucket_index),
+            };
+            let end = encode_bucket_key(OBJECT_TABLE, bucket_index + 1);
+            let rows = disk.list_index_rows(start..end, OBJECT_LISTING_ROW_COUNT)?;
+            stored_ids.extend(rows.iter().map(|(key, _)| decode_key(key).0));
+            after = stored_ids.last().copied();
+            if rows.len() < OBJECT_LISTING_ROW_COUNT {
+                break;
+            }
         }
-        Ok(inodes.into_iter().take(max_count).collect())
+        ids.append(&mut stored_ids);
+        Ok(ids.into_iter().take(max_count).collect())
     }
 
-    /// Stores the updates up to `position`, all of which have been added. Calls must not overlap.
-    pub(crate) fn write_checkpoint(&self, disk: &impl Disk, position: u64) -> io::Result<()> {
-        let updates: Vec<_> =
-            self.0.lock().updates.iter().take_while(|(end, _)| *end <= position).cloned().collect();
-        let mut server = ServerState::read_from_disk(disk)?;
-        let mut merged_updates = MergedUpdates::default();
-        // A checkpoint that reported an error may have been stored.
-        let stored_count = updates.partition_point(|(end, _)| *end <= server.position);
-        for (position, update) in &updates[stored_count..] {
-            server.apply_update(*position, update);
-            merged_updates.add_update(*position, update);
+    /// Stores the updates up to `position`, all of which have been added. With `new_log_id`, the
+    /// journal continues in an empty log.
+    pub(crate) fn write_checkpoint(
+        &self,
+        disk: &impl Disk,
+        position: u64,
+        new_log_id: Option<u64>,
+    ) -> io::Result<()> {
+        let StoredState { checkpoint, damaged_objects } = &mut *self.stored.lock();
+        let state = self.state.lock();
+        let updates =
+            Vec::from_iter(state.updates.iter().take_while(|it| it.0 <= position).cloned());
+        drop(state);
+        // An attempt that failed has applied some.
+        let applied_count = updates.partition_point(|(end, _)| *end <= checkpoint.position);
+        for (position, update) in &updates[applied_count..] {
+            checkpoint.apply_update(*position, update);
         }
-        assert_eq!(server.position, position, "the checkpoint must end at a record");
-        let mut writes = vec![server.encode_row()];
-        for (inode, (_, update)) in &merged_updates.0 {
-            encode_rows(*inode, update, &mut writes);
+        if let Some(log_id) = new_log_id {
+            checkpoint.position = position;
+            checkpoint.log_offset = position;
+            checkpoint.log_header.log_id = log_id;
+        }
+        assert_eq!(checkpoint.position, position, "the checkpoint must end at a record");
+        let mut writes = vec![checkpoint.encode_row()];
+        let mut damage_changes = BTreeMap::new();
+        for (id, (_, update)) in MergedUpdates::from_updates(&updates).0 {
+            encode_rows(id, &update, &mut writes);
+            let is_damaged = update.row.is_some_and(|row| row.damage.is_some());
+            if is_damaged || damaged_objects.contains(&id) {
+                damaged_objects.insert(id);
+                damage_changes.insert(id, is_damaged);
+                writes.push(encode_damage_row(id, is_damaged));
+            }
         }
         disk.write_index_rows(writes)?;
-
-        let mut state = self.0.lock();
-        state.updates.drain(..updates.len());
-        let mut remaining_updates = MergedUpdates::default();
-        for (position, update) in &state.updates {
-            remaining_updates.add_update(*position, update);
+        for (id, _) in damage_changes.iter().filter(|(_, is_damaged)| !**is_damaged) {
+            damaged_objects.remove(id);
         }
+
+        let mut state = self.state.lock();
+        state.updates.drain(..updates.len());
+        let remaining_updates = MergedUpdates::from_updates(&state.updates);
         let stored_updates = std::mem::replace(&mut state.merged_updates, remaining_updates);
         // Freeing the updates is slow, so the lock goes first.
         drop(state);
@@ -252,21 +308,14 @@ impl Index {
     }
 }
 
-fn encode_rows(inode: InodeId, update: &ObjectUpdate, writes: &mut Vec<IndexWrite>) {
-    let key = encode_object_key(inode);
-    writes.push(match &update.state {
-        Some(state) => IndexWrite::Put { key, value: encode_value(state) },
-        None => IndexWrite::DeleteRange(key.clone()..get_next_key(key)),
+fn encode_rows(id: ObjectId, update: &ObjectUpdate, writes: &mut Vec<IndexWrite>) {
+    let key = encode_object_key(id);
+    writes.push(match &update.row {
+        Some(row) => IndexWrite::Put { key, value: encode_value(row) },
+        None => IndexWrite::Delete(key),
     });
-    if let Some(first) = update.first_removed_page {
-        writes.push(IndexWrite::DeleteRange(
-            encode_page_key(inode, first)..encode_page_key(inode, u64::MAX),
-        ));
+    if let Some(first) = update.first_removed_unit {
+        writes.push(IndexWrite::DeleteRange(encode_unit_keys(id, first..u64::MAX)));
     }
-    for (index, page) in &update.pages {
-        writes.push(IndexWrite::Put {
-            key: encode_page_key(inode, *index),
-            value: encode_value(page),
-        });
-    }
+    writes.extend(update.units.iter().map(|(index, unit)| unit.encode_row(id, *index)));
 }

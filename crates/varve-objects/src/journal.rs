@@ -1,10 +1,10 @@
 //! Group commit of records to the log.
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use varve_log::{LogError, LogReader, LogWriter, Storage, read_log_header};
+use varve_log::{LogError, LogWriter, Storage, read_log_header};
 use varve_proto::LogPosition;
-use varve_proto::codec::{append_encoded, decode_next};
+use varve_proto::codec::append_encoded;
 
 use crate::failure::Stopped;
 use crate::record::Record;
@@ -38,6 +38,8 @@ struct State<S: Storage> {
     unreleased_bytes: u64,
     /// Absent while a thread is committing a batch.
     writer: Option<LogWriter<S>>,
+    /// False while a new segment could take space that clients were granted.
+    may_grow: bool,
     is_closed: bool,
     failure: Option<String>,
 }
@@ -46,19 +48,26 @@ pub(crate) struct Journal<S: Storage> {
     state: Mutex<State<S>>,
     commit_signal: Condvar,
     checkpoint_signal: Condvar,
+    /// The journal position of the log's first byte.
+    log_offset: u64,
     block_bytes: u64,
     checkpoint_bytes: u64,
 }
 
 impl<S: Storage> Journal<S> {
+    /// Makes the records from `start` on durable. Returns `None` if some of them are damaged.
     pub(crate) fn open_storage(
         storage: S,
+        log_offset: u64,
         start: u64,
         checkpoint_bytes: u64,
-    ) -> Result<Self, LogError> {
+    ) -> Result<Option<Self>, LogError> {
         let block_bytes = read_log_header(&storage)?.block_bytes.into();
-        let writer = LogWriter::open(storage, LogPosition(start), |_| Ok::<_, LogError>(()))?;
-        let end_position = writer.get_position().0;
+        let writer = match LogWriter::open(storage, LogPosition(start - log_offset), |_| Ok(())) {
+            Err(LogError::Damaged { .. } | LogError::MissingPosition(_)) => return Ok(None),
+            result => result?,
+        };
+        let end_position = log_offset + writer.get_position().0;
         let state = State {
             pending_records: Vec::new(),
             pending_record_count: 0,
@@ -68,16 +77,22 @@ impl<S: Storage> Journal<S> {
             checkpoint_position: start,
             unreleased_bytes: end_position - start,
             writer: Some(writer),
+            may_grow: true,
             is_closed: false,
             failure: None,
         };
-        Ok(Self {
+        Ok(Some(Self {
             state: Mutex::new(state),
             commit_signal: Condvar::new(),
             checkpoint_signal: Condvar::new(),
             block_bytes,
+            log_offset,
             checkpoint_bytes,
-        })
+        }))
+    }
+
+    pub(crate) fn allow_growth(&self, may_grow: bool) {
+        self.state.lock().may_grow = may_grow;
     }
 
     pub(crate) fn get_end_position(&self) -> u64 {
@@ -131,13 +146,17 @@ impl<S: Storage> Journal<S> {
         let spare_buffer = std::mem::take(&mut state.spare_buffer);
         let mut batch = std::mem::replace(&mut state.pending_records, spare_buffer);
         let record_count = state.pending_record_count;
-        writer.release_segments(LogPosition(state.checkpoint_position));
-        let result = MutexGuard::unlocked(state, || writer.append_batch(&batch));
+        writer.release_segments(LogPosition(state.checkpoint_position - self.log_offset));
+        let may_grow = state.may_grow || state.checkpoint_position == state.durable_position;
+        let result = match may_grow || batch.len() <= writer.get_free_payload_bytes() {
+            true => MutexGuard::unlocked(state, || writer.append_batch(&batch)),
+            false => Err(LogError::Full),
+        };
         state.writer = Some(writer);
         self.commit_signal.notify_all();
         match result {
             Ok(position) => {
-                state.durable_position = position.0;
+                state.durable_position = self.log_offset + position.0;
                 state.pending_record_count -= record_count;
                 state.unreleased_bytes +=
                     batch.len() as u64 + self.block_bytes + record_count * RECORD_OVERHEAD_BYTES;
@@ -198,23 +217,4 @@ impl<S: Storage> Journal<S> {
         }
         Ok(false)
     }
-}
-
-/// Calls `visit_record` with each record from `start` on, and its end position.
-pub fn visit_records<R: serde::de::DeserializeOwned>(
-    storage: &impl Storage,
-    start: u64,
-    mut visit_record: impl FnMut(R, u64) -> std::io::Result<()>,
-) -> anyhow::Result<()> {
-    let mut reader = LogReader::open(storage, LogPosition(start))?;
-    while let Some(batch) = reader.read_batch()? {
-        let mut records = batch.records;
-        while !records.is_empty() {
-            let record = decode_next(&mut records)?;
-            let end_position = batch.position.0 + (batch.records.len() - records.len()) as u64;
-            visit_record(record, end_position)
-                .with_context(|| format!("cannot replay journal position {end_position}"))?;
-        }
-    }
-    Ok(())
 }

@@ -1,31 +1,38 @@
 //! The logic of a data server. It reaches storage only through [`Disk`], and has no clock or thread,
 //! so the server and the simulator run the same code.
 //!
-//! An *object* is one file's share of stripe units, kept as one sparse file. The *index* holds each
-//! object's epoch, size and block checksums, and is authoritative: a block without a checksum is a
-//! hole, whatever the file contains. Every change is one journal record.
+//! An *object* is one copy of a file's stripe, kept as one sparse file. The *index* holds each
+//! object's epoch, and the stamp and block checksums of each unit. It is authoritative: a block
+//! without a checksum is a hole, whatever the file contains. Every change is one journal record.
 
 mod checksum;
 mod database;
 mod disk;
 mod failure;
+mod grants;
 mod incarnations;
 mod index;
 mod journal;
+mod mirroring;
 mod object;
 mod range_lock;
+mod read;
 mod record;
+mod replay;
+pub mod row;
 mod scrub;
 mod session;
 mod simulated;
+mod stamp_waiters;
 mod store;
 mod sync_group;
+mod validation;
 mod write;
+mod write_ids;
 
-pub use checksum::BLOCK_BYTES;
-pub use disk::{Disk, DiskSpace, IndexWrite, get_bucket_index};
-pub use index::{create_initial_row, create_legacy_row};
-pub use journal::visit_records;
+pub use disk::{Disk, DiskSpace, IndexRow, IndexWrite, get_bucket_index};
+pub use record::FileOperation;
+pub use replay::{LogExtent, visit_records};
 pub use scrub::Scrubber;
 pub use session::Session;
 pub use simulated::SimulatedDisk;

@@ -1,15 +1,15 @@
-//! Locks on block ranges of objects, granted in order of arrival among those that conflict.
+//! Locks on unit ranges of objects, granted in order of arrival among those that conflict.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
-use varve_proto::InodeId;
+use varve_proto::ObjectId;
 
-pub(crate) const ALL_BLOCKS: Range<u64> = 0..u64::MAX;
-/// Stands for an empty range. It overlaps only `ALL_BLOCKS`.
-const UNUSED_BLOCK: Range<u64> = u64::MAX - 1..u64::MAX;
+pub(crate) const ALL_UNITS: Range<u64> = 0..u64::MAX;
+/// Stands for an empty range. It overlaps only `ALL_UNITS`.
+const UNUSED_UNIT: Range<u64> = u64::MAX - 1..u64::MAX;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -18,7 +18,7 @@ pub(crate) enum Access {
 }
 
 struct Request {
-    blocks: Range<u64>,
+    units: Range<u64>,
     access: Access,
     grant_signal: Condvar,
 }
@@ -26,8 +26,8 @@ struct Request {
 impl Request {
     fn conflicts_with(&self, other: &Self) -> bool {
         (self.access == Access::Exclusive || other.access == Access::Exclusive)
-            && self.blocks.start < other.blocks.end
-            && other.blocks.start < self.blocks.end
+            && self.units.start < other.units.end
+            && other.units.start < self.units.end
     }
 }
 
@@ -38,25 +38,25 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub(crate) struct RangeLocks(Mutex<FxHashMap<InodeId, Vec<Entry>>>);
+pub(crate) struct RangeLocks(Mutex<FxHashMap<ObjectId, Vec<Entry>>>);
 
 pub(crate) struct RangeGuard<'a> {
     locks: &'a RangeLocks,
-    inode: InodeId,
+    id: ObjectId,
     request: Arc<Request>,
 }
 
 impl RangeLocks {
-    pub(crate) fn lock_blocks(
+    pub(crate) fn lock_units(
         &self,
-        inode: InodeId,
-        blocks: Range<u64>,
+        id: ObjectId,
+        units: Range<u64>,
         access: Access,
     ) -> RangeGuard<'_> {
-        let blocks = if blocks.is_empty() { UNUSED_BLOCK } else { blocks };
-        let request = Arc::new(Request { blocks, access, grant_signal: Condvar::new() });
+        let units = if units.is_empty() { UNUSED_UNIT } else { units };
+        let request = Arc::new(Request { units, access, grant_signal: Condvar::new() });
         let mut queues = self.0.lock();
-        let queue = queues.entry(inode).or_default();
+        let queue = queues.entry(id).or_default();
         let conflict_count =
             queue.iter().filter(|entry| entry.request.conflicts_with(&request)).count();
         queue.push(Entry { request: request.clone(), conflict_count });
@@ -64,14 +64,14 @@ impl RangeLocks {
             // `parking_lot` has no spurious wakeups.
             request.grant_signal.wait(&mut queues);
         }
-        RangeGuard { locks: self, inode, request }
+        RangeGuard { locks: self, id, request }
     }
 }
 
 impl Drop for RangeGuard<'_> {
     fn drop(&mut self) {
         let mut queues = self.locks.0.lock();
-        let queue = queues.get_mut(&self.inode).expect("a guard has a queue");
+        let queue = queues.get_mut(&self.id).expect("a guard has a queue");
         let index = queue.iter().position(|entry| Arc::ptr_eq(&entry.request, &self.request));
         let index = index.expect("a guard has an entry");
         assert_eq!(queue.remove(index).conflict_count, 0, "the lock was not granted");
@@ -84,7 +84,7 @@ impl Drop for RangeGuard<'_> {
             }
         }
         if queue.is_empty() {
-            queues.remove(&self.inode);
+            queues.remove(&self.id);
         }
     }
 }

@@ -1,19 +1,20 @@
-//! Checks all blocks in the background, and computes the checksums that are unknown.
+//! Checks all blocks in the background, and computes the checksums of torn ones.
 
 use std::collections::BTreeSet;
 
-use varve_proto::{InodeId, OBJECT_BUCKET_COUNT};
+use varve_proto::{OBJECT_BUCKET_COUNT, ObjectId};
 
-use crate::checksum::{BLOCK_BYTES, Checksum, PAGE_BLOCK_COUNT};
+use crate::checksum::{BLOCK_BYTES, Checksum};
 use crate::database::{Change, Database};
 use crate::disk::Disk;
 use crate::failure::Failure;
 use crate::object::LockedObject;
-use crate::range_lock::Access;
-use crate::record::Damage;
+use crate::range_lock::{ALL_UNITS, Access};
+use crate::read::read_unit;
+use crate::row::{Damage, UnitRow};
 use crate::store::Store;
 
-const LISTING_INODE_COUNT: usize = 4096;
+const LISTING_OBJECT_COUNT: usize = 4096;
 /// Further changed objects keep their damage until the next pass.
 const MAX_RECHECK_COUNT: usize = 1 << 16;
 
@@ -26,7 +27,7 @@ pub(crate) struct ScrubState {
     /// The `request_count` at the start of the last complete pass.
     finished_request_count: u64,
     /// Damaged objects that have changed, and so may be intact.
-    recheck_inodes: BTreeSet<InodeId>,
+    recheck_objects: BTreeSet<ObjectId>,
 }
 
 impl ScrubState {
@@ -34,9 +35,9 @@ impl ScrubState {
         self.finished_request_count < self.request_count
     }
 
-    pub(crate) fn request_recheck(&mut self, inode: InodeId) {
-        if self.recheck_inodes.len() < MAX_RECHECK_COUNT {
-            self.recheck_inodes.insert(inode);
+    pub(crate) fn request_recheck(&mut self, id: ObjectId) {
+        if self.recheck_objects.len() < MAX_RECHECK_COUNT {
+            self.recheck_objects.insert(id);
         }
     }
 }
@@ -45,8 +46,8 @@ impl ScrubState {
 struct Pass {
     request_count: u64,
     finished_bucket_count: u16,
-    last_inode: Option<InodeId>,
-    listed_inodes: BTreeSet<InodeId>,
+    last_object: Option<ObjectId>,
+    listed_objects: BTreeSet<ObjectId>,
 }
 
 /// The progress of a scrub. Its owner sets the pace.
@@ -73,34 +74,34 @@ impl Scrubber {
             return self.select_object(store).map(|()| 0);
         };
         let database = &store.database;
-        let byte_count = object.check_next_page(database).unwrap_or_else(|failure| {
+        let byte_count = object.check_next_unit(database).unwrap_or_else(|failure| {
             store.report_failure(failure);
             None
         });
-        database.commit_records(database.index.get_object_position(object.inode)).ok()?;
+        database.commit_records(database.index.get_object_position(object.id)).ok()?;
         if byte_count.is_none() {
             self.object = None;
         }
         let byte_count = byte_count.unwrap_or(0);
-        store.scrub.lock().scrubbed_bytes += byte_count;
+        store.database.scrub.lock().scrubbed_bytes += byte_count;
         Some(byte_count)
     }
 
     /// Takes one step towards the next object. Returns `None` if there is no work.
     fn select_object<D: Disk>(&mut self, store: &Store<D>) -> Option<()> {
-        let mut state = store.scrub.lock();
+        let mut state = store.database.scrub.lock();
         let request_count = state.request_count;
         if state.is_requested()
             && self.pass.as_ref().is_none_or(|pass| pass.request_count < request_count)
         {
             self.pass = Some(Pass { request_count, ..Pass::default() });
         }
-        let next_inode = state
-            .recheck_inodes
+        let next_object = state
+            .recheck_objects
             .pop_first()
-            .or_else(|| self.pass.as_mut()?.listed_inodes.pop_first());
-        if let Some(inode) = next_inode {
-            self.object = Some(ObjectScrub { inode, next_block: 0, is_intact: true });
+            .or_else(|| self.pass.as_mut()?.listed_objects.pop_first());
+        if let Some(id) = next_object {
+            self.object = Some(ObjectScrub { id, next_unit_index: 0, is_intact: true });
             return Some(());
         }
         let pass = self.pass.as_mut()?;
@@ -114,72 +115,79 @@ impl Scrubber {
         let Database { disk, index, .. } = &store.database;
         let bucket_index =
             (self.first_bucket_index + pass.finished_bucket_count) % OBJECT_BUCKET_COUNT;
-        pass.listed_inodes =
-            match index.list_inodes(disk, bucket_index, pass.last_inode, LISTING_INODE_COUNT) {
-                Ok(inodes) => inodes,
+        pass.listed_objects =
+            match index.list_objects(disk, bucket_index, pass.last_object, LISTING_OBJECT_COUNT) {
+                Ok(ids) => ids,
                 Err(error) => {
                     // The owner pauses before the retry.
                     store.report_failure(error.into());
                     return None;
                 }
             };
-        pass.last_inode = pass.listed_inodes.last().copied();
-        pass.finished_bucket_count += u16::from(pass.last_inode.is_none());
+        pass.last_object = pass.listed_objects.last().copied();
+        pass.finished_bucket_count += u16::from(pass.last_object.is_none());
         Some(())
     }
 }
 
 struct ObjectScrub {
-    inode: InodeId,
-    next_block: u64,
+    id: ObjectId,
+    next_unit_index: u64,
     is_intact: bool,
 }
 
 impl ObjectScrub {
     /// Returns the bytes that were read, or `None` at the end of the object.
-    fn check_next_page<D: Disk>(&mut self, database: &Database<D>) -> Result<Option<u64>, Failure> {
-        let mut blocks = self.next_block..self.next_block + PAGE_BLOCK_COUNT;
-        self.next_block = blocks.end;
-        // A shared lock suffices to add checksums, because it keeps the contents unchanged.
+    fn check_next_unit<D: Disk>(&mut self, database: &Database<D>) -> Result<Option<u64>, Failure> {
+        let (units, end_index) =
+            database.index.list_units(&database.disk, self.id, self.next_unit_index, 1)?;
+        self.next_unit_index = end_index;
+        let Some(&index) = units.keys().next() else {
+            return if end_index == u64::MAX {
+                self.finish_object(database).map(|()| None)
+            } else {
+                Ok(Some(0))
+            };
+        };
+        // A shared lock suffices to change the row, because it keeps the contents unchanged.
         let mut object =
-            LockedObject::lock_blocks(database, self.inode, blocks.clone(), Access::Shared)?;
-        blocks.end = blocks.end.min(object.state.get_end_offset().div_ceil(BLOCK_BYTES));
-        if blocks.is_empty() {
-            if self.is_intact && object.state.damage == Some(Damage::BadBlocks) {
-                object.set_damage(None)?;
-            }
+            LockedObject::lock_units(database, self.id, index..index + 1, Access::Shared)?;
+        if object.row.damage > Some(Damage::BadBlocks) {
             return Ok(None);
         }
-        let old_checksums = object.read_checksums(blocks.clone())?;
-        if old_checksums.iter().all(|checksum| *checksum == Checksum::HOLE) {
-            return Ok(Some(0));
+        object.is_being_scrubbed = true;
+        let old_unit = object.read_unit_row(index)?;
+        let blocks = read_unit(&mut object, index, &old_unit)?;
+        let has_bad_blocks = !blocks.bad_indexes.is_empty();
+        self.is_intact &= !has_bad_blocks;
+        let mut unit = UnitRow { has_bad_blocks, ..old_unit.clone() };
+        let contents = blocks.indexes.clone().zip(blocks.bytes.chunks(BLOCK_BYTES as usize));
+        let torn_blocks =
+            contents.filter(|(block, _)| old_unit.checksums.get_checksum(*block) == Checksum::TORN);
+        unit.checksums
+            .set_checksums(torn_blocks.map(|(block, bytes)| (block, Checksum::from_block(bytes))));
+        if !has_bad_blocks && unit != old_unit {
+            let change = Change { units: [(index, unit)].into(), ..Change::default() };
+            database.append_change(self.id, change, |row, _| Some(row))?;
         }
-        if old_checksums.iter().all(|checksum| *checksum == Checksum::LEGACY)
-            && let Some(file) = database.disk.open_object(self.inode)?
-            && database.disk.find_data(&file, blocks.start * BLOCK_BYTES)?
-                >= blocks.end * BLOCK_BYTES
-        {
-            return Ok(Some(0));
+        Ok(Some(blocks.bytes.len() as u64))
+    }
+
+    fn finish_object<D: Disk>(&self, database: &Database<D>) -> Result<(), Failure> {
+        let row = database.index.read_object(&database.disk, self.id)?.unwrap_or_default();
+        if row.damage.is_none() && row.deletion_incarnation.is_none() {
+            return Ok(());
         }
-        let byte_count = (blocks.end - blocks.start) * BLOCK_BYTES;
-        let bytes = match object.read_blocks(blocks.clone()) {
-            Err(Failure::Refused(_)) => {
-                self.is_intact = false;
-                return Ok(Some(byte_count));
-            }
-            result => result?,
-        };
-        let mut change = Change::default();
-        for ((block, contents), checksum) in
-            blocks.zip(bytes.chunks(BLOCK_BYTES as usize)).zip(old_checksums)
-        {
-            if checksum.is_unknown() {
-                change.checksums.push((block, Checksum::from_block(contents)));
-            }
+        let mut object = LockedObject::lock_units(database, self.id, ALL_UNITS, Access::Exclusive)?;
+        // The requests that the row of a deleted copy refuses name an incarnation up to its own.
+        if object.row.deletion_incarnation.is_some_and(|it| it != database.incarnations.current) {
+            return object.delete_object(None);
         }
-        if !change.checksums.is_empty() && database.disk.get_space()?.free_bytes > 0 {
-            database.append_change(self.inode, change, |state, _| Some(state))?;
+        // A read may have found a bad block behind the scrub.
+        let is_intact = self.is_intact && !database.scrub.lock().recheck_objects.contains(&self.id);
+        if is_intact && object.row.damage == Some(Damage::BadBlocks) {
+            object.set_damage(None)?;
         }
-        Ok(Some(byte_count))
+        Ok(())
     }
 }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use varve_log::{LogHeader, SimulatedStorage, format_log};
-use varve_proto::{DiskId, DiskVersion, InodeId};
+use varve_proto::{DiskId, DiskVersion, ObjectId};
 
 use crate::checksum::{BLOCK_BYTES, get_block_range};
-use crate::disk::{Disk, DiskSpace, IndexWrite, get_bucket_index};
-use crate::index::create_initial_row;
-use crate::object::copy_overlap;
+use crate::disk::{Disk, DiskSpace, IndexRow, IndexWrite, get_bucket_index};
+use crate::read::copy_overlap;
+use crate::row::CheckpointRow;
 
 /// The unit in which unsynced writes survive or not.
 const SECTOR_BYTES: usize = 512;
@@ -64,9 +64,9 @@ struct ObjectFile {
 
 struct State {
     random: fastrand::Rng,
-    files: BTreeMap<InodeId, ObjectFile>,
+    files: BTreeMap<ObjectId, ObjectFile>,
     /// Files whose removal is not durable.
-    removed_files: BTreeMap<InodeId, ObjectFile>,
+    removed_files: BTreeMap<ObjectId, ObjectFile>,
     index: BTreeMap<Vec<u8>, Vec<u8>>,
     starts: Vec<DiskVersion>,
     /// Count of changing operations that succeed before all of them fail.
@@ -103,7 +103,8 @@ impl SimulatedDisk {
             is_nearly_full: false,
         };
         let disk = Self { id, journal, state: Arc::new(Mutex::new(state)) };
-        disk.write_index_rows(vec![create_initial_row(0)]).expect("the disk has no fault");
+        disk.write_index_rows(vec![CheckpointRow::new(0, header).encode_row()])
+            .expect("the disk has no fault");
         disk
     }
 
@@ -157,7 +158,7 @@ impl SimulatedDisk {
         self.state.lock().is_nearly_full = is_nearly_full;
     }
 
-    pub fn list_files(&self) -> BTreeSet<InodeId> {
+    pub fn list_files(&self) -> BTreeSet<ObjectId> {
         self.state.lock().files.keys().copied().collect()
     }
 
@@ -177,13 +178,13 @@ impl SimulatedDisk {
 }
 
 impl State {
-    fn get_file(&mut self, inode: &InodeId) -> io::Result<&mut ObjectFile> {
-        self.files.get_mut(inode).ok_or_else(|| io::ErrorKind::NotFound.into())
+    fn get_file(&mut self, id: &ObjectId) -> io::Result<&mut ObjectFile> {
+        self.files.get_mut(id).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 }
 
 impl Disk for SimulatedDisk {
-    type File = InodeId;
+    type File = ObjectId;
     type JournalStorage = SimulatedStorage;
 
     fn get_id(&self) -> DiskId {
@@ -217,40 +218,36 @@ impl Disk for SimulatedDisk {
         Ok(state.starts.clone())
     }
 
-    fn open_object(&self, inode: InodeId) -> io::Result<Option<InodeId>> {
-        Ok(self.state.lock().files.contains_key(&inode).then_some(inode))
+    fn open_object(&self, id: ObjectId) -> io::Result<Option<ObjectId>> {
+        Ok(self.state.lock().files.contains_key(&id).then_some(id))
     }
 
-    fn open_or_create_object(&self, inode: InodeId) -> io::Result<InodeId> {
-        self.start_operation()?.files.entry(inode).or_default();
-        Ok(inode)
+    fn open_or_create_object(&self, id: ObjectId) -> io::Result<ObjectId> {
+        self.start_operation()?.files.entry(id).or_default();
+        Ok(id)
     }
 
-    fn remove_object(&self, inode: InodeId) -> io::Result<()> {
+    fn remove_object(&self, id: ObjectId) -> io::Result<()> {
         let mut state = self.start_operation()?;
-        if let Some(file) = state.files.remove(&inode) {
-            state.removed_files.insert(inode, file);
+        if let Some(file) = state.files.remove(&id) {
+            state.removed_files.insert(id, file);
         }
         Ok(())
     }
 
-    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<InodeId>> {
+    fn list_objects(&self, bucket_index: u16) -> io::Result<Vec<ObjectId>> {
         Ok(self
             .list_files()
             .into_iter()
-            .filter(|inode| get_bucket_index(*inode) == bucket_index)
+            .filter(|id| get_bucket_index(id.inode) == bucket_index)
             .collect())
     }
 
-    fn get_length(&self, file: &InodeId) -> io::Result<u64> {
+    fn get_length(&self, file: &ObjectId) -> io::Result<u64> {
         Ok(self.state.lock().get_file(file)?.cached.length)
     }
 
-    fn find_data(&self, file: &InodeId, offset: u64) -> io::Result<u64> {
-        Ok(offset.min(self.get_length(file)?))
-    }
-
-    fn read_range(&self, file: &InodeId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    fn read_range(&self, file: &ObjectId, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut state = self.state.lock();
         let file = &state.get_file(file)?.cached;
         let end = file.length.clamp(offset, offset + length as u64);
@@ -261,7 +258,7 @@ impl Disk for SimulatedDisk {
         Ok(bytes)
     }
 
-    fn write_range(&self, file: &InodeId, offset: u64, data: &[u8]) -> io::Result<()> {
+    fn write_range(&self, file: &ObjectId, offset: u64, data: &[u8]) -> io::Result<()> {
         let end = offset + data.len() as u64;
         for block in get_block_range(offset..end) {
             let mut state = self.start_operation()?;
@@ -276,32 +273,39 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
-    fn stream_range(&self, file: &InodeId, offset: u64, data: &[u8]) -> io::Result<()> {
+    fn stream_range(&self, file: &ObjectId, offset: u64, data: &[u8]) -> io::Result<()> {
         self.write_range(file, offset, data)
     }
 
-    fn allocate_range(&self, file: &InodeId, offset: u64, length: u64) {
+    fn allocate_range(&self, file: &ObjectId, offset: u64, length: u64) {
         if let Ok(file) = self.state.lock().get_file(file) {
             file.cached.length = file.cached.length.max(offset + length);
         }
     }
 
-    fn set_length(&self, file: &InodeId, length: u64) -> io::Result<()> {
+    fn discard_range(&self, file: &ObjectId, offsets: Range<u64>) {
+        if let Ok(file) = self.state.lock().get_file(file) {
+            let blocks = offsets.start.div_ceil(BLOCK_BYTES)..offsets.end / BLOCK_BYTES;
+            file.cached.blocks.retain(|block, _| !blocks.contains(block));
+        }
+    }
+
+    fn set_length(&self, file: &ObjectId, length: u64) -> io::Result<()> {
         self.start_operation()?.get_file(file)?.cached.set_length(length);
         Ok(())
     }
 
-    fn sync_object(&self, file: &InodeId) -> io::Result<()> {
+    fn sync_object(&self, file: &ObjectId) -> io::Result<()> {
         let mut state = self.start_operation()?;
         let file = state.get_file(file)?;
         file.durable = file.cached.clone();
         Ok(())
     }
 
-    fn sync_object_name(&self, inode: InodeId) -> io::Result<()> {
+    fn sync_object_name(&self, id: ObjectId) -> io::Result<()> {
         let mut state = self.start_operation()?;
-        state.removed_files.remove(&inode);
-        state.get_file(&inode)?.is_name_durable = true;
+        state.removed_files.remove(&id);
+        state.get_file(&id)?.is_name_durable = true;
         Ok(())
     }
 
@@ -319,15 +323,18 @@ impl Disk for SimulatedDisk {
         Ok(self.state.lock().index.get(key).cloned())
     }
 
-    fn list_index_keys(&self, range: Range<Vec<u8>>, max_count: usize) -> io::Result<Vec<Vec<u8>>> {
-        Ok(self
-            .state
-            .lock()
-            .index
-            .range(range)
-            .take(max_count)
-            .map(|(key, _)| key.clone())
-            .collect())
+    fn list_index_rows(
+        &self,
+        range: Range<Vec<u8>>,
+        max_count: usize,
+    ) -> io::Result<Vec<IndexRow>> {
+        let state = self.state.lock();
+        let rows = state.index.range(range).take(max_count);
+        Ok(rows.map(|(key, value)| (key.clone(), value.clone())).collect())
+    }
+
+    fn find_last_index_key(&self, range: Range<Vec<u8>>) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.state.lock().index.range(range).next_back().map(|(key, _)| key.clone()))
     }
 
     fn write_index_rows(&self, writes: Vec<IndexWrite>) -> io::Result<()> {
@@ -339,6 +346,9 @@ impl Disk for SimulatedDisk {
             match write {
                 IndexWrite::Put { key, value } => {
                     state.index.insert(key, value);
+                }
+                IndexWrite::Delete(key) => {
+                    state.index.remove(&key);
                 }
                 IndexWrite::DeleteRange(range) => state.index.retain(|key, _| !range.contains(key)),
             }

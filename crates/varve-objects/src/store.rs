@@ -4,23 +4,29 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use varve_proto::limits::DEFAULT_HOLD_TERM;
 use varve_proto::{
     ClientId, DataError, DataOutput, DataReply, DataRequest, DataServerStatus, DiskVersion,
-    InodeId, MAX_DATA_PAYLOAD_BYTES, MAX_FILE_BYTES, MAX_LISTED_OBJECT_COUNT,
-    MAX_WRITE_RANGE_COUNT, OBJECT_BUCKET_COUNT, ObjectRange, ObjectReference, ObjectStatus,
-    ObjectSummary, compute_payload_checksum,
+    MAX_LISTED_OBJECT_COUNT, ObjectId, ObjectRange, ObjectReference, ObjectSummary, Space,
+    UnitSummary, compute_payload_checksum,
 };
 
-use crate::checksum::{BLOCK_BYTES, get_block_range};
+use crate::checksum::{BLOCK_BYTES, get_block_range, get_unit_range};
 use crate::database::Database;
 use crate::disk::Disk;
 use crate::failure::Failure;
+use crate::mirroring::{LockedUnit, WriteRequest};
 use crate::object::LockedObject;
-use crate::range_lock::{ALL_BLOCKS, Access};
-use crate::scrub::ScrubState;
+use crate::range_lock::{ALL_UNITS, Access};
+use crate::read::read_blocks;
+use crate::row::UnitRow;
 use crate::session::{Session, Sessions};
-use crate::write::Write;
+use crate::validation::validate_request;
+
+/// Stored units in one reply.
+const MAX_LISTED_UNIT_COUNT: usize = 1024;
+/// Damaged objects in one reply.
+const MAX_LISTED_DAMAGE_COUNT: usize = 4096;
 
 #[derive(Debug, Clone, Copy)]
 pub struct StoreSettings {
@@ -28,11 +34,20 @@ pub struct StoreSettings {
     pub max_journaled_write_bytes: usize,
     /// Journal space after which a checkpoint is due.
     pub checkpoint_bytes: u64,
+    /// How long a client may rely on a grant.
+    pub hold_term: Duration,
+    /// How long a mirrored shared write waits for the write before it.
+    pub max_reorder_delay: Duration,
 }
 
 impl Default for StoreSettings {
     fn default() -> Self {
-        Self { max_journaled_write_bytes: 256 << 10, checkpoint_bytes: 32 << 20 }
+        Self {
+            max_journaled_write_bytes: 256 << 10,
+            checkpoint_bytes: 32 << 20,
+            hold_term: DEFAULT_HOLD_TERM,
+            max_reorder_delay: Duration::from_millis(50),
+        }
     }
 }
 
@@ -48,31 +63,25 @@ pub struct Response {
 ///
 /// The driver calls [`Self::attach_client`] for each connection and [`Self::execute_request`] for
 /// each request. It sends a response from [`Self::call_when_durable`], or after
-/// [`Self::is_durable`]. Any number of threads may call any method. With one thread, no method but
-/// [`Self::run_checkpoints`] waits, and all are deterministic.
+/// [`Self::is_durable`]. Any number of threads may call any method. With one thread and no
+/// `max_reorder_delay`, no method but [`Self::run_checkpoints`] waits, and all are deterministic.
 pub struct Store<D: Disk> {
     pub(crate) database: Database<D>,
-    pub(crate) scrub: Mutex<ScrubState>,
-    settings: StoreSettings,
     sessions: Sessions,
     read_bytes: AtomicU64,
     written_bytes: AtomicU64,
     sync_count: AtomicU64,
-    disk_error_count: AtomicU64,
 }
 
 impl<D: Disk> Store<D> {
     /// Replays the journal of `disk`.
     pub fn open_disk(disk: D, settings: StoreSettings) -> anyhow::Result<Self> {
         Ok(Self {
-            database: Database::recover_disk(disk, settings.checkpoint_bytes)?,
-            scrub: Mutex::default(),
-            settings,
+            database: Database::recover_disk(disk, settings)?,
             sessions: Sessions::default(),
             read_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
             sync_count: AtomicU64::new(0),
-            disk_error_count: AtomicU64::new(0),
         })
     }
 
@@ -82,7 +91,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// Returns `None` if the request must stay unanswered, because the client has a newer
-    /// connection or the store has stopped. `uptime` is for a reply with the status.
+    /// connection or the store has stopped. `uptime` is the time since the store was opened.
     pub fn execute_request(
         &self,
         session: &Session,
@@ -97,12 +106,21 @@ impl<D: Disk> Store<D> {
             Err(failure) => (Err(self.report_failure(failure)?), Bytes::new()),
         };
         let position = match request {
-            DataRequest::Read { object, .. } | DataRequest::Write { object, .. } => {
-                self.database.index.get_object_position(object.inode)
+            DataRequest::Read { object, .. }
+            | DataRequest::Write { object, .. }
+            | DataRequest::MirrorWrite { object, .. }
+            | DataRequest::ReadUnit { object, .. }
+            | DataRequest::ReplaceUnit { object, .. }
+            | DataRequest::RestoreUnit { object, .. }
+            | DataRequest::ListUnits { object, .. }
+            | DataRequest::DeleteCopy { object } => {
+                self.database.index.get_object_position(object.id)
             }
-            DataRequest::Delete { .. } | DataRequest::List { .. } | DataRequest::Inspect { .. } => {
-                self.database.journal.get_end_position()
-            }
+            DataRequest::Delete { .. }
+            | DataRequest::List { .. }
+            | DataRequest::ListDamaged { .. }
+            | DataRequest::Inspect { .. }
+            | DataRequest::RenewGrant { .. } => self.database.journal.get_end_position(),
             DataRequest::Attach { .. }
             | DataRequest::GetStatus
             | DataRequest::Allocate { .. }
@@ -154,26 +172,39 @@ impl<D: Disk> Store<D> {
     }
 
     pub fn is_scrub_requested(&self) -> bool {
-        self.scrub.lock().is_requested()
+        self.database.scrub.lock().is_requested()
     }
 
+    pub fn get_disk(&self) -> &D {
+        &self.database.disk
+    }
+
+    /// Also ends the grants that have expired, so the driver calls it at least each second while a
+    /// client is connected.
     pub fn get_status(&self, uptime: Duration) -> DataServerStatus {
         let space = self.database.disk.get_space().unwrap_or_default();
+        let mut grants = self.database.grants.lock();
+        grants.expire_grants(uptime);
+        let granted_space = grants.get_withheld_space();
+        let idle_grant = grants.get_idle_grant(space.get_free_space());
+        drop(grants);
         let damaged_object_count = self.database.index.get_damaged_object_count();
-        let scrub = self.scrub.lock();
+        let scrub = self.database.scrub.lock();
         DataServerStatus {
             disk: self.database.disk.get_id(),
-            incarnation: self.database.incarnations.current.into(),
+            incarnation: self.database.incarnations.current,
             uptime_milliseconds: uptime.as_millis() as u64,
             free_bytes: space.free_bytes,
             total_bytes: space.total_bytes,
             free_inode_count: space.free_inode_count,
             total_inode_count: space.total_inode_count,
+            granted_space,
+            idle_grant,
             read_bytes: self.read_bytes.load(Relaxed),
             written_bytes: self.written_bytes.load(Relaxed),
             sync_count: self.sync_count.load(Relaxed),
             damaged_object_count,
-            disk_error_count: self.disk_error_count.load(Relaxed),
+            disk_error_count: self.database.disk_error_count.load(Relaxed),
             scrubbed_bytes: scrub.scrubbed_bytes,
             scrub_pass_count: scrub.pass_count,
             is_scrub_requested: scrub.is_requested(),
@@ -187,8 +218,7 @@ impl<D: Disk> Store<D> {
         match failure {
             Failure::Refused(error) => Some(error),
             Failure::Io(error) => {
-                tracing::error!(%error, "a disk operation failed");
-                self.disk_error_count.fetch_add(1, Relaxed);
+                self.database.report_disk_error(&error);
                 Some(DataError::Failed(error.to_string()))
             }
             Failure::Stopped => None,
@@ -202,105 +232,136 @@ impl<D: Disk> Store<D> {
         payload: &Bytes,
         uptime: Duration,
     ) -> Result<(DataOutput, Bytes), Failure> {
-        let disk = self.database.disk.get_id();
+        validate_request(request, payload.len())?;
+        let database = &self.database;
+        let disk = database.disk.get_id();
+        let lock_unit = |reference, index, access| {
+            LockedUnit::lock_at_epoch(database, reference, index, access)
+        };
+        let lock_object = |id| LockedObject::lock_units(database, id, ALL_UNITS, Access::Exclusive);
+        let mut read_payload = Bytes::new();
         let output = match *request {
             DataRequest::Attach { .. } | DataRequest::GetStatus => {
                 DataOutput::Status(self.get_status(uptime))
             }
             DataRequest::StartScrub => {
-                self.scrub.lock().request_count += 1;
+                database.scrub.lock().request_count += 1;
                 DataOutput::Status(self.get_status(uptime))
             }
-            DataRequest::Read { ref object, range } => {
-                let (status, bytes) = self.read_object(object, range)?;
-                let checksum = compute_payload_checksum(&[&bytes]);
-                return Ok((DataOutput::Data { status, checksum }, bytes));
+            DataRequest::RenewGrant { retained, desired } => {
+                DataOutput::Grant(database.renew_grant(holder, retained, desired, uptime)?)
             }
-            DataRequest::Write { ref object, ref ranges, checksum, time, id } => {
-                check_write_ranges(ranges, payload.len())?;
-                let write =
-                    Write { ranges, payload, checksum, time, id: id.map(|id| (holder, id)) };
-                DataOutput::Written(self.write_object(object, &write)?)
+            DataRequest::Read { ref object, range } => {
+                let output;
+                (output, read_payload) = self.read_object(object, range)?;
+                output
+            }
+            DataRequest::ReadUnit { ref object, unit_index } => {
+                let output;
+                (output, read_payload) =
+                    lock_unit(object, unit_index, Access::Shared)?.export_image()?;
+                output
+            }
+            DataRequest::Write { object: ref reference, ref header, shared } => {
+                let (id, time) = shared.unzip();
+                WriteRequest { database, holder, reference, header, payload, id }
+                    .apply_as_primary(time)?
+            }
+            DataRequest::MirrorWrite {
+                object: ref reference,
+                ref header,
+                id,
+                ref stamps,
+                modify_time,
+            } => WriteRequest { database, holder, reference, header, payload, id }
+                .apply_as_mirror(stamps, modify_time)?,
+            DataRequest::ReplaceUnit { ref object, ref unit, source, uses_grant } => {
+                let target = lock_unit(object, unit.index, Access::Exclusive)?;
+                target.replace_contents(unit, payload, source, uses_grant.then_some(holder))?
+            }
+            DataRequest::RestoreUnit { ref object, ref unit } => {
+                lock_unit(object, unit.index, Access::Exclusive)?.restore_blocks(unit, payload)?;
+                DataOutput::Done
+            }
+            DataRequest::ListUnits { ref object, first_unit_index } => {
+                self.list_units(object, first_unit_index)?
             }
             DataRequest::Allocate { ref object, range } => {
                 self.allocate_range(object, range)?;
                 DataOutput::Done
             }
-            DataRequest::Delete { ref inodes } => {
-                check_limit("inode count", inodes.len(), MAX_LISTED_OBJECT_COUNT)?;
-                for &inode in inodes {
-                    LockedObject::lock_blocks(
-                        &self.database,
-                        inode,
-                        ALL_BLOCKS,
-                        Access::Exclusive,
-                    )?
-                    .delete_object()?;
-                }
+            DataRequest::Delete { ref objects } => {
+                objects.iter().try_for_each(|id| lock_object(*id)?.delete_object(None))?;
+                DataOutput::Done
+            }
+            DataRequest::DeleteCopy { ref object } => {
+                lock_object(object.id)?.delete_copy(object)?;
                 DataOutput::Done
             }
             DataRequest::List { bucket_index, after } => {
                 DataOutput::Objects { disk, objects: self.list_objects(bucket_index, after)? }
             }
+            DataRequest::ListDamaged { after } => {
+                DataOutput::Objects { disk, objects: self.list_damaged_objects(after)? }
+            }
             DataRequest::Inspect { ref objects } => {
-                check_limit("object count", objects.len(), MAX_LISTED_OBJECT_COUNT)?;
                 DataOutput::Objects { disk, objects: self.inspect_objects(objects)? }
             }
         };
-        Ok((output, Bytes::new()))
+        self.read_bytes.fetch_add(read_payload.len() as u64, Relaxed);
+        if let DataOutput::Written { stamps, .. } = &output
+            && stamps.iter().any(|change| change.previous != change.current)
+        {
+            self.written_bytes.fetch_add(payload.len() as u64, Relaxed);
+            self.sync_count.fetch_add(1, Relaxed);
+        }
+        Ok((output, read_payload))
     }
 
     fn read_object(
         &self,
         reference: &ObjectReference,
         range: ObjectRange,
-    ) -> Result<(ObjectStatus, Bytes), Failure> {
-        check_limit("read length", range.length as usize, MAX_DATA_PAYLOAD_BYTES)?;
-        let end = check_range_end(range)?;
-        let blocks = get_block_range(range.offset..end);
-        let mut object =
-            LockedObject::lock_at_epoch(&self.database, reference, blocks, Access::Shared)?;
-        if object.state.damage.is_some() && !reference.truncations.is_empty() {
-            self.scrub.lock().request_recheck(reference.inode);
+    ) -> Result<(DataOutput, Bytes), Failure> {
+        let indexes = get_unit_range(range.offset..range.get_end().max(range.offset + 1));
+        let mut object = LockedObject::lock_at_epoch(
+            &self.database,
+            reference,
+            indexes.clone(),
+            Access::Shared,
+        )?;
+        let units = object.read_unit_rows(indexes.clone())?;
+        let end = range.get_end().min(object.row.length);
+        let mut bytes = Bytes::new();
+        if end > range.offset {
+            let blocks = read_blocks(&mut object, &units, get_block_range(range.offset..end))?;
+            let start = (range.offset % BLOCK_BYTES) as usize;
+            bytes = Bytes::from(blocks.into_intact_bytes()?)
+                .slice(start..start + (end - range.offset) as usize);
         }
-        let end = end.min(object.state.get_end_offset());
-        if end <= range.offset {
-            return Ok((object.state.status, Bytes::new()));
-        }
-        let bytes = Bytes::from(object.read_blocks(get_block_range(range.offset..end))?);
-        let start = (range.offset % BLOCK_BYTES) as usize;
-        self.read_bytes.fetch_add(end - range.offset, Relaxed);
-        Ok((object.state.status, bytes.slice(start..start + (end - range.offset) as usize)))
+        let checksum = compute_payload_checksum(&[&bytes]);
+        let stamp = units[&indexes.start].stamp;
+        Ok((DataOutput::Data { status: object.row.status, stamp, checksum }, bytes))
     }
 
-    fn write_object(
+    fn list_units(
         &self,
         reference: &ObjectReference,
-        write: &Write,
-    ) -> Result<ObjectStatus, Failure> {
+        first_index: u64,
+    ) -> Result<DataOutput, Failure> {
         let Database { disk, index, .. } = &self.database;
-        let blocks = get_block_range(write.get_span());
-        let object =
-            LockedObject::lock_at_epoch(&self.database, reference, blocks, Access::Exclusive);
-        // The lock, or else the newer epoch, excludes a concurrent copy of this write.
-        if matches!(object, Ok(_) | Err(Failure::Refused(DataError::StaleEpoch { .. })))
-            && let Some((holder, id)) = write.id
-            && index.is_duplicate(holder, id)?
-        {
-            return Ok(index
-                .read_state(disk, reference.inode)?
-                .ok_or(DataError::MissingObject)?
-                .status);
-        }
-        let object = object?;
-        let was_damaged = object.state.damage.is_some();
-        let status = write.apply_to_object(object, self.settings.max_journaled_write_bytes)?;
-        if was_damaged {
-            self.scrub.lock().request_recheck(reference.inode);
-        }
-        self.written_bytes.fetch_add(write.payload.len() as u64, Relaxed);
-        self.sync_count.fetch_add(1, Relaxed);
-        Ok(status)
+        let object = LockedObject::lock_at_epoch(&self.database, reference, 0..0, Access::Shared)?;
+        let (units, end_unit_index) =
+            index.list_units(disk, object.id, first_index, MAX_LISTED_UNIT_COUNT)?;
+        // Read last, so that its version includes every listed stamp.
+        let status = index.read_object(disk, object.id)?.unwrap_or_default().status;
+        let create_summary = |(index, UnitRow { stamp, has_bad_blocks, .. })| UnitSummary {
+            index,
+            stamp,
+            has_bad_blocks,
+        };
+        let units = units.into_iter().map(create_summary).collect();
+        Ok(DataOutput::Units { status, units, end_unit_index })
     }
 
     fn allocate_range(
@@ -308,20 +369,15 @@ impl<D: Disk> Store<D> {
         reference: &ObjectReference,
         range: ObjectRange,
     ) -> Result<(), Failure> {
-        check_range_end(range)?;
-        let disk = &self.database.disk;
+        let Database { disk, grants, .. } = &self.database;
         let object = LockedObject::lock_at_epoch(&self.database, reference, 0..0, Access::Shared)?;
         // The writes are admitted against the space that the allocation leaves.
-        let space = disk.get_space()?;
-        if 2 * u64::from(range.length) <= space.free_bytes
-            && space.has_free_inode()
-            && object.read_file_length()?.unwrap_or(0) >= object.state.legacy_size
+        let cost = Space { bytes: range.length.into(), object_count: 1 };
+        let available = disk.get_space()?.get_free_space() - grants.lock().get_withheld_space();
+        if cost.multiply_by(4).fits_in(available)
+            && let Ok(_admission) = self.database.admit_write(None, cost)
         {
-            disk.allocate_range(
-                &disk.open_or_create_object(object.inode)?,
-                range.offset,
-                range.length.into(),
-            );
+            disk.allocate_range(&disk.open_or_create_object(object.id)?, range.offset, cost.bytes);
         }
         Ok(())
     }
@@ -330,71 +386,41 @@ impl<D: Disk> Store<D> {
     fn list_objects(
         &self,
         bucket_index: u16,
-        mut after: Option<InodeId>,
+        mut after: Option<ObjectId>,
     ) -> Result<Vec<ObjectSummary>, Failure> {
-        check_limit("bucket_index", bucket_index, OBJECT_BUCKET_COUNT - 1)?;
         let Database { disk, index, .. } = &self.database;
         loop {
-            let mut inodes =
-                index.list_inodes(disk, bucket_index, after, MAX_LISTED_OBJECT_COUNT)?;
-            inodes.extend(
-                disk.list_objects(bucket_index)?.into_iter().filter(|inode| Some(*inode) > after),
-            );
-            let objects: Vec<_> = inodes
-                .into_iter()
-                .take(MAX_LISTED_OBJECT_COUNT)
-                .map(|inode| (inode, None))
-                .collect();
+            let mut ids = index.list_objects(disk, bucket_index, after, MAX_LISTED_OBJECT_COUNT)?;
+            ids.extend(disk.list_objects(bucket_index)?.into_iter().filter(|id| Some(*id) > after));
+            let objects =
+                Vec::from_iter(ids.into_iter().take(MAX_LISTED_OBJECT_COUNT).map(|id| (id, None)));
             let summaries = self.inspect_objects(&objects)?;
-            after = objects.last().map(|(inode, _)| *inode);
+            after = objects.last().map(|(id, _)| *id);
             if after.is_none() || !summaries.is_empty() {
                 return Ok(summaries);
             }
         }
     }
 
+    fn list_damaged_objects(&self, after: Option<ObjectId>) -> Result<Vec<ObjectSummary>, Failure> {
+        let Database { disk, index, .. } = &self.database;
+        let create_summary = |id| {
+            let row = index.read_object(disk, id)?.unwrap_or_default();
+            Ok(ObjectSummary { id, epoch: row.epoch, size: row.length, is_damaged: true })
+        };
+        let ids = index.list_damaged_objects(after, MAX_LISTED_DAMAGE_COUNT);
+        ids.into_iter().map(create_summary).collect()
+    }
+
     fn inspect_objects(
         &self,
-        objects: &[(InodeId, Option<DiskVersion>)],
+        objects: &[(ObjectId, Option<DiskVersion>)],
     ) -> Result<Vec<ObjectSummary>, Failure> {
         let mut summaries = Vec::new();
-        for &(inode, version) in objects {
-            let object =
-                LockedObject::lock_blocks(&self.database, inode, ALL_BLOCKS, Access::Shared)?;
+        for &(id, version) in objects {
+            let object = LockedObject::lock_units(&self.database, id, ALL_UNITS, Access::Shared)?;
             summaries.extend(object.inspect_object(version)?);
         }
         Ok(summaries)
     }
-}
-
-fn check_limit<T: Ord + std::fmt::Display>(name: &str, value: T, limit: T) -> Result<T, DataError> {
-    if value > limit {
-        return Err(DataError::Failed(format!("{name} {value} exceeds the limit of {limit}")));
-    }
-    Ok(value)
-}
-
-fn check_range_end(range: ObjectRange) -> Result<u64, DataError> {
-    check_limit("end offset", range.offset.saturating_add(range.length.into()), MAX_FILE_BYTES)
-}
-
-fn check_write_ranges(ranges: &[ObjectRange], payload_bytes: usize) -> Result<(), DataError> {
-    check_limit("payload size", payload_bytes, MAX_DATA_PAYLOAD_BYTES)?;
-    check_limit("range count", ranges.len(), MAX_WRITE_RANGE_COUNT)?;
-    let mut previous_end = 0;
-    for range in ranges {
-        if range.length == 0 || range.offset < previous_end {
-            return Err(DataError::Failed(format!(
-                "{range:?} is empty or starts before offset {previous_end}"
-            )));
-        }
-        previous_end = check_range_end(*range)?;
-    }
-    let total_bytes: usize = ranges.iter().map(|range| range.length as usize).sum();
-    if total_bytes == 0 || total_bytes != payload_bytes {
-        return Err(DataError::Failed(format!(
-            "ranges of {total_bytes} bytes must match the non-empty payload of {payload_bytes} bytes"
-        )));
-    }
-    Ok(())
 }

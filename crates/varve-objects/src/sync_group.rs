@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
-use varve_proto::InodeId;
+use varve_proto::ObjectId;
 
 /// Bounds the wait under a continuous stream of writes.
 const MAX_WAITER_COUNT: usize = 4;
@@ -18,15 +18,15 @@ struct Group {
 }
 
 #[derive(Default)]
-pub(crate) struct SyncGroups(Mutex<FxHashMap<InodeId, Group>>);
+pub(crate) struct SyncGroups(Mutex<FxHashMap<ObjectId, Group>>);
 
 impl SyncGroups {
-    /// Runs `write`, then waits for the other running writes to `inode`.
-    pub(crate) fn run_write<T>(&self, inode: InodeId, write: impl FnOnce() -> T) -> T {
-        self.0.lock().entry(inode).or_default().running_count += 1;
+    /// Runs `write`, then waits for the other running writes to `id`.
+    pub(crate) fn run_write<T>(&self, id: ObjectId, write: impl FnOnce() -> T) -> T {
+        self.0.lock().entry(id).or_default().running_count += 1;
         let result = write();
         let mut groups = self.0.lock();
-        let group = groups.get_mut(&inode).expect("a running write has a group");
+        let group = groups.get_mut(&id).expect("a running write has a group");
         group.running_count -= 1;
         group.waiter_count += 1;
         let release_signal = group.release_signal.clone();
@@ -36,7 +36,7 @@ impl SyncGroups {
         }
         group.waiter_count = 0;
         if group.running_count == 0 {
-            groups.remove(&inode);
+            groups.remove(&id);
         }
         release_signal.notify_all();
         result

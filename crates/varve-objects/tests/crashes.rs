@@ -5,13 +5,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use varve_objects::{Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::{
-    ClientId, DataEpoch, DataError, DataOutput, DataReply, DataRequest, InodeId, ObjectRange,
-    ObjectReference, Timestamp, Truncation, WriteId, compute_payload_checksum,
+    ClientId, DataEpoch, DataError, DataOutput, DataReply, DataRequest, InodeId, ObjectId,
+    ObjectRange, ObjectReference, Timestamp, Truncation, WriteHeader, WriteId,
+    compute_payload_checksum,
 };
 
 const MAX_SIZE: usize = 40_000;
-const SETTINGS: StoreSettings =
-    StoreSettings { max_journaled_write_bytes: 4096, checkpoint_bytes: 32 << 10 };
+const SETTINGS: StoreSettings = StoreSettings {
+    max_journaled_write_bytes: 4096,
+    checkpoint_bytes: 32 << 10,
+    hold_term: Duration::ZERO,
+    max_reorder_delay: Duration::ZERO,
+};
 
 struct Server {
     disk: SimulatedDisk,
@@ -56,7 +61,9 @@ impl Server {
 
 fn create_reference() -> ObjectReference {
     ObjectReference {
-        inode: InodeId(7),
+        id: ObjectId { inode: InodeId(7), index: 1 },
+        incarnation: None,
+        is_joining: false,
         epoch: DataEpoch(0),
         truncations: Vec::new(),
         confirmed_epoch: DataEpoch(0),
@@ -87,7 +94,11 @@ fn generate_write(
     }
     let checksum = compute_payload_checksum(&[&payload]);
     (
-        DataRequest::Write { object: object.clone(), ranges, checksum, time: Timestamp(1), id },
+        DataRequest::Write {
+            object: object.clone(),
+            header: WriteHeader { ranges, checksum, uses_grant: false },
+            shared: id.map(|id| (id, Timestamp(1))),
+        },
         payload.into(),
     )
 }
@@ -102,7 +113,7 @@ fn run_seed(seed: u64) -> u32 {
     let mut crash_count = 0;
     for sequence in 0..60 {
         let mut previous = expected.clone();
-        let id = Some(WriteId { sequence, oldest_pending: 0 });
+        let id = Some(WriteId { slot: sequence as u32, sequence });
         let (request, payload) = match random.u32(..8) {
             0 | 1 => generate_write(&mut random, &object, None, &mut expected),
             2 | 3 => generate_write(&mut random, &object, id, &mut expected),
@@ -136,7 +147,14 @@ fn run_seed(seed: u64) -> u32 {
                 assert!(server.read_object(&object) == expected, "seed {seed}: uncommitted writes");
                 continue;
             }
-            6 if !applied_writes.is_empty() => random.choice(&applied_writes).cloned().unwrap(),
+            6 if !applied_writes.is_empty() => {
+                let (mut request, payload) = random.choice(&applied_writes).cloned().unwrap();
+                let DataRequest::Write { object: reference, .. } = &mut request else {
+                    unreachable!()
+                };
+                *reference = object.clone();
+                (request, payload)
+            }
             _ => {
                 server.disk.schedule_crash(random.u64(..4));
                 server.store.write_checkpoint();
@@ -144,7 +162,7 @@ fn run_seed(seed: u64) -> u32 {
                 continue;
             }
         };
-        let has_id = matches!(request, DataRequest::Write { id: Some(_), .. });
+        let has_id = matches!(request, DataRequest::Write { shared: Some(_), .. });
         server.disk.schedule_crash(random.u64(..16));
         let result = server.send_request(&request, &payload);
         server.disk.clear_crash();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{DataServerId, DiskVersion};
+use crate::{DataServerId, DiskVersion, InodeId, ObjectId};
 
 /// Copies of each stripe that a file can require.
 pub const MAX_DATA_COPY_COUNT: u8 = 3;
@@ -13,6 +13,12 @@ pub const MAX_DATA_COPY_COUNT: u8 = 3;
 pub struct CopyId {
     pub server: DataServerId,
     pub object_index: u8,
+}
+
+impl CopyId {
+    pub fn to_object_id(self, inode: InodeId) -> ObjectId {
+        ObjectId { inode, index: self.object_index }
+    }
 }
 
 /// One object that holds a stripe.

@@ -6,7 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, DataEpoch, DiskId, DiskVersion, InodeId, STRIPE_UNIT_BYTES, Timestamp};
+use crate::{
+    ClientId, DataEpoch, DiskId, DiskVersion, InodeId, STRIPE_UNIT_BYTES, Space, SpaceGrant,
+    StampChange, Timestamp, UnitImage, UnitStamp, UnitSummary, WriteId,
+};
 
 /// Bytes in the payload of one read or write.
 pub const MAX_DATA_PAYLOAD_BYTES: usize = 4 << 20;
@@ -42,10 +45,32 @@ pub fn compute_payload_checksum(parts: &[impl AsRef<[u8]>]) -> u32 {
     digest.finalize() as u32
 }
 
-/// One file's bytes on one data server, as of one data epoch.
+/// The key of an object on its server. Part of the disk format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub inode: InodeId,
+    /// See [`crate::DataCopy::object_index`].
+    pub index: u8,
+}
+
+/// Writes the name of the object's file.
+impl std::fmt::Display for ObjectId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.index {
+            0 => write!(formatter, "{}", self.inode),
+            index => write!(formatter, "{}.{index}", self.inode),
+        }
+    }
+}
+
+/// One copy of one stripe, as of one data epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectReference {
-    pub inode: InodeId,
+    pub id: ObjectId,
+    /// The server's incarnation in `epoch`. Only a read of copies that cannot differ accepts any.
+    pub incarnation: Option<u32>,
+    /// The object may lack any earlier write or truncation.
+    pub is_joining: bool,
     pub epoch: DataEpoch,
     /// The truncations that the server may not have applied yet, in object offsets.
     pub truncations: Vec<Truncation>,
@@ -61,12 +86,21 @@ pub struct ObjectRange {
     pub length: u32,
 }
 
-/// Identifies one write request among those of one client to one server.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteId {
-    pub sequence: u64,
-    /// The lowest sequence that the client may still send to this server.
-    pub oldest_pending: u64,
+impl ObjectRange {
+    pub fn get_end(self) -> u64 {
+        self.offset.saturating_add(self.length.into())
+    }
+}
+
+/// Describes the payload of a write.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteHeader {
+    /// Sorted and disjoint. The payload is the bytes of all.
+    pub ranges: Vec<ObjectRange>,
+    /// From [`compute_payload_checksum`].
+    pub checksum: u32,
+    /// The client has counted the write against its [`SpaceGrant`].
+    pub uses_grant: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,24 +113,48 @@ pub enum DataRequest {
     /// Returns `Data` with a payload, which is short if the object ends inside `range`. An empty
     /// range only applies the epoch and returns the status.
     Read { object: ObjectReference, range: ObjectRange },
-    /// Returns `Written` once the payload is durable.
+    /// For the primary, which assigns the stamps. Returns `Written` once the payload is durable.
     Write {
         object: ObjectReference,
-        /// Sorted and disjoint. The payload is the bytes of all.
-        ranges: Vec<ObjectRange>,
-        /// From [`compute_payload_checksum`].
-        checksum: u32,
-        time: Timestamp,
-        /// With an ID, the write is atomic and applied at most once, and a duplicate gives
-        /// `Written` in any epoch. Without one, a failure may leave part of it.
-        id: Option<WriteId>,
+        header: WriteHeader,
+        /// A shared write has an ID and a modification time. It lies within one unit, is atomic,
+        /// and is applied at most once. Of any other write, a failure may leave a part.
+        shared: Option<(WriteId, Timestamp)>,
     },
-    /// Removes objects durably. Returns `Done`.
-    Delete { inodes: Vec<InodeId> },
-    /// Returns `Objects`: the next objects of `bucket_index` in inode order, or none at the end.
-    List { bucket_index: u16, after: Option<InodeId> },
+    /// Repeats a `Write` on another copy, in the units that have their `previous` stamp. `stamps`
+    /// and `modify_time` are from the primary's reply. Returns `Written`.
+    MirrorWrite {
+        object: ObjectReference,
+        header: WriteHeader,
+        id: Option<WriteId>,
+        stamps: Vec<StampChange>,
+        modify_time: Timestamp,
+    },
+    /// Returns `Unit` with a payload.
+    ReadUnit { object: ObjectReference, unit_index: u64 },
+    /// Atomically replaces a unit by the primary's, which has no bad block, unless its stamp covers
+    /// that one. `source` is the primary's status. Returns `Written`.
+    ReplaceUnit { object: ObjectReference, unit: UnitImage, source: ObjectStatus, uses_grant: bool },
+    /// Rewrites the bad blocks that `unit` contains, if the stamps are equal. Returns `Done` if the
+    /// unit is intact afterwards.
+    RestoreUnit { object: ObjectReference, unit: UnitImage },
+    /// Returns `Units`.
+    ListUnits { object: ObjectReference, first_unit_index: u64 },
+    /// Removes the objects of reclaimed files durably. Returns `Done`.
+    Delete { objects: Vec<ObjectId> },
+    /// Removes a copy that the inode does not list in `object.epoch`, and keeps that epoch. Returns
+    /// `Done`.
+    DeleteCopy { object: ObjectReference },
+    /// Returns `Objects`: the next objects of `bucket_index` in ID order, or none at the end.
+    List { bucket_index: u16, after: Option<ObjectId> },
+    /// Returns `Objects`: the next damaged objects in ID order, or none at the end.
+    ListDamaged { after: Option<ObjectId> },
     /// Returns `Objects`: those of `objects` that exist, and whose version the disk contains.
-    Inspect { objects: Vec<(InodeId, Option<DiskVersion>)> },
+    Inspect { objects: Vec<(ObjectId, Option<DiskVersion>)> },
+    /// Lowers the client's grant to `retained`, raises it towards `desired` and the server's
+    /// `idle_grant`, and keeps it for one hold term. Without `desired`, it is not raised. Returns
+    /// `Grant`.
+    RenewGrant { retained: Space, desired: Option<Space> },
     /// Announces writes to `range`, so that the disk can run them concurrently. Returns `Done`.
     Allocate { object: ObjectReference, range: ObjectRange },
     /// Starts a pass over all checksums, without the rate limit. Returns `Status`.
@@ -106,12 +164,30 @@ pub enum DataRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DataOutput {
     Done,
-    Written(ObjectStatus),
-    /// `checksum` is from [`compute_payload_checksum`].
+    Written {
+        status: ObjectStatus,
+        /// For each unit of the request, in order.
+        stamps: Vec<StampChange>,
+        grant: SpaceGrant,
+    },
     Data {
         status: ObjectStatus,
+        /// That of the unit in which the range starts.
+        stamp: UnitStamp,
+        /// From [`compute_payload_checksum`].
         checksum: u32,
     },
+    Unit {
+        status: ObjectStatus,
+        unit: UnitImage,
+    },
+    /// The units below `end_unit_index` that are not holes. That index is `u64::MAX` at the end.
+    Units {
+        status: ObjectStatus,
+        units: Vec<UnitSummary>,
+        end_unit_index: u64,
+    },
+    Grant(SpaceGrant),
     Status(DataServerStatus),
     Objects {
         disk: DiskId,
@@ -123,11 +199,13 @@ pub enum DataOutput {
 pub enum DataError {
     #[error("the object has data epoch {current}, which is newer than the request's")]
     StaleEpoch { current: DataEpoch },
+    #[error("the server has restarted, and has incarnation {current:08x}")]
+    WrongIncarnation { current: u32 },
     #[error("the file's object is missing from the disk")]
     MissingObject,
     #[error("the disk is new or an old copy, and lacks a committed change to the file")]
     OutdatedObject,
-    #[error("the file's object is truncated or has a wrong checksum at offset {offset}")]
+    #[error("the file's object is missing, truncated or has a wrong checksum at offset {offset}")]
     DamagedObject { offset: u64 },
     #[error("the disk is full")]
     NoSpace,
@@ -146,7 +224,7 @@ pub type DataReply = Result<DataOutput, DataError>;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectStatus {
-    /// The end of the highest write, lowered by truncations. Writes from disk format 1 do not count.
+    /// The end of the highest write, lowered by truncations.
     pub size: u64,
     /// Each write with an ID raises it to its `time`, and by at least 1 ns.
     pub modify_time: Timestamp,
@@ -156,7 +234,7 @@ pub struct ObjectStatus {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectSummary {
-    pub inode: InodeId,
+    pub id: ObjectId,
     pub epoch: DataEpoch,
     pub size: u64,
     pub is_damaged: bool,
@@ -167,7 +245,7 @@ pub struct ObjectSummary {
 pub struct DataServerStatus {
     pub disk: DiskId,
     /// Random, and new at each start.
-    pub incarnation: u64,
+    pub incarnation: u32,
     pub uptime_milliseconds: u64,
     /// Excludes the reserve, so writes are refused at 0.
     pub free_bytes: u64,
@@ -176,6 +254,10 @@ pub struct DataServerStatus {
     pub free_inode_count: u64,
     /// 0 if the file system has no limit.
     pub total_inode_count: u64,
+    /// The part of the free space that only clients' buffered writes may use.
+    pub granted_space: Space,
+    /// The grant of a client that buffers little. Clients return what exceeds it and their need.
+    pub idle_grant: Space,
     pub read_bytes: u64,
     pub written_bytes: u64,
     pub sync_count: u64,

@@ -126,7 +126,9 @@ impl DataState {
             ..*truncation
         };
         ObjectReference {
-            inode,
+            id: copy.get_id().to_object_id(inode),
+            incarnation: Some(copy.incarnation),
+            is_joining: copy.is_joining,
             epoch: self.epoch,
             truncations: self.get_unconfirmed_truncations().map(convert_truncation).collect(),
             confirmed_epoch: if copy.is_joining { DataEpoch(0) } else { self.confirmed_epoch },

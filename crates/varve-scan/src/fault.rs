@@ -222,11 +222,11 @@ impl fmt::Display for Fault {
             }
             Self::OrphanObject { server, object } => format!(
                 "no inode uses object {} of {} bytes on data server {}",
-                object.inode, object.size, server,
+                object.id, object.size, server,
             ),
             Self::WrongObjectEpoch { server, object } => format!(
                 "object {} on data server {} has data epoch {}, which its inode excludes",
-                object.inode, server, object.epoch,
+                object.id, server, object.epoch,
             ),
             Self::Cycle { directories, .. } => {
                 let numbers: Vec<_> = directories.iter().map(InodeId::to_string).collect();

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Inode, StoreKey, StoreReader};
 use varve_proto::codec::decode_value;
-use varve_proto::{CopyId, DataServerId, DiskVersion, InodeId};
+use varve_proto::{CopyId, DataServerId, DiskVersion, InodeId, ObjectId};
 
 /// Inodes that one request reads from a snapshot.
 pub(crate) const PAGE_INODE_COUNT: usize = 1 << 16;
@@ -20,10 +20,10 @@ pub struct WrittenObjects {
 }
 
 impl WrittenObjects {
-    pub fn group_by_server(&self) -> BTreeMap<DataServerId, Vec<(InodeId, Option<DiskVersion>)>> {
+    pub fn group_by_server(&self) -> BTreeMap<DataServerId, Vec<(ObjectId, Option<DiskVersion>)>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for &(copy, inode, version) in &self.objects {
-            groups.entry(copy.server).or_default().push((inode, Some(version)));
+            groups.entry(copy.server).or_default().push((copy.to_object_id(inode), Some(version)));
         }
         groups
     }

@@ -46,7 +46,7 @@ pub enum DataFault {
 pub(crate) enum DataServerEvent {
     Start,
     Heartbeat,
-    Execute { socket: SocketId, session: Rc<Session>, frame: DataFrame<DataRequest> },
+    Execute { socket: SocketId, session: Rc<Session>, frame: Box<DataFrame<DataRequest>> },
     Commit,
 }
 
@@ -133,6 +133,8 @@ impl DataServerMachine {
         let settings = StoreSettings {
             max_journaled_write_bytes: random.draw_from(&[0, 4096, 1 << 20]),
             checkpoint_bytes: random.draw_from(&[4 << 10, 32 << 10, 32 << 20]),
+            hold_term: environment.config.settings.hold_term,
+            max_reorder_delay: Duration::ZERO,
         };
         match Store::open_disk(self.disk.clone(), settings) {
             Ok(store) => {
@@ -208,7 +210,7 @@ impl DataServerMachine {
                     } else {
                         let session = process.sessions[&socket].clone();
                         self.schedule_disk_event(
-                            DataServerEvent::Execute { socket, session, frame },
+                            DataServerEvent::Execute { socket, session, frame: frame.into() },
                             environment,
                         );
                     }
@@ -250,7 +252,8 @@ impl DataServerMachine {
                 }
                 self.schedule_event(HEARTBEAT_PERIOD, DataServerEvent::Heartbeat, environment);
             }
-            DataServerEvent::Execute { socket, session, frame: (tag, request, payload) } => {
+            DataServerEvent::Execute { socket, session, frame } => {
+                let (tag, request, payload) = *frame;
                 let uptime = Duration::from_millis(status.uptime_milliseconds);
                 if let Some(response) =
                     process.store.execute_request(&session, &request, &payload, uptime)

@@ -55,7 +55,9 @@ async fn changed_and_truncated_objects_fail_and_are_listed_by_every_path() {
     let create_object = async |path| {
         write_file(&client, path, &generate_bytes(1, 2 * MIB)).await.unwrap();
         let name = client.stat(path).await.unwrap().node.get_inode().to_string();
-        let path = list_object_paths(&cluster).into_iter().find(|path| path.ends_with(&name));
+        let path = list_object_paths(&cluster)
+            .into_iter()
+            .find(|path| *path.file_stem().unwrap() == *name);
         fs::File::options().write(true).open(path.unwrap()).unwrap()
     };
     create_object("/intact").await;

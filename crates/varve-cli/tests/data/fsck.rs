@@ -32,7 +32,8 @@ async fn missing_orphaned_and_outdated_objects_are_reported() {
     for name in ["/run/missing", "/run/outdated", "/run/intact"] {
         write_file(&client, name, &generate_bytes(1, 2 * MIB)).await.unwrap();
         let inode = client.stat(name).await.unwrap().node.get_inode();
-        let is_object = |path: &std::path::PathBuf| path.ends_with(inode.to_string());
+        let is_object =
+            |path: &std::path::PathBuf| *path.file_stem().unwrap() == *inode.to_string();
         paths.push((inode, list_object_paths(&cluster).into_iter().find(is_object).unwrap()));
     }
     client.open("/run/outdated", OpenOptions::WRITE).await.unwrap().truncate(1).await.unwrap();

@@ -7,10 +7,11 @@ use futures::FutureExt;
 use tokio::sync::oneshot;
 use varve_proto::{
     DataError, DataOutput, DataRequest, DataServerId, DataServerStatus, Errno, MonotonicTime,
-    WriteId, compute_payload_checksum,
+    compute_payload_checksum,
 };
 
 use super::{DataConnectionId, DataEngine};
+use crate::engine::Disconnection;
 use crate::{Cause, Error};
 
 /// The checksum of this many bytes takes about 80 µs, which repays a task of its own.
@@ -41,24 +42,13 @@ pub(crate) fn convert_data_error(server: DataServerId, error: DataError) -> Erro
 /// An attached connection. Its requests reach one incarnation of the server.
 #[derive(Clone, Copy)]
 pub(crate) struct DataConnection<'a> {
-    engine: &'a DataEngine,
+    pub(crate) engine: &'a DataEngine,
     id: DataConnectionId,
     /// A lower bound on the time since the server started.
     pub(crate) min_uptime: Duration,
 }
 
 impl DataConnection<'_> {
-    /// Large payloads use separate tasks, so that one flush can use several cores.
-    pub(crate) async fn compute_checksum(self, payload: &[Bytes]) -> u32 {
-        if payload.iter().map(Bytes::len).sum::<usize>() < MIN_CHECKSUM_TASK_BYTES {
-            return compute_payload_checksum(payload);
-        }
-        let payload = payload.to_vec();
-        let (task, checksum) = async move { compute_payload_checksum(&payload) }.remote_handle();
-        self.engine.spawn_task(task);
-        checksum.await
-    }
-
     pub(crate) async fn send_request(
         self,
         request: &DataRequest,
@@ -68,7 +58,12 @@ impl DataConnection<'_> {
         let (sender, receiver) = oneshot::channel();
         let tag = engine.update_link(id.server, |link| link.register_request(id, sender));
         engine.driver.send_request(id, tag.ok_or(RequestFailure::Disconnected)?, request, payload);
-        let (reply, payload) = receiver.await.map_err(|_| RequestFailure::Disconnected)?;
+        // Other writes are ordered by their IDs or stamps.
+        let needs_fence = matches!(request, DataRequest::Write { shared: None, .. });
+        let mut fence = WriteFence(needs_fence.then_some(self));
+        let reply = receiver.await;
+        fence.0.take();
+        let (reply, payload) = reply.map_err(|_| RequestFailure::Disconnected)?;
         if let Ok(DataOutput::Data { checksum, .. }) = reply
             && checksum != compute_payload_checksum(&[&payload])
         {
@@ -79,26 +74,35 @@ impl DataConnection<'_> {
     }
 }
 
-/// A write that its server applies at most once. Dropping it lets the server forget the ID.
-pub(crate) struct PendingWrite<'a> {
-    engine: &'a DataEngine,
-    server: DataServerId,
-    pub(crate) id: WriteId,
-}
+/// Ends the connection of a write that is abandoned, which could otherwise overwrite a later one.
+struct WriteFence<'a>(Option<DataConnection<'a>>);
 
-impl Drop for PendingWrite<'_> {
+impl Drop for WriteFence<'_> {
     fn drop(&mut self) {
-        self.engine.update_link(self.server, |link| link.pending_writes.remove(&self.id.sequence));
+        let Some(DataConnection { engine, id, .. }) = self.0 else { return };
+        engine.update_connection(id, |link| {
+            engine.driver.disconnect(id);
+            let cause = Disconnection::Failed("a write was not answered in time".into());
+            link.end_connection(cause, engine.get_time());
+        });
     }
 }
 
 impl DataEngine {
-    pub(crate) fn start_write(&self, server: DataServerId) -> PendingWrite<'_> {
-        let id = self.update_link(server, |link| WriteId {
-            sequence: link.register_write(),
-            oldest_pending: *link.pending_writes.first().expect("a write was registered"),
-        });
-        PendingWrite { engine: self, server, id }
+    /// Large payloads use separate tasks, so that one flush can use several cores.
+    pub(crate) async fn compute_checksum(&self, payload: &[Bytes]) -> u32 {
+        if payload.iter().map(Bytes::len).sum::<usize>() < MIN_CHECKSUM_TASK_BYTES {
+            return compute_payload_checksum(payload);
+        }
+        let payload = payload.to_vec();
+        let (task, checksum) = async move { compute_payload_checksum(&payload) }.remote_handle();
+        self.spawn_task(task);
+        checksum.await
+    }
+
+    /// Returns whether the latest connection to `server`, or attempt at one, has failed.
+    pub(super) fn has_failed(&self, server: DataServerId) -> bool {
+        self.update_link(server, |link| !link.is_first_attempt() && link.get_status().is_err())
     }
 
     /// Returns the status in the latest heartbeat of `server`, or why it is not connected.
@@ -193,7 +197,20 @@ impl DataEngine {
         deadline: MonotonicTime,
         request: &DataRequest,
     ) -> Result<Result<(DataOutput, Bytes), DataError>, Error> {
-        self.run_exchange(server, deadline, |connection| connection.send_request(request, vec![]))
-            .await
+        self.send_with_payload(server, deadline, request, &[]).await
+    }
+
+    /// Sends one request, again on each new connection, until it is answered or `deadline` passes.
+    pub(super) async fn send_with_payload(
+        &self,
+        server: DataServerId,
+        deadline: MonotonicTime,
+        request: &DataRequest,
+        payload: &[Bytes],
+    ) -> Result<Result<(DataOutput, Bytes), DataError>, Error> {
+        self.run_exchange(server, deadline, |connection| {
+            connection.send_request(request, payload.into())
+        })
+        .await
     }
 }

@@ -1,17 +1,20 @@
 //! The state machine that keeps one data server connected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use varve_proto::{
     ClientId, DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, HEARTBEAT_TAG,
     MonotonicTime,
 };
 
-use super::{DataConnectionId, DataDriver};
+use super::ledger::Ledger;
+use super::silence::Silence;
+use super::{DataConnectionId, DataDriver, DataEngineConfig};
 use crate::engine::Disconnection;
 use crate::{Cause, Error};
 
@@ -57,17 +60,24 @@ pub(super) struct Link {
 
     last_tag: u64,
     reply_senders: BTreeMap<u64, ReplySender>,
-    last_write_sequence: u64,
-    /// The sequences of the writes that may still be sent.
-    pub(super) pending_writes: BTreeSet<u64>,
+    /// Ends with each message from the server.
+    pub(super) silence: Option<Silence>,
+
+    /// Locked after the link.
+    pub(super) ledger: Arc<Mutex<Ledger>>,
+    hold_term: Duration,
+    /// That of the unanswered `RenewGrant`.
+    renewal_tag: Option<u64>,
+    /// Signalled when a `RenewGrant` is answered or its connection ends.
+    pub(super) renewal_ends: Arc<Notify>,
 }
 
 impl Link {
-    pub(super) fn new(server: DataServerId, silence_timeout: Duration) -> Self {
+    pub(super) fn new(server: DataServerId, config: &DataEngineConfig) -> Self {
         Self {
             id: DataConnectionId { server, generation: 0 },
             phase: Phase::Idle,
-            silence_timeout: silence_timeout + HEARTBEAT_MARGIN,
+            silence_timeout: config.options.silence_timeout + HEARTBEAT_MARGIN,
             changes: Arc::default(),
             disconnect_time: MonotonicTime::default(),
             failure: None,
@@ -79,8 +89,11 @@ impl Link {
             attach_uptime: Duration::ZERO,
             last_tag: HEARTBEAT_TAG,
             reply_senders: BTreeMap::new(),
-            last_write_sequence: 0,
-            pending_writes: BTreeSet::new(),
+            silence: None,
+            ledger: Arc::default(),
+            hold_term: config.hold_term,
+            renewal_tag: None,
+            renewal_ends: Arc::default(),
         }
     }
 
@@ -171,11 +184,13 @@ impl Link {
 
     pub(super) fn handle_reply(
         &mut self,
+        driver: &dyn DataDriver,
         tag: u64,
         reply: DataReply,
         payload: Bytes,
-        now: MonotonicTime,
     ) {
+        let now = driver.get_time();
+        self.silence = None;
         self.silence_deadline = now + self.silence_timeout;
         if let Ok(DataOutput::Status(status)) = reply {
             self.status = status;
@@ -188,6 +203,7 @@ impl Link {
                 self.changes.notify_waiters();
             }
         }
+        self.update_ledger(driver, tag, &reply);
         if let Some(sender) = self.reply_senders.remove(&tag) {
             // The caller may have timed out.
             let _ = sender.send((reply, payload));
@@ -204,6 +220,9 @@ impl Link {
         self.reconnect_delay = (2 * self.reconnect_delay).min(MAX_RECONNECT_DELAY);
         self.failure = Some(cause);
         self.reply_senders.clear();
+        self.ledger.lock().handle_disconnection();
+        self.renewal_tag = None;
+        self.renewal_ends.notify_waiters();
         self.changes.notify_waiters();
     }
 
@@ -220,10 +239,35 @@ impl Link {
         })
     }
 
-    /// Returns the sequence of a new pending write.
-    pub(super) fn register_write(&mut self) -> u64 {
-        self.last_write_sequence += 1;
-        self.pending_writes.insert(self.last_write_sequence);
-        self.last_write_sequence
+    pub(super) fn send_due_renewal(&mut self, driver: &dyn DataDriver) {
+        if self.phase == Phase::Connected
+            && let Some(request) =
+                self.ledger.lock().start_renewal(self.status.idle_grant, driver.get_time())
+        {
+            self.last_tag += 1;
+            self.renewal_tag = Some(self.last_tag);
+            driver.send_request(self.id, self.last_tag, &request, Vec::new());
+        }
+    }
+
+    fn update_ledger(&mut self, driver: &dyn DataDriver, tag: u64, reply: &DataReply) {
+        let mut ledger = self.ledger.lock();
+        match *reply {
+            Ok(DataOutput::Written { grant, .. }) => return ledger.update_grant(grant),
+            Ok(DataOutput::Grant(grant)) => ledger.finish_renewal(grant, self.hold_term),
+            Ok(DataOutput::Status(status)) => {
+                ledger.handle_heartbeat(status.idle_grant, driver.get_time());
+            }
+            _ if self.renewal_tag == Some(tag) => ledger.abandon_renewal(),
+            _ => return,
+        }
+        drop(ledger);
+        if self.renewal_tag.take_if(|renewal_tag| *renewal_tag == tag).is_some() {
+            self.renewal_ends.notify_waiters();
+        }
+        self.send_due_renewal(driver);
+        if tag == HEARTBEAT_TAG {
+            self.ledger.lock().reset_demand();
+        }
     }
 }

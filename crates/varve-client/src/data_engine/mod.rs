@@ -6,9 +6,19 @@
 //! [`Client::attach_data_engine`](crate::Client::attach_data_engine), all file calls run on any
 //! executor, and the same inputs produce the same requests.
 
+#![allow(dead_code)]
+
+mod copy_error;
 mod exchange;
+mod ledger;
 mod link;
+mod object_write;
+mod silence;
+mod space;
+mod stripe;
+mod stripe_copies;
 mod timer;
+mod write_slots;
 
 use std::sync::Arc;
 use std::task::Waker;
@@ -19,9 +29,15 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use varve_proto::{ClientId, DataReply, DataRequest, DataServerId, MonotonicTime, Timestamp};
 
+pub(crate) use self::copy_error::{CopyError, CopyFailure};
 pub(crate) use self::exchange::{DataConnection, RequestFailure, convert_data_error};
 use self::link::Link;
+pub(crate) use self::object_write::{ObjectWrite, split_into_units};
+pub(crate) use self::space::SpaceReservation;
+#[allow(unused_imports)]
+pub(crate) use self::stripe::StripeAccess;
 use self::timer::{Sleep, Timers};
+use self::write_slots::WriteSlots;
 use crate::ClientOptions;
 use crate::engine::Disconnection;
 
@@ -73,6 +89,7 @@ pub struct DataEngine {
     /// Locked after `links`.
     timers: Mutex<Timers>,
     random: Mutex<fastrand::Rng>,
+    write_slots: Mutex<WriteSlots>,
 }
 
 impl DataEngine {
@@ -83,6 +100,7 @@ impl DataEngine {
             driver,
             links: Mutex::default(),
             timers: Mutex::default(),
+            write_slots: Mutex::default(),
         })
     }
 
@@ -121,7 +139,7 @@ impl DataEngine {
         payload: Bytes,
     ) {
         self.update_connection(connection, |link| {
-            link.handle_reply(tag, reply, payload, self.get_time());
+            link.handle_reply(&*self.driver, tag, reply, payload);
         });
     }
 
@@ -137,7 +155,7 @@ impl DataEngine {
     fn update_link<T>(&self, server: DataServerId, update: impl FnOnce(&mut Link) -> T) -> T {
         let mut links = self.links.lock();
         for index in links.len() as u16..=server.0 {
-            links.push(Link::new(DataServerId(index), self.config.options.silence_timeout));
+            links.push(Link::new(DataServerId(index), &self.config));
         }
         let link = &mut links[server.to_index()];
         link.start_if_idle(&*self.driver);

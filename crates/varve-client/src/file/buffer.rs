@@ -5,14 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use varve_proto::{
-    DataLayout, MAX_DATA_PAYLOAD_BYTES, MAX_WRITE_RANGE_COUNT, ObjectRange, STRIPE_UNIT_BYTES,
-};
+use varve_proto::DataLayout;
+
+pub(super) use crate::data_engine::{ObjectWrite, split_into_units};
 
 /// Estimated memory of one extent, beyond its bytes.
 const EXTENT_OVERHEAD_BYTES: usize = 128;
-/// A shorter request continues past a boundary, so that scattered writes share it.
-const MIN_SPLIT_BYTES: usize = 256 << 10;
 /// Estimated memory of a file's state and flush task, which its buffer keeps alive.
 const BUFFER_OVERHEAD_BYTES: usize = 8 << 10;
 
@@ -42,14 +40,6 @@ impl Drop for WriteBuffer {
             usage.0.fetch_sub(self.memory_bytes, Relaxed);
         }
     }
-}
-
-/// The ranges and payload of one request to a data server.
-#[derive(Debug, Clone, Default)]
-pub(super) struct ObjectWrite {
-    pub(super) ranges: Vec<ObjectRange>,
-    pub(super) payload: Vec<Bytes>,
-    byte_count: usize,
 }
 
 impl WriteBuffer {
@@ -114,40 +104,6 @@ impl WriteBuffer {
         }
         stripes
     }
-}
-
-impl ObjectWrite {
-    pub(super) fn from_range(range: ObjectRange, data: Bytes) -> Self {
-        Self { ranges: vec![range], byte_count: data.len(), payload: vec![data] }
-    }
-
-    fn has_space(&self, offset: u64, length: usize) -> bool {
-        // Requests that start on a boundary are whole blocks, which servers write fastest.
-        let is_boundary = offset.is_multiple_of(MAX_DATA_PAYLOAD_BYTES as u64)
-            && self.byte_count >= MIN_SPLIT_BYTES;
-        !is_boundary
-            && self.byte_count + length <= MAX_DATA_PAYLOAD_BYTES
-            && self.ranges.len() < MAX_WRITE_RANGE_COUNT
-    }
-
-    fn push_data(&mut self, offset: u64, data: Bytes) {
-        let length = data.len() as u32;
-        match self.ranges.last_mut() {
-            Some(last) if last.offset + u64::from(last.length) == offset => last.length += length,
-            _ => self.ranges.push(ObjectRange { offset, length }),
-        }
-        self.byte_count += data.len();
-        self.payload.push(data);
-    }
-}
-
-/// Splits `start..end` at stripe unit boundaries, into offsets and lengths.
-pub(super) fn split_into_units(mut start: u64, end: u64) -> impl Iterator<Item = (u64, usize)> {
-    std::iter::from_fn(move || {
-        let length = (STRIPE_UNIT_BYTES - start % STRIPE_UNIT_BYTES).min(end.saturating_sub(start));
-        start += length;
-        (length > 0).then_some((start - length, length as usize))
-    })
 }
 
 #[cfg(test)]

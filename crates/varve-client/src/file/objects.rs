@@ -1,8 +1,8 @@
 //! Direct access to data servers' objects, for checking and repair.
 
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataServerId, DataState, DiskVersion, InodeId, ObjectRange,
-    ObjectSummary,
+    DataError, DataOutput, DataRequest, DataServerId, DataState, DiskVersion, InodeId, ObjectId,
+    ObjectRange, ObjectSummary,
 };
 
 use super::stripe::locate_object;
@@ -25,7 +25,7 @@ impl<'a> ObjectClient<'a> {
         self,
         server: DataServerId,
         bucket_index: u16,
-        after: Option<InodeId>,
+        after: Option<ObjectId>,
     ) -> Result<Vec<ObjectSummary>, Error> {
         match self.send_object_request(server, DataRequest::List { bucket_index, after }).await? {
             DataOutput::Objects { objects, .. } => Ok(objects),
@@ -37,7 +37,7 @@ impl<'a> ObjectClient<'a> {
     pub async fn inspect_objects(
         self,
         server: DataServerId,
-        objects: Vec<(InodeId, Option<DiskVersion>)>,
+        objects: Vec<(ObjectId, Option<DiskVersion>)>,
     ) -> Result<Vec<ObjectSummary>, Error> {
         let request = DataRequest::Inspect { objects };
         match self.send_object_request(server, request).await? {
@@ -50,9 +50,9 @@ impl<'a> ObjectClient<'a> {
     pub async fn delete_objects(
         self,
         server: DataServerId,
-        inodes: Vec<InodeId>,
+        objects: Vec<ObjectId>,
     ) -> Result<(), Error> {
-        let request = DataRequest::Delete { inodes };
+        let request = DataRequest::Delete { objects };
         self.send_object_request(server, request).await.map(drop)
     }
 
@@ -65,6 +65,7 @@ impl<'a> ObjectClient<'a> {
         stripe_index: usize,
     ) -> Result<bool, Error> {
         let (server, object) = locate_object(inode, data, stripe_index);
+        let id = object.id;
         let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
         let engine = &self.client.get_data_service()?.engine;
         match engine.send_request(server, self.client.compute_deadline(), &request).await? {
@@ -72,7 +73,7 @@ impl<'a> ObjectClient<'a> {
             Err(error) if error.is_data_loss() => return Ok(true),
             Err(error) => return Err(convert_data_error(server, error)),
         }
-        let objects = self.inspect_objects(server, vec![(inode, None)]);
+        let objects = self.inspect_objects(server, vec![(id, None)]);
         Ok(objects.await?.iter().any(|object| object.is_damaged))
     }
 

@@ -89,20 +89,23 @@ pub(super) async fn delete_objects(
     files: &[(InodeId, DataLayout)],
     deadline: MonotonicTime,
 ) -> Vec<InodeId> {
-    let mut inodes_by_server = FxHashMap::<DataServerId, Vec<InodeId>>::default();
+    let mut objects_by_server = FxHashMap::<DataServerId, Vec<_>>::default();
     for (inode, layout) in files {
         for (_, copy) in layout.list_copies() {
-            inodes_by_server.entry(copy.server).or_default().push(*inode);
+            objects_by_server
+                .entry(copy.server)
+                .or_default()
+                .push(copy.get_id().to_object_id(*inode));
         }
     }
-    let find_failure = |(server, inodes): (DataServerId, Vec<InodeId>)| async move {
-        let request = DataRequest::Delete { inodes };
+    let find_failure = |(server, objects)| async move {
+        let request = DataRequest::Delete { objects };
         match engine.send_request(server, deadline, &request).await {
             Ok(Ok(_)) => None,
             _ => Some(server),
         }
     };
-    let failures = join_all(inodes_by_server.into_iter().map(find_failure)).await;
+    let failures = join_all(objects_by_server.into_iter().map(find_failure)).await;
     let failed_servers: FxHashSet<_> = failures.into_iter().flatten().collect();
     let is_deleted = |layout: &DataLayout| {
         !layout.list_copies().any(|(_, copy)| failed_servers.contains(&copy.server))

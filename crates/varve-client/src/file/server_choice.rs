@@ -55,7 +55,7 @@ pub(super) fn propose_layout(
         let (server, status) = &servers[index];
         let first_index = servers.iter().position(|(_, it)| it.shares_failure_domain(status));
         let domain_index = first_index.unwrap_or(index) as u8;
-        ProposedServer { server: *server, incarnation: status.incarnation as u32, domain_index }
+        ProposedServer { server: *server, incarnation: status.incarnation, domain_index }
     };
     LayoutProposal { servers: (0..server_count).map(propose_server).collect(), default_copy_count }
 }

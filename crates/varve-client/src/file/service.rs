@@ -31,7 +31,7 @@ const HOME_CHECK_PERIOD: Duration = Duration::from_millis(750);
 const HOLDER_RENEWALS_PER_TERM: u32 = 20;
 
 pub(crate) struct DataService {
-    pub(super) engine: Arc<DataEngine>,
+    pub(crate) engine: Arc<DataEngine>,
     pub(super) holder: ClientId,
     pub(super) hold_term: Duration,
     pub(super) buffer_usage: Arc<BufferUsage>,

@@ -213,16 +213,12 @@ async fn send_write(
     write: &ObjectWrite,
     id_and_time: Option<(WriteId, Timestamp)>,
 ) -> Result<ObjectStatus, RequestFailure> {
-    let (id, time) = id_and_time.unzip();
-    let request = DataRequest::Write {
-        object,
-        ranges: write.ranges.clone(),
-        checksum: connection.compute_checksum(&write.payload).await,
-        time: time.unwrap_or_default(),
-        id,
-    };
+    let checksum = connection.engine.compute_checksum(&write.payload).await;
+    let header =
+        varve_proto::WriteHeader { ranges: write.ranges.clone(), checksum, uses_grant: false };
+    let request = DataRequest::Write { object, header, shared: id_and_time };
     match connection.send_request(&request, write.payload.clone()).await? {
-        (DataOutput::Written(status), _) => Ok(status),
+        (DataOutput::Written { status, .. }, _) => Ok(status),
         (output, _) => Err(RequestFailure::from_unexpected_output(&output)),
     }
 }
@@ -239,5 +235,8 @@ pub(super) fn locate_object(
     stripe_index: usize,
 ) -> (DataServerId, ObjectReference) {
     let primary = data.layout.stripes[stripe_index].get_primary();
-    (primary.server, data.locate_copy(inode, stripe_index, primary))
+    (
+        primary.server,
+        ObjectReference { incarnation: None, ..data.locate_copy(inode, stripe_index, primary) },
+    )
 }

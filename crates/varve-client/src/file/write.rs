@@ -207,11 +207,10 @@ impl OpenFile {
         // In file order, so that a reader at the end of the file never sees a gap.
         for (offset, length) in split_into_units(start, start + bytes.len() as u64) {
             let (stripe_index, object_offset) = data.layout.locate_offset(offset);
-            let server = data.layout.stripes[stripe_index].get_primary().server;
             let range = ObjectRange { offset: object_offset, length: length as u32 };
             let payload = Bytes::copy_from_slice(&bytes[(offset - start) as usize..][..length]);
             let write = ObjectWrite::from_range(range, payload);
-            let pending_write = engine.start_write(server);
+            let pending_write = engine.start_write();
             effects.commit.raises_epoch = true;
             let result = io.write_shared(stripe_index, &write, pending_write.id, time).await;
             effects.commit.raises_epoch = result.as_ref().is_err_and(Error::is_retryable);

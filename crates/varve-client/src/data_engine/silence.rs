@@ -1,0 +1,46 @@
+//! Decides that a data server is silent, so that a stripe continues without its copy.
+
+use std::time::Duration;
+
+use varve_proto::{DataServerId, MonotonicTime};
+
+use super::DataEngine;
+
+/// A live server sends a heartbeat each second, however slow its disk is.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const CHECK_PERIOD: Duration = Duration::from_millis(250);
+/// A longer gap between checks may be a pause of this client, whose replies are then unread.
+const MAX_CHECK_GAP: Duration = Duration::from_secs(1);
+
+/// The time for which requests have waited for a server without any message from it.
+#[derive(Clone, Copy)]
+pub(super) struct Silence {
+    start_time: MonotonicTime,
+    check_time: MonotonicTime,
+}
+
+impl DataEngine {
+    /// Returns once `server` has been silent or disconnected for [`SILENCE_TIMEOUT`]. All callers
+    /// share that time, so an outage delays only the first.
+    pub(super) async fn wait_for_silence(&self, server: DataServerId) {
+        loop {
+            let now = self.get_time();
+            let deadline = self.update_link(server, |link| {
+                let is_disconnected = link.get_status().is_err();
+                let silence = link
+                    .silence
+                    .filter(|it| is_disconnected || now - it.check_time < MAX_CHECK_GAP);
+                let mut start_time = silence.map_or(now, |silence| silence.start_time);
+                if is_disconnected {
+                    start_time = start_time.min(link.disconnect_time);
+                }
+                link.silence = Some(Silence { start_time, check_time: now });
+                start_time + SILENCE_TIMEOUT
+            });
+            if now >= deadline {
+                return;
+            }
+            self.sleep_until(deadline.min(now + CHECK_PERIOD)).await;
+        }
+    }
+}

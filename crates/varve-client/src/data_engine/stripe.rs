@@ -1,0 +1,413 @@
+//! Reads, writes and repairs of one stripe, which keep its copies equal.
+//!
+//! The primary orders the writes to each unit, and stamps them. Every operation that reveals a
+//! stamp ends only when each other copy covers it: through the same write, or else through the
+//! primary's whole unit. The caller then commits [`StripeAccess::get_summary`] in the same epoch.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, select_ok};
+use futures::{StreamExt, stream};
+use varve_proto::{
+    DataError, DataOutput, DataRequest, DataState, InodeId, MonotonicTime, ObjectRange,
+    ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES, StampChange, Timestamp, UnitImage, UnitStamp,
+    UnitSummary, WriteHeader, WriteId, WriteSummary, list_unit_indexes,
+};
+
+use super::space::compute_first_cost;
+use super::stripe_copies::{PRIMARY, StripeCopies};
+use super::{CopyError, CopyFailure, DataEngine, ObjectWrite, SpaceReservation};
+
+/// A copy that differs most likely lacks a write that is on its way. These are the delays before
+/// it is compared again.
+const COMPARISON_DELAYS: [Duration; 3] =
+    [Duration::ZERO, Duration::from_millis(2), Duration::from_millis(10)];
+/// Whole units that one write transfers to one copy at a time.
+const MAX_CONCURRENT_UNIT_COUNT: usize = 4;
+
+/// One stripe of a file, in one data epoch. A *copy index* is a position in the stripe's list.
+pub(crate) struct StripeAccess<'a>(StripeCopies<'a>);
+
+impl<'a> StripeAccess<'a> {
+    pub(crate) fn new(
+        engine: &'a DataEngine,
+        inode: InodeId,
+        data: &'a DataState,
+        stripe_index: usize,
+        deadline: MonotonicTime,
+    ) -> Self {
+        Self(StripeCopies {
+            engine,
+            inode,
+            data,
+            stripe_index,
+            deadline,
+            summary: Default::default(),
+        })
+    }
+
+    /// Returns the file size, the time and the disk versions on which the results so far depend.
+    pub(crate) fn get_summary(&self) -> WriteSummary {
+        self.0.summary.lock().clone()
+    }
+
+    /// Runs `operation` on the copies from `first_index` on, concurrently and to its end.
+    async fn run_on_copies<Operation: Future<Output = Result<(), CopyError>>>(
+        &self,
+        first_index: usize,
+        operation: impl Fn(usize) -> Operation,
+    ) -> Result<(), CopyError> {
+        let operations = Vec::from_iter((first_index..self.0.list_copies().len()).map(operation));
+        CopyError::merge_results(join_all(operations).await)
+    }
+
+    /// Makes the disjoint `writes` of an exclusive lease durable on all copies. None of them can
+    /// take effect after a later request of this client, even if this call fails or is cancelled.
+    pub(crate) async fn write_batch(
+        &self,
+        writes: &[ObjectWrite],
+        reservation: &SpaceReservation,
+    ) -> Result<(), CopyError> {
+        if let Some(range) = ObjectWrite::find_contiguous_range(writes).filter(|_| writes.len() > 1)
+        {
+            let allocate_range = async |index| {
+                let request = DataRequest::Allocate { object: self.0.locate_copy(index), range };
+                self.0.execute_request(index, &request, &[]).await.map(drop)
+            };
+            self.run_on_copies(PRIMARY, &allocate_range).await?;
+        }
+        let writes =
+            Vec::from_iter(writes.iter().map(|it| self.mirror_write(it, None, reservation)));
+        CopyError::merge_results(join_all(writes).await)
+    }
+
+    /// Makes `write`, which lies in one unit, durable on all copies. It is applied once per `id`.
+    pub(crate) async fn write_shared(
+        &self,
+        write: &ObjectWrite,
+        id: WriteId,
+        time: Timestamp,
+    ) -> Result<(), CopyError> {
+        self.mirror_write(write, Some((id, time)), &SpaceReservation::default()).await
+    }
+
+    async fn mirror_write(
+        &self,
+        write: &ObjectWrite,
+        shared: Option<(WriteId, Timestamp)>,
+        reservation: &SpaceReservation,
+    ) -> Result<(), CopyError> {
+        let checksum = self.0.engine.compute_checksum(&write.payload).await;
+        // Without a reservation, the write still needs the space that this client was granted.
+        let create_header = |index| {
+            let copy = self.0.get_id(index);
+            let cost = compute_first_cost(self.0.data, copy, write.get_block_bytes());
+            let mut own_reservation = SpaceReservation::default();
+            let uses_grant = reservation.covers_copy(copy)
+                || own_reservation.try_add_copy(self.0.engine, copy, cost);
+            (WriteHeader { ranges: write.ranges.clone(), checksum, uses_grant }, own_reservation)
+        };
+        let unit_indexes = list_unit_indexes(&write.ranges);
+
+        let (header, own_reservation) = create_header(PRIMARY);
+        let request = DataRequest::Write { object: self.0.locate_copy(PRIMARY), header, shared };
+        let (output, _) = self.execute_on_primary(&request, &write.payload).await?;
+        drop(own_reservation);
+        let (status, stamps) = self.decode_written(PRIMARY, output, unit_indexes.len())?;
+
+        let update_copy = async |index| {
+            let (header, own_reservation) = create_header(index);
+            let request = DataRequest::MirrorWrite {
+                object: self.0.locate_copy(index),
+                header,
+                id: shared.map(|(id, _)| id),
+                stamps: stamps.clone(),
+                modify_time: status.modify_time,
+            };
+            let own_stamps = match self.0.send_request(index, &request, &write.payload).await? {
+                Err(DataError::DamagedObject { .. }) => None,
+                reply => {
+                    let (output, _) = self.0.check_reply(index, reply)?;
+                    Some(self.decode_written(index, output, stamps.len())?.1)
+                }
+            };
+            drop(own_reservation);
+            let is_covered = |position: usize| {
+                let own_stamp = own_stamps.as_ref().map(|stamps| stamps[position].current);
+                own_stamp
+                    .is_some_and(|it| it.covers_stamp(stamps[position].current, self.0.data.epoch))
+            };
+            let positions = (0..stamps.len()).filter(|position| !is_covered(*position));
+            let transfers =
+                Vec::from_iter(positions.map(|it| self.copy_unit(unit_indexes[it], index)));
+            let results = stream::iter(transfers).buffer_unordered(MAX_CONCURRENT_UNIT_COUNT);
+            CopyError::merge_results(results.collect().await)
+        };
+        if stamps[0].previous == stamps[0].current {
+            // An earlier attempt was applied.
+            let compare_copy = |index| self.cover_stamp(index, unit_indexes[0], stamps[0].current);
+            self.run_on_copies(PRIMARY + 1, compare_copy).await?;
+        } else {
+            self.run_on_copies(PRIMARY + 1, &update_copy).await?;
+        }
+        self.record_unit(unit_indexes[stamps.len() - 1], stamps[stamps.len() - 1].current, status);
+        Ok(())
+    }
+
+    fn decode_written(
+        &self,
+        index: usize,
+        output: DataOutput,
+        unit_count: usize,
+    ) -> Result<(ObjectStatus, Vec<StampChange>), CopyError> {
+        match output {
+            DataOutput::Written { status, stamps, .. } if stamps.len() == unit_count => {
+                self.0.record_status(index, status);
+                Ok((status, stamps))
+            }
+            output => Err(self.0.reject_output(index, &output)),
+        }
+    }
+
+    /// Raises the summary's size to the end of a unit that all copies have. The size in the
+    /// primary's `status` may include other units that they lack.
+    fn record_unit(&self, unit_index: u64, stamp: UnitStamp, status: ObjectStatus) {
+        if stamp.length > 0 {
+            let end = unit_index * STRIPE_UNIT_BYTES + u64::from(stamp.length);
+            self.0.record_object_size(end.min(status.size));
+        }
+    }
+
+    /// Sends `request`, and again after rewriting the bad blocks that it has met.
+    async fn execute_on_primary(
+        &self,
+        request: &DataRequest,
+        payload: &[Bytes],
+    ) -> Result<(DataOutput, Bytes), CopyError> {
+        let mut restored_offset = None;
+        loop {
+            match self.0.send_request(PRIMARY, request, payload).await? {
+                Err(DataError::DamagedObject { offset }) if Some(offset) > restored_offset => {
+                    Box::pin(self.restore_unit(offset / STRIPE_UNIT_BYTES, PRIMARY)).await?;
+                    restored_offset = Some(offset);
+                }
+                reply => return self.0.check_reply(PRIMARY, reply),
+            }
+        }
+    }
+
+    /// Reads `range`, which lies in one unit, from copies that may differ. The result is short if
+    /// the unit ends inside it. An empty range only applies the epoch on all copies, and adds the
+    /// primary's size to the summary.
+    pub(crate) async fn read_mirrored(&self, range: ObjectRange) -> Result<Bytes, CopyError> {
+        let unit_index = range.offset / STRIPE_UNIT_BYTES;
+        let request = DataRequest::Read { object: self.0.locate_copy(PRIMARY), range };
+        // Within an epoch, a stamp that covers another keeps doing so. It may thus be read first.
+        let other_indexes = PRIMARY + 1..self.0.list_copies().len();
+        let stamp_reads = Vec::from_iter(other_indexes.map(|it| self.read_stamp(it, unit_index)));
+        let (reply, own_stamps) =
+            futures::join!(self.execute_on_primary(&request, &[]), join_all(stamp_reads));
+        let (output, bytes) = reply?;
+        let own_stamps = own_stamps.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let (status, stamp) = self.decode_data(PRIMARY, output)?;
+        if range.length == 0 {
+            self.0.record_object_size(status.size);
+            return Ok(Bytes::new());
+        }
+        let compare_copy = async |index: usize| match own_stamps[index - 1]
+            .covers_stamp(stamp, self.0.data.epoch)
+        {
+            true => Ok(()),
+            false => Box::pin(self.cover_stamp(index, unit_index, stamp)).await,
+        };
+        self.run_on_copies(PRIMARY + 1, &compare_copy).await?;
+        self.record_unit(unit_index, stamp, status);
+        let length = stamp.length.saturating_sub((range.offset % STRIPE_UNIT_BYTES) as u32);
+        Ok(limit_length(bytes, range.length.min(length)))
+    }
+
+    fn decode_data(
+        &self,
+        index: usize,
+        output: DataOutput,
+    ) -> Result<(ObjectStatus, UnitStamp), CopyError> {
+        let DataOutput::Data { status, stamp, .. } = output else {
+            return Err(self.0.reject_output(index, &output));
+        };
+        // An empty object needs no version, and so stays usable on a new disk.
+        let version = status.version.filter(|_| status.size > 0);
+        self.0.record_status(index, ObjectStatus { version, ..status });
+        Ok((status, stamp))
+    }
+
+    async fn read_stamp(&self, index: usize, unit_index: u64) -> Result<UnitStamp, CopyError> {
+        let range = ObjectRange { offset: unit_index * STRIPE_UNIT_BYTES, length: 0 };
+        let request = DataRequest::Read { object: self.0.locate_copy(index), range };
+        let (output, _) = self.0.execute_request(index, &request, &[]).await?;
+        Ok(self.decode_data(index, output)?.1)
+    }
+
+    /// Makes copy `index` cover `stamp`, which the primary has had.
+    async fn cover_stamp(
+        &self,
+        index: usize,
+        unit_index: u64,
+        stamp: UnitStamp,
+    ) -> Result<(), CopyError> {
+        for delay in COMPARISON_DELAYS {
+            self.0.engine.sleep(delay).await;
+            if self.read_stamp(index, unit_index).await?.covers_stamp(stamp, self.0.data.epoch) {
+                return Ok(());
+            }
+        }
+        self.copy_unit(unit_index, index).await
+    }
+
+    /// Makes copy `index` cover the primary's present stamp of a unit, which may be a hole.
+    pub(crate) async fn copy_unit(&self, unit_index: u64, index: usize) -> Result<(), CopyError> {
+        let read_primary = || self.read_unit(PRIMARY, self.0.locate_copy(PRIMARY), unit_index);
+        let (mut source, mut unit, mut payload) = read_primary().await?;
+        if unit.bad_block_offset.is_some() {
+            Box::pin(self.restore_unit(unit_index, PRIMARY)).await?;
+            (source, unit, payload) = read_primary().await?;
+        }
+        self.0.record_status(PRIMARY, source);
+        let copy = self.0.get_id(index);
+        let mut reservation = SpaceReservation::default();
+        let cost = compute_first_cost(self.0.data, copy, STRIPE_UNIT_BYTES);
+        let uses_grant = reservation.try_add_copy(self.0.engine, copy, cost);
+        let object = self.0.locate_copy(index);
+        let request = DataRequest::ReplaceUnit { object, unit, source, uses_grant };
+        let (output, _) = self.0.execute_request(index, &request, &[payload]).await?;
+        self.decode_written(index, output, 1).map(drop)
+    }
+
+    async fn read_unit(
+        &self,
+        index: usize,
+        object: ObjectReference,
+        unit_index: u64,
+    ) -> Result<(ObjectStatus, UnitImage, Bytes), CopyError> {
+        match self
+            .0
+            .execute_request(index, &DataRequest::ReadUnit { object, unit_index }, &[])
+            .await?
+        {
+            (DataOutput::Unit { status, unit }, payload) => Ok((status, unit, payload)),
+            (output, _) => Err(self.0.reject_output(index, &output)),
+        }
+    }
+
+    /// Rewrites the bad blocks in a unit of copy `index` from the other in-sync copies. Gives `Lost`
+    /// only if one of them has the whole unit with another stamp, and so can replace this copy.
+    pub(crate) async fn restore_unit(
+        &self,
+        unit_index: u64,
+        index: usize,
+    ) -> Result<(), CopyError> {
+        let mut sources = self.0.list_readable_indexes();
+        sources.retain(|source| *source != index);
+        let mut error = DataError::DamagedObject { offset: unit_index * STRIPE_UNIT_BYTES };
+        let mut has_intact_source = false;
+        for delay in COMPARISON_DELAYS {
+            self.0.engine.sleep(delay).await;
+            for &source in &sources {
+                // A silent source must stay in the stripe: it may have the only intact blocks.
+                let object = self.0.locate_in_any_incarnation(source);
+                let request = DataRequest::ReadUnit { object, unit_index };
+                let (unit, payload) =
+                    match self.0.send_until_deadline(source, &request, &[]).await? {
+                        Ok((DataOutput::Unit { unit, .. }, payload)) => (unit, payload),
+                        Ok((output, _)) => return Err(self.0.reject_output(source, &output)),
+                        Err(error) if error.is_data_loss() => continue,
+                        Err(error) => {
+                            return Err(CopyError::from_refusal(self.0.get_id(source), error));
+                        }
+                    };
+                has_intact_source |= unit.bad_block_offset.is_none();
+                let object = self.0.locate_in_any_incarnation(index);
+                let request = DataRequest::RestoreUnit { object, unit };
+                match self.0.send_request(index, &request, &[payload]).await? {
+                    Err(damage @ DataError::DamagedObject { .. }) => error = damage,
+                    reply => return self.0.check_reply(index, reply).map(drop),
+                }
+            }
+            if !has_intact_source {
+                break;
+            }
+        }
+        let error = CopyError::from_refusal(self.0.get_id(index), error);
+        match has_intact_source {
+            true => Err(error),
+            false => Err(CopyError {
+                copy: error.copy,
+                failure: CopyFailure::Failed(error.into_error()),
+            }),
+        }
+    }
+
+    /// Reads `range`, which lies in one unit, from the first in-sync copy that can serve it. They
+    /// must be equal there. The result is short if the object ends inside it.
+    pub(crate) async fn read_any_copy(&self, range: ObjectRange) -> Result<Bytes, CopyError> {
+        let mut silent_indexes = Vec::new();
+        let mut last_error = None;
+        for index in self.0.list_readable_indexes() {
+            match self.read_copy(index, range, false).await {
+                Err(CopyError { failure: CopyFailure::Silent(_), .. }) => {
+                    silent_indexes.push(index)
+                }
+                Err(error) if error.failure != CopyFailure::StaleEpoch => last_error = Some(error),
+                result => return result,
+            }
+        }
+        if silent_indexes.is_empty() {
+            return Err(last_error.expect("a stripe has an in-sync copy"));
+        }
+        let reads = silent_indexes.into_iter().map(|it| Box::pin(self.read_copy(it, range, true)));
+        Ok(select_ok(Vec::from_iter(reads)).await?.0)
+    }
+
+    async fn read_copy(
+        &self,
+        index: usize,
+        range: ObjectRange,
+        ignores_silence: bool,
+    ) -> Result<Bytes, CopyError> {
+        let request = DataRequest::Read { object: self.0.locate_in_any_incarnation(index), range };
+        let mut reply = match ignores_silence {
+            true => self.0.send_until_deadline(index, &request, &[]).await?,
+            false => self.0.send_request(index, &request, &[]).await?,
+        };
+        if let Err(DataError::DamagedObject { offset }) = reply
+            && self.0.list_copies().len() > 1
+        {
+            Box::pin(self.restore_unit(offset / STRIPE_UNIT_BYTES, index)).await?;
+            reply = self.0.send_request(index, &request, &[]).await?;
+        }
+        Ok(limit_length(self.0.check_reply(index, reply)?.1, range.length))
+    }
+
+    /// Returns the units of copy `index` that are not holes, from `first_unit_index` up to the
+    /// returned index. That is `u64::MAX` at the end.
+    pub(crate) async fn list_units(
+        &self,
+        index: usize,
+        first_unit_index: u64,
+    ) -> Result<(Vec<UnitSummary>, u64), CopyError> {
+        let request =
+            DataRequest::ListUnits { object: self.0.locate_copy(index), first_unit_index };
+        match self.0.execute_request(index, &request, &[]).await?.0 {
+            DataOutput::Units { status, units, end_unit_index } => {
+                self.0.record_status(index, status);
+                Ok((units, end_unit_index))
+            }
+            output => Err(self.0.reject_output(index, &output)),
+        }
+    }
+}
+
+fn limit_length(mut bytes: Bytes, length: u32) -> Bytes {
+    bytes.truncate(length as usize);
+    bytes
+}

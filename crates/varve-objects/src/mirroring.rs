@@ -1,0 +1,271 @@
+//! The requests that change or export units: writes on the primary and on other copies, and the
+//! transfer of whole units. Stamps keep the copies equal.
+
+use bytes::Bytes;
+use varve_proto::{
+    ClientId, DataOutput, ObjectRange, ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES,
+    SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, WriteHeader, WriteId,
+    compute_payload_checksum, list_unit_indexes,
+};
+
+use crate::checksum::{BLOCK_BYTES, Checksum, UNIT_BLOCK_COUNT, get_unit_range};
+use crate::database::Database;
+use crate::disk::Disk;
+use crate::failure::Failure;
+use crate::object::LockedObject;
+use crate::range_lock::Access;
+use crate::read::read_unit;
+use crate::row::{UnitRow, UnitRows};
+use crate::write::{Payload, Write};
+use crate::write_ids::WriteIdUpdate;
+
+/// What a `Write` and a `MirrorWrite` have in common. It has passed `validate_request`.
+pub(crate) struct WriteRequest<'a, D: Disk> {
+    pub database: &'a Database<D>,
+    pub holder: ClientId,
+    pub reference: &'a ObjectReference,
+    pub header: &'a WriteHeader,
+    pub payload: &'a Bytes,
+    pub id: Option<WriteId>,
+}
+
+impl<'a, D: Disk> WriteRequest<'a, D> {
+    /// Applies the write with new stamps, unless it is a duplicate. A shared write has a `time`.
+    pub(crate) fn apply_as_primary(&self, time: Option<Timestamp>) -> Result<DataOutput, Failure> {
+        let (object, old_units) = self.lock_units()?;
+        let first_unit = (object.id, self.get_first_unit_index());
+        if self.id.is_some_and(|id| self.database.index.is_duplicate(first_unit, self.holder, id)) {
+            return Ok(create_unchanged_output(object.row.status, &old_units));
+        }
+        // It exceeds the counters of all earlier writes, even if a failure has torn their units.
+        let counter = self.database.journal.get_end_position();
+        let epoch = Some(self.reference.epoch);
+        let mut new_units = old_units.clone();
+        for range in &self.header.ranges {
+            for (index, unit) in new_units.range_mut(get_unit_range(range.offset..range.get_end()))
+            {
+                let end = STRIPE_UNIT_BYTES.min(range.get_end() - index * STRIPE_UNIT_BYTES);
+                unit.stamp =
+                    UnitStamp { epoch, counter, length: unit.stamp.length.max(end as u32) };
+            }
+        }
+        self.write_units(object, old_units, new_units, |old_time| {
+            time.map_or(old_time, |time| time.max(Timestamp(old_time.0.saturating_add(1))))
+        })
+    }
+
+    /// Applies the write to the units that have their previous stamp in `stamps`.
+    pub(crate) fn apply_as_mirror(
+        &self,
+        stamps: &[StampChange],
+        modify_time: Timestamp,
+    ) -> Result<DataOutput, Failure> {
+        let (mut object, mut old_units) = self.lock_units()?;
+        let unit_index = self.get_first_unit_index();
+        let previous = stamps[0].previous;
+        if self.id.is_some()
+            && previous.epoch == Some(self.reference.epoch)
+            && old_units[&unit_index].stamp < previous
+        {
+            // Another client's write is most likely on its way, and cheaper than the whole unit.
+            let waiter = self.database.stamp_waiters.add_waiter((object.id, unit_index), previous);
+            drop(object);
+            waiter.wait_for_stamp(self.database.settings.max_reorder_delay);
+            (object, old_units) = self.lock_units()?;
+        }
+        let mut new_units = UnitRows::new();
+        for ((index, unit), change) in old_units.iter().zip(stamps) {
+            if unit.stamp == change.previous {
+                new_units.insert(*index, UnitRow { stamp: change.current, ..unit.clone() });
+            }
+        }
+        if new_units.is_empty() {
+            return Ok(create_unchanged_output(object.row.status, &old_units));
+        }
+        self.write_units(object, old_units, new_units, |old_time| old_time.max(modify_time))
+    }
+
+    fn get_first_unit_index(&self) -> u64 {
+        self.header.ranges[0].offset / STRIPE_UNIT_BYTES
+    }
+
+    fn lock_units(&self) -> Result<(LockedObject<'a, D>, UnitRows), Failure> {
+        let indexes = list_unit_indexes(&self.header.ranges);
+        let span = indexes[0]..indexes[indexes.len() - 1] + 1;
+        let object =
+            LockedObject::lock_at_epoch(self.database, self.reference, span, Access::Exclusive)?;
+        let units = object.read_unit_rows(indexes)?;
+        Ok((object, units))
+    }
+
+    /// Writes the part of the payload that lies in `new_units`, a subset of `old_units`.
+    fn write_units(
+        &self,
+        mut object: LockedObject<D>,
+        mut old_units: UnitRows,
+        new_units: UnitRows,
+        update_time: impl FnOnce(Timestamp) -> Timestamp,
+    ) -> Result<DataOutput, Failure> {
+        let get_change = |(index, old): (&u64, &UnitRow)| StampChange {
+            previous: old.stamp,
+            current: new_units.get(index).unwrap_or(old).stamp,
+        };
+        let stamps = Vec::from_iter(old_units.iter().map(get_change));
+        let mut payload = Payload::new(&self.header.ranges, self.payload, self.header.checksum);
+        if new_units.len() < old_units.len() {
+            payload.retain_blocks(|block| new_units.contains_key(&(block / UNIT_BLOCK_COUNT)));
+            old_units.retain(|index, _| new_units.contains_key(index));
+        }
+        let end = payload.get_end();
+        let unit_index = self.get_first_unit_index();
+        let write_ids = self.id.map(|id| WriteIdUpdate {
+            unit_index,
+            is_replacement: false,
+            ids: vec![(self.holder, id)],
+        });
+        let is_atomic = self.id.is_some();
+        let grant_holder = self.header.uses_grant.then_some(self.holder);
+        let write = Write { payload, old_units, new_units, is_atomic, write_ids, grant_holder };
+        let (status, grant) = write.apply_to_object(&mut object, |status, version| {
+            status.size = status.size.max(end);
+            status.modify_time = update_time(status.modify_time);
+            status.version = Some(version);
+        })?;
+        self.database.stamp_waiters.wake_waiters((object.id, unit_index), stamps[0].current);
+        Ok(DataOutput::Written { status, stamps, grant })
+    }
+}
+
+fn create_unchanged_output(status: ObjectStatus, units: &UnitRows) -> DataOutput {
+    let stamps = units.values().map(|it| StampChange { previous: it.stamp, current: it.stamp });
+    DataOutput::Written { status, stamps: stamps.collect(), grant: SpaceGrant::default() }
+}
+
+/// One locked unit.
+pub(crate) struct LockedUnit<'a, D: Disk> {
+    object: LockedObject<'a, D>,
+    index: u64,
+    row: UnitRow,
+}
+
+impl<'a, D: Disk> LockedUnit<'a, D> {
+    pub(crate) fn lock_at_epoch(
+        database: &'a Database<D>,
+        reference: &ObjectReference,
+        index: u64,
+        access: Access,
+    ) -> Result<Self, Failure> {
+        let object = LockedObject::lock_at_epoch(database, reference, index..index + 1, access)?;
+        Ok(Self { row: object.read_unit_row(index)?, object, index })
+    }
+
+    /// See [`varve_proto::DataRequest::ReadUnit`].
+    pub(crate) fn export_image(mut self) -> Result<(DataOutput, Bytes), Failure> {
+        let blocks = read_unit(&mut self.object, self.index, &self.row)?;
+        let is_exported = |block: &u64| {
+            self.row.checksums.get_checksum(*block) != Checksum::HOLE && !blocks.is_bad(*block)
+        };
+        let exported_blocks = Vec::from_iter(blocks.indexes.clone().filter(is_exported));
+        let bytes = Bytes::from(blocks.bytes);
+        let mut ranges = Vec::new();
+        let mut parts = Vec::new();
+        for run in exported_blocks.chunk_by(|left, right| left + 1 == *right) {
+            let offset = run[0] * BLOCK_BYTES;
+            let length =
+                (run.len() as u64 * BLOCK_BYTES).min(self.row.get_end(self.index) - offset);
+            ranges.push(ObjectRange { offset, length: length as u32 });
+            parts.push(
+                bytes.slice((offset % STRIPE_UNIT_BYTES) as usize..).slice(..length as usize),
+            );
+        }
+        let payload = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+        let unit = UnitImage {
+            index: self.index,
+            stamp: self.row.stamp,
+            write_ids: self.object.database.index.list_write_ids((self.object.id, self.index)),
+            ranges,
+            bad_block_offset: blocks.bad_indexes.first().map(|block| block * BLOCK_BYTES),
+            checksum: compute_payload_checksum(&[&payload]),
+        };
+        Ok((DataOutput::Unit { status: self.object.row.status, unit }, payload))
+    }
+
+    /// See [`varve_proto::DataRequest::ReplaceUnit`].
+    pub(crate) fn replace_contents(
+        self,
+        image: &UnitImage,
+        payload: &Bytes,
+        source: ObjectStatus,
+        grant_holder: Option<ClientId>,
+    ) -> Result<DataOutput, Failure> {
+        let Self { mut object, index, row } = self;
+        let LockedObject { database, id, .. } = object;
+        let previous = row.stamp;
+        let old_units = UnitRows::from([(index, row)]);
+        if previous.covers_stamp(image.stamp, object.row.epoch) {
+            return Ok(create_unchanged_output(object.row.status, &old_units));
+        }
+        let new_row = UnitRow { stamp: image.stamp, ..UnitRow::default() };
+        let end = new_row.get_end(index);
+        let size = if new_row.is_hole() { 0 } else { end.min(source.size) };
+        let ids = image.write_ids.clone();
+        let write = Write {
+            payload: Payload::new(&image.ranges, payload, image.checksum),
+            old_units,
+            new_units: [(index, new_row)].into(),
+            is_atomic: true,
+            write_ids: Some(WriteIdUpdate { unit_index: index, is_replacement: true, ids }),
+            grant_holder,
+        };
+        let (status, grant) = write.apply_to_object(&mut object, |status, version| {
+            status.size = status.size.max(size);
+            status.modify_time = status.modify_time.max(source.modify_time);
+            status.version = Some(version);
+        })?;
+        if previous.length > 0 {
+            // Writes to the new holes precede their records, so this change must be final first.
+            database.commit_records(database.index.get_object_position(id))?;
+            database.flush_deferred_operations(id)?;
+        }
+        let holes = end.next_multiple_of(BLOCK_BYTES)..(index + 1) * STRIPE_UNIT_BYTES;
+        if previous.length > image.stamp.length
+            && let Some(file) = database.disk.open_object(id)?
+        {
+            database.disk.discard_range(&file, holes);
+        }
+        database.stamp_waiters.wake_waiters((id, index), image.stamp);
+        let stamps = vec![StampChange { previous, current: image.stamp }];
+        Ok(DataOutput::Written { status, stamps, grant })
+    }
+
+    /// See [`varve_proto::DataRequest::RestoreUnit`].
+    pub(crate) fn restore_blocks(self, image: &UnitImage, payload: &Bytes) -> Result<(), Failure> {
+        let Self { mut object, index, row } = self;
+        let mut blocks = read_unit(&mut object, index, &row)?;
+        let mut payload = Payload::new(&image.ranges, payload, image.checksum);
+        payload.retain_blocks(|block| image.stamp == row.stamp && blocks.is_bad(block));
+        if !payload.parts.is_empty() {
+            let is_restored = |block: &mut u64| {
+                let offset = *block * BLOCK_BYTES;
+                image.ranges.iter().any(|range| (range.offset..range.get_end()).contains(&offset))
+            };
+            // As holes, the blocks are written at once, and need space: the file may lack them.
+            object.database.flush_deferred_operations(object.id)?;
+            let mut old_row = row.clone();
+            let restored_blocks = blocks.bad_indexes.extract_if(.., is_restored);
+            old_row.checksums.set_checksums(restored_blocks.map(|block| (block, Checksum::HOLE)));
+            let has_bad_blocks = !blocks.bad_indexes.is_empty();
+            let write = Write {
+                payload,
+                old_units: [(index, old_row)].into(),
+                new_units: [(index, UnitRow { has_bad_blocks, ..row })].into(),
+                is_atomic: true,
+                write_ids: None,
+                grant_holder: None,
+            };
+            write.apply_to_object(&mut object, |_, _| {})?;
+            tracing::info!(object = %object.id, unit_index = index, "rewrote bad blocks");
+        }
+        Ok(blocks.into_intact_bytes().map(drop)?)
+    }
+}
