@@ -1,7 +1,7 @@
 //! Shows that the simulator can fail: builds it with one seeded bug at a time, in a temporary copy
 //! of the sources, and runs seeds until one fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -12,6 +12,9 @@ use varve_sim::FIRST_FILE_SEED;
 
 /// Characters of a failure's cause that the report shows.
 const CAUSE_LENGTH: usize = 90;
+const SCRIPTED_TESTS: &[&str] =
+    &["--package=varve-sim", "--test=simulation", "--", "--skip=seeds::"];
+const REPLICA_TESTS: &[&str] = &["--package=varve-replica", "--test=replication"];
 
 #[derive(Deserialize)]
 struct Table {
@@ -29,6 +32,8 @@ struct SeededBug {
     /// Selects the kind of run.
     #[serde(default)]
     first_seed: u64,
+    #[serde(skip)]
+    uses_replica_simulation: bool,
 }
 
 impl SeededBug {
@@ -53,6 +58,13 @@ fn load_bugs() -> Result<Vec<SeededBug>> {
     let mut bugs = toml::from_str::<Table>(include_str!("../seeded-bugs.toml"))?.bug;
     let file_bugs = toml::from_str::<Table>(include_str!("../seeded-file-bugs.toml"))?.bug;
     bugs.extend(file_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_FILE_SEED, ..bug }));
+    let replica_table =
+        fs::read_to_string(get_workspace().join("crates/varve-replica/seeded-bugs.toml"))?;
+    bugs.extend(toml::from_str::<Table>(&replica_table)?.bug.into_iter().map(|bug| SeededBug {
+        file: Path::new("varve-replica/src").join(bug.file),
+        uses_replica_simulation: true,
+        ..bug
+    }));
     Ok(bugs)
 }
 
@@ -73,16 +85,20 @@ fn run_cargo(workspace: &Path, command: &str, arguments: &[&str]) -> Result<Outp
     Command::new(env!("CARGO"))
         .current_dir(workspace)
         .env("CARGO_TARGET_DIR", workspace.join("target"))
+        .env(
+            "VARVE_REPLICA_SEEDS",
+            std::env::var("VARVE_REPLICA_SEEDS").unwrap_or("0..3000".into()),
+        )
         .env("CARGO_INCREMENTAL", "1")
-        .args([command, "--profile=simulation", "--package=varve-sim"])
+        .args([command, "--profile=simulation"])
         .args(arguments)
         .output()
         .context("cannot run cargo")
 }
 
-/// Runs the scripted scenarios in `workspace`, and returns the name of one that fails.
-fn find_failing_scenario(workspace: &Path) -> Result<Option<String>> {
-    let output = run_cargo(workspace, "test", &["--test=simulation", "--", "--skip=seeds::"])?;
+/// Runs the `tests` in `workspace`, and returns the name of one that fails.
+fn find_failing_scenario(workspace: &Path, tests: &[&str]) -> Result<Option<String>> {
+    let output = run_cargo(workspace, "test", tests)?;
     let stdout = String::from_utf8_lossy(&output.stdout);
     let name =
         stdout.lines().find_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
@@ -103,7 +119,11 @@ fn find_first_failure(
 ) -> Result<Option<(u64, String)>> {
     let (count, threads) = (format!("--count={seed_count}"), format!("--threads={thread_count}"));
     let start = format!("--start={first_seed}");
-    let output = run_cargo(workspace, "run", &["--", "run", &start, &count, &threads])?;
+    let output = run_cargo(
+        workspace,
+        "run",
+        &["--package=varve-sim", "--", "run", &start, &count, &threads],
+    )?;
     if output.status.success() {
         return Ok(None);
     }
@@ -137,13 +157,17 @@ pub(crate) fn check_seeded_bugs(
     println!("| Seeded bug | First failing seed | Failure |\n|---|---|---|");
     let mut caught_count = 0;
     let mut highest_seeds = BTreeMap::new();
-    let mut has_run_scenarios = false;
+    let mut used_tests = BTreeSet::new();
     for bug in &bugs {
         let path = copy.path().join("crates").join(&bug.file);
         let (text, changed_text) = bug.substitute_text(copy.path())?;
         fs::write(&path, changed_text)?;
-        let failure = find_first_failure(copy.path(), bug.first_seed, seed_count, thread_count)
-            .context(bug.name.clone())?;
+        let (tests, failure) = if bug.uses_replica_simulation {
+            (REPLICA_TESTS, None)
+        } else {
+            let failure = find_first_failure(copy.path(), bug.first_seed, seed_count, thread_count);
+            (SCRIPTED_TESTS, failure.context(bug.name.clone())?)
+        };
         let (seed, cause) = match failure {
             Some((seed, cause)) => {
                 let highest_seed = highest_seeds.entry(bug.first_seed).or_default();
@@ -151,9 +175,9 @@ pub(crate) fn check_seeded_bugs(
                 ((seed - bug.first_seed).to_string(), Some(cause))
             }
             None => {
-                has_run_scenarios = true;
-                let scenario = find_failing_scenario(copy.path())?;
-                (format!("none below {seed_count}"), scenario.map(|name| format!("`{name}`")))
+                used_tests.insert(tests);
+                let scenario = find_failing_scenario(copy.path(), tests)?;
+                ("-".to_owned(), scenario.map(|name| format!("`{name}`")))
             }
         };
         fs::write(&path, text)?;
@@ -169,8 +193,10 @@ pub(crate) fn check_seeded_bugs(
             bail!("seed {seed} fails without a seeded bug: {cause}");
         }
     }
-    if has_run_scenarios && let Some(name) = find_failing_scenario(copy.path())? {
-        bail!("{name} fails without a seeded bug");
+    for tests in used_tests {
+        if let Some(name) = find_failing_scenario(copy.path(), tests)? {
+            bail!("{name} fails without a seeded bug");
+        }
     }
     println!("\n{caught_count} of {} seeded bugs were caught", bugs.len());
     Ok(caught_count == bugs.len())
