@@ -18,8 +18,8 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use varve_net::{
-    Connection, DescriptorClass, Purpose, Role, ServerIdentity, ServerTable,
-    check_descriptor_reserve, is_peer_handshake, set_connection_timeout,
+    DescriptorClass, Purpose, Role, ServerIdentity, ServerTable, StartedHandshake,
+    check_descriptor_reserve, set_connection_timeout,
 };
 use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 use varve_proto::{MetadataServerId, MetadataServerSet};
@@ -165,30 +165,31 @@ impl Control {
     }
 
     async fn dispatch_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
-        match is_peer_handshake(&socket).await {
-            Ok(true) => self.serve_connection(socket).await,
-            Ok(false) => {
-                let (runtime, socket) = (self.handshake_runtime.clone(), socket.into_std()?);
-                let task = async { self.serve_connection(TcpStream::from_std(socket)?).await };
-                // The task is cancelled only when the server stops.
-                runtime.spawn(task).await.unwrap_or(Ok(()))
-            }
-            // The other end sent nothing.
-            Err(_) => Ok(()),
+        // The other end only probed the port, or does not speak TLS.
+        let Ok(handshake) = StartedHandshake::read_from(socket).await else { return Ok(()) };
+        if handshake.is_from_peer() {
+            return self.serve_connection(handshake).await;
         }
+        // The task is cancelled only when the server stops.
+        self.handshake_runtime
+            .clone()
+            .spawn(self.serve_connection(handshake))
+            .await
+            .unwrap_or(Ok(()))
     }
 
-    async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> Result<()> {
-        set_connection_timeout(&socket, CLIENT_TIMEOUT)?;
-        let client_admission = check_descriptor_reserve(&socket, DescriptorClass::Client);
+    async fn serve_connection(self: Arc<Self>, handshake: StartedHandshake) -> Result<()> {
+        set_connection_timeout(handshake.get_socket(), CLIENT_TIMEOUT)?;
+        let client_admission =
+            check_descriptor_reserve(handshake.get_socket(), DescriptorClass::Client);
         let identity = ServerIdentity::new(self.servers.get_file_config(), self.server);
         let credentials = self.servers.get_credentials();
-        let (connection, purpose) =
-            match Connection::accept_connection(socket, credentials, &identity).await {
-                // The other end gave up, or only probed the port.
-                Err(error) if !error.is_misconfiguration() => return Ok(()),
-                result => result?,
-            };
+        let (connection, purpose) = match handshake.accept_connection(credentials, &identity).await
+        {
+            // The other end gave up, or only probed the port.
+            Err(error) if !error.is_misconfiguration() => return Ok(()),
+            result => result?,
+        };
         match purpose {
             Purpose::Peer(peer, traffic) => self.accept_peer(peer, traffic, connection).await?,
             Purpose::ServerList => self.servers.answer_exchange(connection).await?,

@@ -1,12 +1,13 @@
 //! Connections on tokio.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::{
     FrameDecoder, HandshakeError, Hello, Purpose, ServerIdentity, TlsCredentials, append_frame,
@@ -107,24 +108,13 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Performs the server's handshake on `socket`, within [`BUSY_HANDSHAKE_TIMEOUT`].
+    /// Performs the server's handshake on `socket`.
     pub async fn accept_connection(
         socket: TcpStream,
         credentials: &TlsCredentials,
         identity: &ServerIdentity,
     ) -> Result<(Self, Purpose), ConnectError> {
-        apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, async {
-            configure_socket(&socket)?;
-            let stream = TlsAcceptor::from(credentials.get_server_config()).accept(socket).await?;
-            let role = get_peer_role(stream.get_ref().1);
-            let mut connection = Self { stream: stream.into(), decoder: FrameDecoder::default() };
-            let mut reply = Vec::new();
-            let result =
-                identity.answer_hello(connection.read_required_frame().await?, role, &mut reply);
-            write_bytes(&mut connection.stream, &reply).await?;
-            Ok((connection, result?))
-        })
-        .await
+        StartedHandshake::read_from(socket).await?.accept_connection(credentials, identity).await
     }
 
     /// See [`read_frame`].
@@ -145,14 +135,54 @@ impl Connection {
     }
 }
 
-/// Returns whether the first packet on the accepted `socket` claims to come from a peer, without
-/// consuming it. The claim is unauthenticated: use it only to order handshakes.
-pub async fn is_peer_handshake(socket: &TcpStream) -> Result<bool, ConnectError> {
-    let mut bytes = [0; 1024];
-    let byte_count =
-        apply_handshake_timeout(HANDSHAKE_TIMEOUT, async { Ok(socket.peek(&mut bytes).await?) })
-            .await?;
-    Ok(bytes[..byte_count].windows(PEER_PROTOCOL.len()).any(|window| window == PEER_PROTOCOL))
+/// An accepted socket whose TLS ClientHello has been read. It belongs to no runtime.
+pub struct StartedHandshake {
+    client_hello: rustls::server::Accepted,
+    socket: std::net::TcpStream,
+}
+
+impl StartedHandshake {
+    /// Waits for at most [`HANDSHAKE_TIMEOUT`].
+    pub async fn read_from(socket: TcpStream) -> Result<Self, ConnectError> {
+        apply_handshake_timeout(HANDSHAKE_TIMEOUT, async {
+            configure_socket(&socket)?;
+            let start = LazyConfigAcceptor::new(Default::default(), socket).await?;
+            Ok(Self { client_hello: start.accepted, socket: start.io.into_std()? })
+        })
+        .await
+    }
+
+    pub fn get_socket(&self) -> &std::net::TcpStream {
+        &self.socket
+    }
+
+    /// The claim is unauthenticated: use it only to order handshakes.
+    pub fn is_from_peer(&self) -> bool {
+        let protocols = self.client_hello.client_hello().alpn();
+        protocols.is_some_and(|mut protocols| protocols.any(|name| name == PEER_PROTOCOL))
+    }
+
+    /// Completes the handshake within [`BUSY_HANDSHAKE_TIMEOUT`].
+    pub async fn accept_connection(
+        self,
+        credentials: &TlsCredentials,
+        identity: &ServerIdentity,
+    ) -> Result<(Connection, Purpose), ConnectError> {
+        apply_handshake_timeout(BUSY_HANDSHAKE_TIMEOUT, async {
+            let start =
+                StartHandshake::from_parts(self.client_hello, TcpStream::from_std(self.socket)?);
+            let stream = start.into_stream(credentials.get_server_config()).await?;
+            let role = get_peer_role(stream.get_ref().1);
+            let mut connection =
+                Connection { stream: stream.into(), decoder: FrameDecoder::default() };
+            let mut reply = Vec::new();
+            let result =
+                identity.answer_hello(connection.read_required_frame().await?, role, &mut reply);
+            write_bytes(&mut connection.stream, &reply).await?;
+            Ok((connection, result?))
+        })
+        .await
+    }
 }
 
 /// Returns the next payload, or `None` if the stream ended between frames. Cancel-safe.
@@ -227,7 +257,7 @@ pub fn check_descriptor_reserve(
 }
 
 /// Makes the kernel close `socket` once the other machine has not responded for `timeout`.
-pub fn set_connection_timeout(socket: &TcpStream, timeout: Duration) -> io::Result<()> {
+pub fn set_connection_timeout(socket: &impl AsFd, timeout: Duration) -> io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, timeout / 3)?;
     sockopt::set_tcp_keepintvl(socket, timeout / 3)?;

@@ -6,7 +6,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use varve_net::{
     ConnectError, Connection, HandshakeError, Hello, Purpose, Role, ServerIdentity,
-    is_peer_handshake, write_bytes,
+    StartedHandshake, write_bytes,
 };
 use varve_proto::codec::{decode_next, encode_value};
 use varve_proto::{
@@ -170,7 +170,7 @@ async fn peer_handshake_is_recognized_from_its_first_packet() {
         let (accepted, _) = listener.accept().await.unwrap();
         tokio::select! {
             result = Connection::start_connection(socket, &credentials, hello) => panic!("{result:?}"),
-            result = is_peer_handshake(&accepted) => assert_eq!(result.unwrap(), expected),
+            result = StartedHandshake::read_from(accepted) => assert_eq!(result.unwrap().is_from_peer(), expected),
         }
     }
 }
