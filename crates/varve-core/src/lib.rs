@@ -60,5 +60,7 @@ pub use replay::Replay;
 pub use settings::{Config, Settings};
 pub use shard::ShardStateMachine;
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
-pub use varve_namespace::{CacheLimits, ScanVisitor, StoreReader, WriteBatch, scan_queue};
+pub use varve_namespace::{
+    CacheLimits, ScanVisitor, StoreKey, StoreReader, WriteBatch, scan_queue,
+};
 pub use varve_txn::EngineSettings;

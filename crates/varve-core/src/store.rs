@@ -51,6 +51,7 @@ pub(crate) enum Completion {
 }
 
 /// A read of one key from the store's current state.
+#[derive(Debug)]
 pub struct KeyRead {
     key: StoreKey,
     encoded_key: Vec<u8>,
@@ -71,9 +72,12 @@ impl KeyRead {
         StoreResult(Completion::DamagedKey(self.key.clone()))
     }
 
-    /// Fails if `value` is damaged.
-    pub fn complete(self, value: Option<&[u8]>) -> io::Result<StoreResult> {
-        let value = LoadedValue::decode(&self.key, value)?;
+    /// Fails, and returns the read, if `value` is damaged.
+    pub fn complete(self, value: Option<&[u8]>) -> Result<StoreResult, (Box<Self>, io::Error)> {
+        let value = match LoadedValue::decode(&self.key, value) {
+            Ok(value) => value,
+            Err(error) => return Err((Box::new(self), error)),
+        };
         Ok(StoreResult(Completion::Read {
             key: Box::new(self.key),
             generation_number: self.generation_number,

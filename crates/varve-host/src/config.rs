@@ -1,5 +1,7 @@
 //! Configuration of one server.
 
+use std::time::Duration;
+
 use varve_core::{Settings, ShardStateMachine};
 use varve_proto::MetadataServerId;
 
@@ -28,6 +30,13 @@ pub struct HostSettings {
     pub chunk_bytes: usize,
     /// Bytes of a full copy's keys and values in one table file.
     pub copy_write_bytes: usize,
+    /// Bytes of keys and values that a server reads for all copies together.
+    pub copy_bytes_per_second: u64,
+    pub scrub_bytes_per_second: u64,
+    /// The least time before each pass of the scrub.
+    pub min_scrub_pause: Duration,
+    /// Durable log after its checkpoint, and so in memory, at which a follower accepts no more.
+    pub backlog_bytes: u64,
     /// Whether followers get the leader's checkpoints. Otherwise each replays its own log, which costs
     /// about a tenth more CPU time (`journal/host-layer.md`).
     pub ships_tables: bool,
@@ -40,7 +49,11 @@ impl Default for HostSettings {
             client_queue_bytes: 16 << 20,
             pinned_log_bytes: 64 << 20,
             chunk_bytes: 256 << 10,
-            copy_write_bytes: 64 << 20,
+            copy_write_bytes: 32 << 20,
+            copy_bytes_per_second: 32 << 20,
+            scrub_bytes_per_second: 4 << 20,
+            min_scrub_pause: Duration::from_secs(30),
+            backlog_bytes: 256 << 20,
             ships_tables: true,
             replication: varve_replica::Settings::default(),
         }
@@ -65,9 +78,6 @@ impl Conditions {
         // This sends heartbeats.
         if self.is_closed != previous.is_closed {
             server.set_closed(self.is_closed);
-        }
-        if let Some((free_bytes, total_bytes)) = self.disk_space {
-            server.set_disk_space(free_bytes, total_bytes);
         }
         server.set_withholding_outcomes(self.is_withholding_outcomes);
         server.raise_shard_count(self.shard_count);

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use varve_proto::{LeaderHint, MetadataServerId, MonotonicTime, ShardId};
-use varve_replica::GroupEntry;
+use varve_proto::{LeaderHint, MetadataServerId, MonotonicTime, PeerTraffic, ShardId};
+use varve_replica::{GroupEntry, StoreCondition};
 
 use crate::frame_queue::FrameQueues;
 use crate::shard_logs::{ShardLogs, to_group};
-use crate::{Conditions, HostConfig, HostMessage, Job, TransferMessage};
+use crate::{Conditions, Endpoint, HostConfig, HostMessage, Job, TransferMessage};
 
 /// An event that an operator may want to know of, as a line for the server's messages.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,11 +25,23 @@ pub(crate) struct Context {
     pub(crate) queues: FrameQueues,
     pub(crate) jobs: VecDeque<Job>,
     pub(crate) notices: VecDeque<Notice>,
+    /// Messages to this server itself, which can be a source of its own copy.
+    pub(crate) local_messages: Vec<TransferMessage>,
 }
 
 impl Context {
     pub(crate) fn send_message(&mut self, peer: MetadataServerId, message: TransferMessage) {
-        HostMessage::Transfer(message).send_to(peer, &mut self.queues);
+        if peer == self.config.server {
+            self.local_messages.push(message);
+        } else {
+            HostMessage::Transfer(message).send_to(peer, &mut self.queues);
+        }
+    }
+
+    /// Returns whether [`Self::send_message`] can reach `server`.
+    pub(crate) fn is_connected(&self, server: MetadataServerId) -> bool {
+        server == self.config.server
+            || self.queues.is_open(Endpoint::Peer(server, PeerTraffic::Bulk))
     }
 
     pub(crate) fn find_entry(&self, shard: ShardId) -> Option<&GroupEntry> {
@@ -38,12 +50,25 @@ impl Context {
 
     /// Returns whether another server has an in-sync replica of `shard`.
     pub(crate) fn has_other_member(&self, shard: ShardId) -> bool {
-        let mut members = self.find_entry(shard).into_iter().flat_map(|entry| &entry.members);
-        members.any(|member| member.server != self.config.server)
+        self.iterate_members(shard).any(|member| member != self.config.server)
+    }
+
+    pub(crate) fn iterate_members(&self, shard: ShardId) -> impl Iterator<Item = MetadataServerId> {
+        self.find_entry(shard).into_iter().flat_map(|entry| &entry.members).map(|it| it.server)
+    }
+
+    pub(crate) fn get_condition(&self, server: MetadataServerId, shard: ShardId) -> StoreCondition {
+        self.logs.replicator.get_storage_reports().get_condition(server, to_group(shard))
     }
 
     pub(crate) fn find_leader(&self, shard: ShardId) -> Option<LeaderHint> {
         self.find_entry(shard).map(|entry| LeaderHint { server: entry.leader, epoch: entry.epoch })
+    }
+
+    /// Returns whether so little of the reserve is left that writes may fail.
+    pub(crate) fn is_disk_exhausted(&self) -> bool {
+        let min_bytes = self.config.shard_settings.reserve_bytes / 8;
+        self.conditions.disk_space.is_some_and(|(free_bytes, _)| free_bytes < min_bytes)
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {

@@ -39,5 +39,5 @@ pub(crate) fn is_empty(replica: &RestoredReplica) -> bool {
             .all(|record| matches!(record, Ok(LogRecord::Started { .. })))
     };
     replica.base.point.position == LogPosition(0)
-        && replica.batches.iter().flatten().all(|batch| has_only_starts(&batch.bytes))
+        && replica.batches.iter().all(|batch| has_only_starts(&batch.bytes))
 }

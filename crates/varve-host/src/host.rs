@@ -8,8 +8,8 @@ use std::sync::Arc;
 use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
 use varve_proto::codec::decode_value;
 use varve_proto::{
-    LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime, PeerTraffic, SectionKind, ShardId,
-    ShardSet, ShardStatus,
+    LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, SectionKind, ShardId, ShardSet,
+    ShardStatus,
 };
 use varve_replica::{Effect, Replicator};
 
@@ -21,10 +21,11 @@ use crate::led_shards::{LedShard, LedShards};
 use crate::peer_router::PeerRouter;
 use crate::shard::{Input, Output};
 use crate::shard_logs::{ShardLogs, to_group, to_shard};
+use crate::storage_monitor::StorageMonitor;
 use crate::store_set::StoreSet;
 use crate::{
     Conditions, Endpoint, HostConfig, HostMessage, Job, Leadership, Notice, RestoreError,
-    RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId, StoreId,
+    RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId,
 };
 
 /// Why a server must stop.
@@ -51,6 +52,7 @@ pub struct Host {
     context: Context,
     start_time: MonotonicTime,
     stores: StoreSet,
+    storage_monitor: StorageMonitor,
     shards: LedShards,
     empty_disk: EmptyDisk,
     /// Each shard's leader, as the led shards know it, and the sequence number of that map.
@@ -80,7 +82,8 @@ impl Host {
         let replicator = Replicator::new(replication, restored.states, now)?;
         let mut host = Self {
             start_time: now,
-            stores: StoreSet::new(config.incarnation),
+            stores: StoreSet::new(config.incarnation, restored.obsolete_stores),
+            storage_monitor: StorageMonitor::new(&config.settings, now),
             shards: LedShards::default(),
             empty_disk: EmptyDisk::default(),
             leaders: (0, config.first_leaders.clone().into()),
@@ -98,7 +101,8 @@ impl Host {
                 now,
                 logs: ShardLogs::new(replicator, restored.log),
                 queues: FrameQueues::default(),
-                jobs: restored.obsolete_stores.into_iter().map(Job::DeleteStore).collect(),
+                jobs: restored.partial_copies.into_iter().map(Job::DeleteStore).collect(),
+                local_messages: Vec::new(),
                 notices: VecDeque::new(),
             },
         };
@@ -129,7 +133,7 @@ impl Host {
 
     /// Returns when [`Self::start_due_work`] has work without further input.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        self.get_replicator().get_next_deadline()
+        self.get_replicator().get_next_deadline().min(self.get_store_deadline())
     }
 
     /// Runs the timers, and starts what the input since the last call has made possible.
@@ -228,12 +232,13 @@ impl Host {
                 }
                 Effect::StopLeading { group } => self.stop_leading(to_shard(group)),
                 Effect::PrepareHandover { group } => {
-                    let led = self.shards.get_shard(to_shard(group));
+                    // A shard that has failed stops before its replica does.
+                    let Some(led) = self.shards.find_shard(to_shard(group)) else { continue };
                     led.input
                         .push_message(Input::Call(Box::new(ShardStateMachine::request_checkpoint)));
                 }
                 Effect::FetchCopy { group, source } => {
-                    self.stores.receiver.start_copy(to_shard(group), source, &mut self.context);
+                    self.stores.rebuilds.request_copy(to_shard(group), source);
                 }
                 Effect::LogEvent { is_warning, text } => {
                     let notice =
@@ -241,7 +246,7 @@ impl Host {
                     self.context.notices.push_back(notice);
                 }
                 Effect::CancelCopy { group } => {
-                    self.stores.receiver.abort_copies(|_, shard| to_group(shard) == group);
+                    self.stores.rebuilds.cancel_copy(to_shard(group), &mut self.context);
                 }
             }
         }
@@ -270,11 +275,6 @@ impl Host {
             self.context.jobs.push_back(Job::StopShard(Leadership { shard, epoch: led.epoch }));
         }
         self.context.notices.push_back(Notice::Info(format!("stopped leading shard {shard}")));
-    }
-
-    /// Returns the store of each replica, with the position of its checkpoint.
-    pub fn iterate_stores(&self) -> impl Iterator<Item = (StoreId, LogPosition)> {
-        self.stores.iterate_stores()
     }
 
     /// Returns the status without any shard's share.

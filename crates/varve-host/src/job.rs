@@ -1,15 +1,17 @@
 //! Work that a driver does outside its event loop.
 
-use std::fmt;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_core::{
     Checkpoint, Config, Now, Replay, StartError, StoreReader, StoreRequest, StoreResult,
 };
-use varve_proto::{LogPosition, ShardId, StoreGeneration};
+use varve_proto::{ShardId, StoreGeneration};
+use varve_replica::LogPoint;
 
-use crate::{ChunkRead, CopyChunk, CopyId, CopyWrites, Leadership, Shard};
+use crate::gaps::{GapSkippingReader, is_damage};
+use crate::{ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, ScrubRead, Shard};
 
 /// The store of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -25,25 +27,43 @@ impl fmt::Display for StoreId {
     }
 }
 
+/// The table of a checkpoint, which the driver keeps on disk for a copy until it is deleted or the
+/// server restarts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RetainedTable {
+    pub store: StoreId,
+    pub end: LogPoint,
+}
+
 pub enum Job {
-    /// Replay the log, call [`LogReplay::start_shard`], and report [`JobResult::ShardStarted`].
+    /// Replay the log, call [`LogReplay::start_shard`], and report [`JobResult::ShardStarted`] or
+    /// [`JobResult::from_start_error`].
     StartShard { leadership: Leadership, store: StoreId, replay: Box<LogReplay> },
     /// Drop the running shard and its snapshots.
     StopShard(Leadership),
-    /// Any request but a checkpoint. Its result, if it has one, is a [`JobResult::Read`].
+    /// Any request but a checkpoint. Its result, if it has one, is a [`JobResult::Read`] or
+    /// [`JobResult::from_read_error`].
     Request { leadership: Leadership, store: StoreId, request: StoreRequest },
-    /// Apply the writes atomically and durably, and report [`JobResult::CheckpointWritten`].
-    WriteCheckpoint { store: StoreId, source: CheckpointSource },
-    /// Execute `read` on the snapshot of `copy`, and report [`JobResult::CopyRead`]. The first read
-    /// takes that snapshot before the next job starts.
+    /// Apply the writes atomically and durably, keep their table if it is `retained`, and report
+    /// [`JobResult::Written`].
+    WriteCheckpoint { store: StoreId, source: CheckpointSource, retained: Option<RetainedTable> },
+    /// Take a snapshot of `store` before the next job starts.
+    OpenCopy { copy: CopyId, store: StoreId },
+    /// Execute `read` on the snapshot of `copy`, and report [`JobResult::CopyRead`].
     ReadCopy { copy: CopyId, store: StoreId, read: ChunkRead },
     /// Drop the snapshot.
     CloseCopy(CopyId),
-    /// Create `store` unless it exists, add `writes` durably, and report [`JobResult::CopyWritten`].
+    /// Report [`JobResult::TableRead`].
+    ReadTable { copy: CopyId, table: RetainedTable },
+    /// Delete a table that no copy needs.
+    DeleteTable(RetainedTable),
+    /// Create `store` unless it exists, add `writes` durably, and report [`JobResult::Written`].
     WriteCopy { store: StoreId, writes: CopyWrites },
-    /// Stop all background work on a damaged store, also after a restart.
-    QuarantineStore(StoreId),
-    /// Never compact a damaged store again. Unlike a quarantined one, it stays in use.
+    /// Execute `read`, and report [`JobResult::Scrubbed`].
+    Scrub { store: StoreId, read: ScrubRead },
+    /// Free the space of deleted keys, and report [`JobResult::Compacted`].
+    CompactStore(StoreId),
+    /// Do not compact a damaged store, because each attempt would fail.
     StopCompaction(StoreId),
     /// Delete the store, if it exists. Jobs that still use it may fail.
     DeleteStore(StoreId),
@@ -64,32 +84,90 @@ pub enum JobResult {
         leadership: Leadership,
         store: StoreId,
     },
-    Read(Leadership, StoreResult),
-    /// `result` is from `Checkpoint::complete`. The format of `table` is the driver's.
-    CheckpointWritten {
-        store: StoreId,
-        result: Option<StoreResult>,
-        table: Option<Bytes>,
-    },
-    CopyRead {
-        copy: CopyId,
-        chunk: CopyChunk<LogPosition>,
-    },
-    CopyWritten(StoreId),
-    /// A write changed nothing, because the disk is full. A leader's checkpoint waits instead.
-    DiskFull(StoreId),
-    /// A read or a compaction met damage. `failed_read` ends that read if the store stays in use.
-    DamageFound {
-        store: StoreId,
-        cause: String,
-        failed_read: Option<(Leadership, StoreResult)>,
-    },
-    /// A job on `store` failed. If the cause `is_damage` of that store, a replica can repair it.
-    Failed {
+    StartFailed {
+        leadership: Leadership,
         store: StoreId,
         is_damage: bool,
         cause: String,
     },
+    /// An iteration of the shard has panicked. The driver has dropped its output, and runs no other.
+    ShardFailed {
+        leadership: Leadership,
+        cause: String,
+    },
+    Read(Leadership, StoreResult),
+    /// `result` fails the calls that need the keys. `damage` is the cause, unless it is known.
+    ReadFailed {
+        leadership: Leadership,
+        store: StoreId,
+        result: StoreResult,
+        damage: Option<String>,
+    },
+    /// `result` is from `Checkpoint::complete`. The format of `table` is the driver's.
+    Written {
+        store: StoreId,
+        result: Option<StoreResult>,
+        table: Option<Bytes>,
+    },
+    /// The write has changed nothing.
+    WriteFailed {
+        store: StoreId,
+        failure: WriteFailure,
+    },
+    CopyRead {
+        copy: CopyId,
+        store: StoreId,
+        chunk: KeyChunk,
+    },
+    /// `table` is `None` after an error.
+    TableRead {
+        copy: CopyId,
+        table: Option<Bytes>,
+    },
+    Scrubbed {
+        store: StoreId,
+        result: Result<Option<Bytes>, String>,
+    },
+    Compacted,
+    /// A compaction of one of the `suspects` has failed, most probably of the first.
+    CompactionFailed {
+        suspects: Vec<StoreId>,
+    },
+}
+
+impl JobResult {
+    pub fn from_start_error(leadership: Leadership, store: StoreId, error: &StartError) -> Self {
+        let is_damage = matches!(error, StartError::Store(error) if is_damage(error));
+        let cause = format!("cannot replay the update log on {store}: {error}");
+        Self::StartFailed { leadership, store, is_damage, cause }
+    }
+
+    /// `result` is from the request's `create_failure`.
+    pub fn from_read_error(
+        leadership: Leadership,
+        store: StoreId,
+        result: StoreResult,
+        error: &io::Error,
+    ) -> Self {
+        let damage = is_damage(error).then(|| error.to_string());
+        Self::ReadFailed { leadership, store, result, damage }
+    }
+}
+
+/// A leader's checkpoint can only fail as `Fatal`: it waits for space, and reads nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum WriteFailure {
+    #[error("the disk is full")]
+    DiskFull,
+    /// Another server's table is damaged, or the store is where the table must be fitted in.
+    #[error("{0}")]
+    TableRefused(String),
+    /// A follower cannot replay its log on its store.
+    #[error("{0}")]
+    Replay(String),
+    /// The disk cannot be written, so the server must stop.
+    #[error("{0}")]
+    Fatal(String),
 }
 
 /// The log of a shard, from the position of its store's checkpoint.
@@ -97,6 +175,9 @@ pub struct LogReplay {
     pub config: Config,
     /// Each holds whole records.
     pub batches: Vec<Bytes>,
+    /// Unreadable sessions and file locks count as expired. Set only if no copy can read them,
+    /// because the shard would otherwise never start.
+    pub(crate) skips_gaps: bool,
 }
 
 impl LogReplay {
@@ -104,9 +185,15 @@ impl LogReplay {
         self.batches.iter().map(|batch| batch.len() as u64).sum()
     }
 
+    /// Returns the state before the first batch.
+    pub fn load_checkpoint(&self, store: &dyn StoreReader) -> Result<Replay, StartError> {
+        let store = if self.skips_gaps { &GapSkippingReader(store) } else { store };
+        Replay::load_checkpoint(self.config.clone(), store)
+    }
+
     /// Replays on this thread alone. A driver may instead use [`Replay`] itself, to prefetch keys.
     pub fn apply_batches(&self, store: &dyn StoreReader) -> Result<Replay, StartError> {
-        let mut replay = Replay::load_checkpoint(self.config.clone(), store)?;
+        let mut replay = self.load_checkpoint(store)?;
         for batch in &self.batches {
             replay.apply_records(batch, store)?;
         }

@@ -4,32 +4,42 @@
 //! It has no I/O, clock, thread or unseeded randomness, so the real runtime and the simulator drive
 //! the same code. [`Host`] states the driver's contract.
 
+mod backoff;
 mod client_router;
 mod config;
 mod context;
 mod copy;
 mod empty_disk;
 mod frame_queue;
+mod gaps;
 mod host;
 mod job;
 mod led_shards;
 mod log;
+mod obsolete_stores;
 mod pacing;
 mod peer_message;
 mod peer_router;
+mod rebuilds;
+mod scrub;
 mod shard;
 mod shard_logs;
+mod space;
+mod storage_monitor;
 mod store;
 mod store_set;
+mod suspension;
 
 pub use config::{Conditions, HostConfig, HostSettings};
 pub use context::Notice;
-pub use copy::{ChunkRead, CopyChunk, CopyId, CopyWrites};
+pub use copy::{ChunkRead, CopyId, CopyRequest, CopyResponse, CopyWrites, KeyChunk};
 pub use frame_queue::{Endpoint, SocketId};
+pub use gaps::LostRanges;
 pub use host::{Host, HostError};
-pub use job::{CheckpointSource, Job, JobResult, LogReplay, StoreId};
-pub use log::{LogEntry, LogRestorer, ReplicaBase, RestoreError, RestoredLog};
+pub use job::{CheckpointSource, Job, JobResult, LogReplay, RetainedTable, StoreId, WriteFailure};
+pub use log::{LogEntry, LogRestorer, ReplicaBase, RestoreError, RestoredLog, StoreSummary};
 pub use pacing::Pacer;
 pub use peer_message::{HostMessage, TransferMessage};
+pub use scrub::ScrubRead;
 pub use shard::{Leadership, ServerCall, Shard, ShardInput, ShardOutput};
 pub use store::TableId;

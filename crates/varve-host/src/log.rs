@@ -4,6 +4,7 @@
 //! that any shard still needs; `Base` and `State` entries below that point are written again first.
 
 mod entry;
+mod gap;
 mod restore;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,7 +13,7 @@ use varve_proto::{LogPosition, ShardId};
 
 pub use self::entry::{LogEntry, ReplicaBase};
 pub(crate) use self::restore::RestoredReplica;
-pub use self::restore::{LogRestorer, RestoreError, RestoredLog};
+pub use self::restore::{LogRestorer, RestoreError, RestoredLog, StoreSummary};
 
 /// The start of a physical batch.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

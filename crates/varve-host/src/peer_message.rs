@@ -4,10 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::append_encoded;
 use varve_proto::{LeaderEpoch, MetadataServerId, PeerTraffic, ShardId};
-use varve_replica::LogPoint;
+use varve_replica::StorageReport;
 
 use crate::frame_queue::FrameQueues;
-use crate::{CopyChunk, Endpoint, StoreId, TableId};
+use crate::{CopyRequest, CopyResponse, Endpoint, StoreId, TableId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum HostMessage<'a> {
@@ -54,19 +54,16 @@ pub enum TransferMessage {
         offset: usize,
         chunk: Option<(Bytes, bool)>,
     },
-    /// Answered by `CopyChunk`. The first request of a copy has an empty `start_key`.
     CopyRequest {
         target: StoreId,
-        start_key: Bytes,
+        request: CopyRequest,
     },
-    /// `None` ends the copy.
-    CopyChunk {
+    CopyResponse {
         target: StoreId,
-        chunk: Option<CopyChunk<LogPoint>>,
+        response: CopyResponse,
     },
-    CopyAborted {
-        target: StoreId,
-    },
+    /// Sent when it changes, and on each new connection.
+    Storage(StorageReport),
 }
 
 impl HostMessage<'_> {

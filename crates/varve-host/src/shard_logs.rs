@@ -13,9 +13,6 @@ use crate::log::SharedLog;
 use crate::shard::LeaderLease;
 use crate::{Leadership, LogEntry, ReplicaBase};
 
-/// Rewriting logs to release old segments adds at most this fraction to the bytes written.
-const REWRITE_COST_DIVISOR: u64 = 8;
-
 pub(crate) fn to_group(shard: ShardId) -> GroupId {
     GroupId(shard.0.into())
 }
@@ -38,6 +35,8 @@ pub(crate) struct ShardLogs {
     pub(crate) physical: SharedLog,
     /// The logs that the replicator does not manage.
     unreplicated: BTreeMap<ShardId, UnreplicatedLog>,
+    /// Logs whose stores cannot be loaded. They stay on disk, in case those files are restored.
+    pub(crate) orphaned: BTreeMap<ShardId, Vec<Batch>>,
     /// The physical end of each write of the replicator that is not durable.
     unsynced_writes: VecDeque<LogPosition>,
 }
@@ -48,6 +47,7 @@ impl ShardLogs {
             replicator,
             physical,
             unreplicated: BTreeMap::new(),
+            orphaned: BTreeMap::new(),
             unsynced_writes: VecDeque::new(),
         }
     }
@@ -163,12 +163,20 @@ impl ShardLogs {
         log.batches.iter().map(|batch| batch.slice_from(start)).collect()
     }
 
-    /// Records that the store of `shard` durably holds the log below `base`.
-    pub(crate) fn trim_log(&mut self, shard: ShardId, base: ReplicaBase) {
+    /// Records that the store of `shard` durably holds the log below `base`. The log from
+    /// `pinned_position` on stays in memory.
+    pub(crate) fn trim_log(
+        &mut self,
+        shard: ShardId,
+        base: ReplicaBase,
+        pinned_position: Option<LogPosition>,
+    ) {
         let position = base.point.position;
         match self.unreplicated.get_mut(&shard) {
             Some(log) => log.batches.retain(|batch| batch.get_end().position > position),
-            None => self.replicator.trim_log(to_group(shard), position),
+            None => self
+                .replicator
+                .trim_log(to_group(shard), pinned_position.map_or(position, |it| it.min(position))),
         }
         self.physical.append_entry(LogEntry::Base { shard, base: Some(base) });
         self.physical.advance_trim_position();
@@ -176,14 +184,21 @@ impl ShardLogs {
 
     /// Writes each short log again that keeps `pinned_bytes` of segments from being reused. Unlike
     /// a checkpoint, that is possible for a shard without a leader too. `bases` holds the position
-    /// of each store's checkpoint.
-    pub(crate) fn release_segments(&mut self, bases: &[(ShardId, LogPosition)], pinned_bytes: u64) {
+    /// of each store's checkpoint. This adds at most `1 / cost_divisor` to the bytes written.
+    pub(crate) fn release_segments(
+        &mut self,
+        bases: &[(ShardId, LogPosition)],
+        pinned_bytes: u64,
+        cost_divisor: u64,
+    ) {
         for &(shard, start) in bases {
-            let Some(end) = self.get_end(shard) else { continue };
-            let cost = (end.0 - start.0) * bases.len() as u64 * REWRITE_COST_DIVISOR;
+            let orphaned = self.orphaned.get(&shard);
+            let end = orphaned.and_then(|batches| batches.last()).map(|it| it.get_end().position);
+            let end = end.or(self.get_end(shard)).unwrap_or_default();
+            let cost = end.0.saturating_sub(start.0) * bases.len() as u64 * cost_divisor;
             if self.physical.get_pinned_bytes(shard) >= pinned_bytes.max(cost) {
                 self.physical.forget_records(shard);
-                for batch in self.get_batches(shard, start) {
+                for batch in orphaned.cloned().unwrap_or_else(|| self.get_batches(shard, start)) {
                     self.write_batch(shard, &batch);
                 }
             }

@@ -4,6 +4,8 @@
 //! base. Otherwise, as after a change of leader, it replays its own log up to the same position, so
 //! that the next table fits again.
 
+mod health;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -11,17 +13,26 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_core::{Checkpoint, Config};
 use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId};
-use varve_replica::LogPoint;
+use varve_replica::{LogPoint, StoreCondition};
 use varve_txn::coverage::record_mark;
 
+use self::health::StoreHealth;
 use crate::context::Context;
-use crate::{CheckpointSource, Job, Leadership, LogReplay, ReplicaBase, StoreId, TransferMessage};
+use crate::copy::CopyDemands;
+use crate::{
+    CheckpointSource, Job, Leadership, LogReplay, ReplicaBase, RetainedTable, StoreId,
+    TransferMessage, WriteFailure,
+};
 
 /// A follower checkpoints by itself once its log holds this many of a leader's largest intervals.
 const BACKLOG_FACTOR: u64 = 2;
 /// A follower may lag by this many checkpoints and still get their tables.
 const TABLE_COUNT: usize = 3;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A follower whose disk has no space for a checkpoint accepts this much further log. More would
+/// use up the log's segments, which votes and the cluster map need too.
+const FULL_DISK_LOG_BYTES: u64 = 1 << 20;
 
 /// Names the table file that turns the checkpoint at `base` into the one at `end`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +63,7 @@ enum Activity {
     Checkpointing {
         end: LogPoint,
         owner: Option<Leadership>,
+        retained: Option<RetainedTable>,
     },
 }
 
@@ -67,10 +79,13 @@ pub(crate) struct Store {
     remote_tables: VecDeque<RemoteTable>,
     /// A follower starts no checkpoint before this time.
     retry_time: MonotonicTime,
+    /// The durable position when the next checkpoint first failed for lack of space.
+    full_position: Option<LogPosition>,
+    pub(crate) health: StoreHealth,
 }
 
 impl Store {
-    pub(crate) fn new(shard: ShardId, base: ReplicaBase) -> Self {
+    pub(crate) fn new(shard: ShardId, base: ReplicaBase, has_lost_ranges: bool) -> Self {
         Self {
             shard,
             base,
@@ -79,6 +94,8 @@ impl Store {
             own_tables: VecDeque::new(),
             remote_tables: VecDeque::new(),
             retry_time: MonotonicTime::default(),
+            full_position: None,
+            health: StoreHealth { has_lost_ranges, ..StoreHealth::default() },
         }
     }
 
@@ -95,13 +112,16 @@ impl Store {
         self.activity.is_none()
     }
 
-    pub(crate) fn is_damaged(&self) -> bool {
-        self.retry_time == MonotonicTime::NEVER
+    pub(crate) fn get_checkpoint(&self) -> (StoreId, LogPosition) {
+        (self.get_id(), self.base.point.position)
     }
 
-    /// The store gets no further checkpoint.
-    pub(crate) fn mark_damaged(&mut self) {
-        self.retry_time = MonotonicTime::NEVER;
+    /// Returns whether the replica must write a checkpoint before it accepts further log.
+    pub(crate) fn is_stalled(&self, context: &Context) -> bool {
+        let memory_limit = self.base.point.position.0 + context.config.settings.backlog_bytes;
+        let disk_limit = self.full_position.map_or(u64::MAX, |it| it.0 + FULL_DISK_LOG_BYTES);
+        !self.health.is_unusable
+            && context.logs.get_durable_position(self.shard).0 >= memory_limit.min(disk_limit)
     }
 
     /// Sets or cancels the takeover for which [`Self::start_next_job`] replays the log.
@@ -109,32 +129,44 @@ impl Store {
         self.pending_start = leadership;
         self.remote_tables.clear();
         // A forced recovery may start a store that was found unusable.
-        if leadership.is_some() {
-            self.retry_time = MonotonicTime::default();
-        }
+        self.health.is_unusable &= leadership.is_none();
     }
 
     pub(crate) fn finish_start(&mut self) {
         self.activity = None;
     }
 
-    /// Ends a follower's checkpoint for which the disk had no space.
-    pub(crate) fn postpone_checkpoint(&mut self, now: MonotonicTime) {
+    /// Ends a checkpoint that has changed nothing.
+    pub(crate) fn postpone_checkpoint(&mut self, failure: &WriteFailure, context: &Context) {
         self.activity = None;
-        self.retry_time = self.retry_time.max(now + FULL_DISK_RETRY_INTERVAL);
+        match failure {
+            WriteFailure::DiskFull => {
+                self.retry_time = context.now + FULL_DISK_RETRY_INTERVAL;
+                self.full_position.get_or_insert(context.logs.get_durable_position(self.shard));
+            }
+            WriteFailure::TableRefused(_) => {
+                if let Some(table) = self.remote_tables.front_mut() {
+                    table.download = Download::Failed;
+                }
+            }
+            WriteFailure::Replay(_) | WriteFailure::Fatal(_) => {
+                self.retry_time = context.now + DAMAGE_RETRY_INTERVAL;
+            }
+        }
     }
 
     pub(crate) fn write_leader_checkpoint(
         &mut self,
         owner: Leadership,
         checkpoint: Checkpoint,
+        demands: CopyDemands,
         context: &mut Context,
     ) {
         let position = checkpoint.get_position();
         let is_shipped =
             context.config.settings.ships_tables && context.has_other_member(self.shard);
         let source = CheckpointSource::Leader { checkpoint, is_shipped };
-        self.write_checkpoint(position, Some(owner), source, context);
+        self.write_checkpoint(position, Some(owner), source, demands, context);
     }
 
     fn write_checkpoint(
@@ -142,6 +174,7 @@ impl Store {
         position: LogPosition,
         owner: Option<Leadership>,
         source: CheckpointSource,
+        demands: CopyDemands,
         context: &mut Context,
     ) {
         let store = self.get_id();
@@ -149,34 +182,43 @@ impl Store {
         let durable = context.logs.get_durable_position(self.shard);
         assert!(position <= durable, "{store} would reach {position:?}, beyond {durable:?}");
         let end = context.logs.find_point(self.shard, position).expect("the log covers the store");
-        self.activity = Some(Activity::Checkpointing { end, owner });
-        context.jobs.push_back(Job::WriteCheckpoint { store, source });
+        let retained = demands.retains_tables.then_some(RetainedTable { store, end });
+        self.activity = Some(Activity::Checkpointing { end, owner, retained });
+        context.jobs.push_back(Job::WriteCheckpoint { store, source, retained });
     }
 
-    /// Returns the shard that made the checkpoint, if this server led it.
+    /// Returns the shard that made the checkpoint, if this server led it, and its retained table.
     pub(crate) fn finish_checkpoint(
         &mut self,
         table: Option<Bytes>,
+        demands: CopyDemands,
         context: &mut Context,
-    ) -> Option<Leadership> {
-        let Some(Activity::Checkpointing { end, owner }) = self.activity.take() else {
+    ) -> (Option<Leadership>, Option<RetainedTable>) {
+        let Some(Activity::Checkpointing { end, owner, retained }) = self.activity.take() else {
             panic!("{} has no checkpoint in progress", self.get_id());
         };
         let id = TableId { base: std::mem::replace(&mut self.base.point, end), end };
-        context.logs.trim_log(self.shard, self.base);
+        self.full_position = None;
+        context.logs.trim_log(self.shard, self.base, demands.pinned_position);
         match table {
             Some(table) => push_table(&mut self.own_tables, (id, table)),
             None => self.own_tables.clear(),
         }
         let entry = context.find_entry(self.shard).filter(|_| owner.is_some());
-        for server in Vec::from_iter(entry.into_iter().flat_map(|entry| entry.iterate_servers())) {
-            context.send_message(server, TransferMessage::TableWritten { shard: self.shard, id });
+        let servers = entry.into_iter().flat_map(|entry| entry.iterate_servers());
+        for peer in Vec::from_iter(servers.filter(|&server| server != context.config.server)) {
+            context.send_message(peer, TransferMessage::TableWritten { shard: self.shard, id });
         }
-        owner
+        (owner, retained)
     }
 
-    /// Starts the replay for a takeover or, unless this server `is_leading`, a due checkpoint.
-    pub(crate) fn start_next_job(&mut self, is_leading: bool, context: &mut Context) {
+    /// Starts the replay for a takeover or, if this server `is_following`, a due checkpoint.
+    pub(crate) fn start_next_job(
+        &mut self,
+        is_following: bool,
+        demands: CopyDemands,
+        context: &mut Context,
+    ) {
         if !self.is_idle() {
             return;
         }
@@ -184,12 +226,12 @@ impl Store {
             self.activity = Some(Activity::Starting);
             let replay = self.create_replay(LogPosition(u64::MAX), u64::MAX, context);
             context.jobs.push_back(Job::StartShard { leadership, store: self.get_id(), replay });
-        } else if !is_leading && context.now >= self.retry_time {
-            self.start_follower_checkpoint(context);
+        } else if is_following && !self.health.is_unusable && context.now >= self.retry_time {
+            self.start_follower_checkpoint(demands, context);
         }
     }
 
-    fn start_follower_checkpoint(&mut self, context: &mut Context) {
+    fn start_follower_checkpoint(&mut self, demands: CopyDemands, context: &mut Context) {
         let shard = self.shard;
         let base = self.base.point;
         let durable = context.logs.get_durable_position(shard);
@@ -204,8 +246,10 @@ impl Store {
             context
                 .send_message(*source, TransferMessage::TableRequest { shard, id: *id, offset: 0 });
         }
+        let stop_position = demands.stop_position.filter(|&it| base.position < it && it <= durable);
+        let limit = stop_position.unwrap_or(durable);
         let end = match self.remote_tables.front() {
-            Some(RemoteTable { id, download, .. }) if id.end.position <= durable => {
+            Some(RemoteTable { id, download, .. }) if id.end.position <= limit => {
                 let fits = id.base == base
                     && context.logs.find_point(shard, id.end.position) == Some(id.end);
                 match download {
@@ -213,18 +257,25 @@ impl Store {
                     Download::Complete(bytes) if fits => {
                         record_mark("follower_ingested_table");
                         let source = CheckpointSource::Table(bytes.clone());
-                        return self.write_checkpoint(id.end.position, None, source, context);
+                        return self.write_checkpoint(
+                            id.end.position,
+                            None,
+                            source,
+                            demands,
+                            context,
+                        );
                     }
                     _ => id.end.position,
                 }
             }
-            _ if durable.0.saturating_sub(base.position.0) >= backlog_limit => durable,
+            _ if durable.0.saturating_sub(base.position.0) >= backlog_limit => limit,
+            _ if stop_position.is_some() || self.is_stalled(context) => limit,
             _ => return,
         };
         record_mark("follower_replayed_log");
         let replay = self.create_replay(end, backlog_limit, context);
         let position = LogPosition(base.position.0 + replay.count_bytes());
-        self.write_checkpoint(position, None, CheckpointSource::Replay(replay), context);
+        self.write_checkpoint(position, None, CheckpointSource::Replay(replay), demands, context);
     }
 
     /// Returns the log from the checkpoint to `end`, or to the first batch end after `max_bytes`.
@@ -243,7 +294,24 @@ impl Store {
         }
         let config =
             Config { shard: self.shard, shard_count: context.conditions.shard_count, settings };
-        Box::new(LogReplay { config, batches: batches.collect() })
+        Box::new(LogReplay {
+            config,
+            batches: batches.collect(),
+            skips_gaps: self.lacks_intact_copy(context),
+        })
+    }
+
+    /// Returns whether no other copy can supply the keys that this store cannot read.
+    fn lacks_intact_copy(&self, context: &Context) -> bool {
+        let (shard, server) = (self.shard, context.config.server);
+        let mut servers = context.find_entry(shard).into_iter().flat_map(|it| it.iterate_servers());
+        if self.health.is_beyond_repair || self.health.has_lost_ranges {
+            servers.all(|other| {
+                other == server || context.get_condition(other, shard) != StoreCondition::Intact
+            })
+        } else {
+            servers.all(|other| other == server)
+        }
     }
 
     pub(crate) fn handle_table_written(&mut self, source: MetadataServerId, id: TableId) {

@@ -1,6 +1,6 @@
-//! All replicas on this server: their stores, and the transfers that create and update them.
+//! The stores of all replicas on this server, and their replacement by copies.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use varve_proto::{LogPosition, MetadataServerId, ShardId};
@@ -8,45 +8,58 @@ use varve_replica::{Batch, Write};
 use varve_txn::coverage::record_mark;
 
 use crate::context::Context;
-use crate::copy::{CopyReceiver, CopySender};
+use crate::copy::{CopyPurpose, CopySender, IncomingCopy};
 use crate::log::RestoredReplica;
+use crate::obsolete_stores::ObsoleteStores;
+use crate::rebuilds::Rebuilds;
 use crate::shard_logs::{to_group, to_shard};
 use crate::store::Store;
-use crate::{Job, LogEntry, Notice, ReplicaBase, RestoreError, StoreId, TransferMessage};
+use crate::{
+    CopyId, CopyRequest, CopyResponse, Job, LogEntry, Notice, ReplicaBase, RestoreError, StoreId,
+    TransferMessage,
+};
 
 pub(crate) struct StoreSet {
     stores: BTreeMap<ShardId, Store>,
     pub(crate) sender: CopySender,
-    pub(crate) receiver: CopyReceiver,
-    /// Stores to delete once the physical log, which stops naming them, is durable at the position.
-    obsolete_stores: VecDeque<(LogPosition, StoreId)>,
+    pub(crate) rebuilds: Rebuilds,
+    pub(crate) obsolete_stores: ObsoleteStores,
 }
 
 impl StoreSet {
-    pub(crate) fn new(incarnation: u64) -> Self {
+    /// The durable log does not name the `unused_stores`.
+    pub(crate) fn new(incarnation: u64, unused_stores: Vec<StoreId>) -> Self {
+        let mut obsolete_stores = ObsoleteStores::default();
+        for store in unused_stores {
+            obsolete_stores.add_store(LogPosition::default(), store);
+        }
         Self {
             stores: BTreeMap::new(),
             sender: CopySender::default(),
-            receiver: CopyReceiver::new(incarnation),
-            obsolete_stores: VecDeque::new(),
+            rebuilds: Rebuilds::new(incarnation),
+            obsolete_stores,
         }
     }
 
-    /// Fails if the replica is unusable, and no other can replace it.
+    /// Fails if the replica is unusable and the cluster has no replicas, so that it is the
+    /// server's only one.
     pub(crate) fn restore_replica(
         &mut self,
         shard: ShardId,
         replica: RestoredReplica,
         context: &mut Context,
     ) -> Result<(), RestoreError> {
-        self.stores.insert(shard, Store::new(shard, replica.base));
-        match replica.batches {
-            Ok(batches) => context.logs.restore_log(shard, replica.base.point.position, batches),
-            Err(error) if context.has_other_member(shard) => {
-                self.invalidate_store(shard, &error.to_string(), context);
-                context.logs.physical.forget_records(shard);
-            }
-            Err(error) => return Err(error),
+        let RestoredReplica { base, has_lost_ranges, batches, error } = replica;
+        self.stores.insert(shard, Store::new(shard, base, has_lost_ranges));
+        if matches!(error, None | Some(RestoreError::LogGap { .. })) {
+            context.logs.restore_log(shard, base.point.position, batches);
+        } else {
+            context.logs.orphaned.insert(shard, batches);
+        }
+        match error {
+            Some(error) if !context.logs.replicator.is_active() => return Err(error),
+            Some(error) => self.invalidate_store(shard, &error.to_string(), context),
+            None => {}
         }
         Ok(())
     }
@@ -61,18 +74,28 @@ impl StoreSet {
         self.stores.get_mut(&id.shard).filter(|store| store.get_id() == id)
     }
 
-    /// Returns each store with the position of its checkpoint.
-    pub(crate) fn iterate_stores(&self) -> impl Iterator<Item = (StoreId, LogPosition)> {
-        self.stores.values().map(|store| (store.get_id(), store.get_point().position))
+    pub(crate) fn iterate_stores(&self) -> impl Iterator<Item = &Store> + Clone {
+        self.stores.values()
     }
 
-    /// The replica counts as empty until a full copy has replaced it.
+    /// The replica counts as empty until a copy has replaced it.
     pub(crate) fn invalidate_store(&mut self, shard: ShardId, cause: &str, context: &mut Context) {
-        self.get_store(shard).mark_damaged();
-        self.sender.close_copies(|_, target| target.shard == shard, context);
+        self.get_store(shard).health.is_unusable = true;
+        self.sender.close_copies(|copy| copy.target.shard == shard, context);
+        self.rebuilds.abort_repair(shard);
         context.logs.replicator.invalidate_replica(to_group(shard));
         let text = format!("the replica of shard {shard} is unusable, and awaits a copy: {cause}");
         context.notices.push_back(Notice::Error(text));
+    }
+
+    /// The store stays in use for its other keys until a repair replaces it.
+    pub(crate) fn record_damage(&mut self, id: StoreId, cause: &str, context: &mut Context) {
+        if let Some(store) = self.find_store(id).filter(|store| store.health.damage_time.is_none())
+        {
+            store.health.damage_time = Some(context.now);
+            context.jobs.push_back(Job::StopCompaction(id));
+            context.notices.push_back(Notice::Error(format!("{id} is damaged: {cause}")));
+        }
     }
 
     pub(crate) fn apply_write(&mut self, write: Write, context: &mut Context) {
@@ -104,41 +127,115 @@ impl StoreSet {
 
     /// The pending physical batch must get the entry that replaces the store's `Base`.
     fn remove_store(&mut self, shard: ShardId, context: &mut Context) {
-        self.sender.close_copies(|_, target| target.shard == shard, context);
-        let position = LogPosition(context.logs.physical.get_end_position().0 + 1);
-        self.obsolete_stores.extend(self.stores.remove(&shard).map(|it| (position, it.get_id())));
-    }
-
-    pub(crate) fn handle_log_durable(&mut self, position: LogPosition, context: &mut Context) {
-        while let Some((_, store)) = self.obsolete_stores.pop_front_if(|(end, _)| *end <= position)
-        {
-            context.jobs.push_back(Job::DeleteStore(store));
+        self.sender.close_copies(|copy| copy.target.shard == shard, context);
+        self.rebuilds.abort_repair(shard);
+        context.logs.orphaned.remove(&shard);
+        if let Some(store) = self.stores.remove(&shard) {
+            let position = LogPosition(context.logs.physical.get_end_position().0 + 1);
+            self.obsolete_stores.add_store(position, store.get_id());
         }
     }
 
-    /// Starts the jobs and requests that are due, and installs complete copies.
+    /// Starts the jobs and requests that are due. Returns the shards that have got a new store.
     pub(crate) fn start_due_work(
         &mut self,
         is_led: impl Fn(ShardId) -> bool,
         context: &mut Context,
-    ) {
-        while let Some(store) = self.receiver.advance_copies(context) {
-            record_mark("full_copy_installed");
-            let shard = store.get_id().shard;
-            context.logs.install_copy(shard, store.get_point());
-            self.remove_store(shard, context);
-            self.stores.insert(shard, store);
-            context.notices.push_back(Notice::Info(format!("installed a copy of shard {shard}")));
+    ) -> Vec<ShardId> {
+        let mut installed_shards = Vec::new();
+        loop {
+            self.sender.advance_copies(&self.stores, context);
+            self.rebuilds.advance_copies(&mut self.stores, context);
+            while let Some(copy) = self.take_complete_copy(&is_led, context) {
+                installed_shards.push(copy.target.shard);
+                self.install_copy(&copy, context);
+            }
+            if context.local_messages.is_empty() {
+                break;
+            }
+            for message in std::mem::take(&mut context.local_messages) {
+                self.handle_message(context.config.server, message, context);
+            }
         }
         for (&shard, store) in &mut self.stores {
-            store.start_next_job(is_led(shard), context);
+            let is_following = !is_led(shard) && !self.rebuilds.is_repair_finishing(shard);
+            store.start_next_job(is_following, self.sender.get_demands(shard), context);
+        }
+        let lacks_keys = |shard| {
+            let health = self.stores.get(&shard).map(|store| &store.health);
+            health.is_some_and(|health| health.has_lost_ranges || health.is_unusable)
+        };
+        self.obsolete_stores.delete_stores(lacks_keys, context);
+        installed_shards
+    }
+
+    fn take_complete_copy(
+        &mut self,
+        is_led: impl Fn(ShardId) -> bool,
+        context: &mut Context,
+    ) -> Option<IncomingCopy> {
+        // A repair acts like a checkpoint: it must hold a durable prefix of the replica's own log.
+        let can_replace_store = |copy: &IncomingCopy, context: &Context| {
+            let (shard, point) = (copy.target.shard, copy.get_point());
+            let store = &self.stores[&shard];
+            let positions = store.get_point().position..=context.logs.get_durable_position(shard);
+            store.is_idle()
+                && !is_led(shard)
+                && positions.contains(&point.position)
+                && context.logs.find_point(shard, point.position) == Some(point)
+        };
+        self.rebuilds.take_complete_copy(can_replace_store, context)
+    }
+
+    fn install_copy(&mut self, copy: &IncomingCopy, context: &mut Context) {
+        let StoreId { shard, generation } = copy.target;
+        let base = ReplicaBase { generation, point: copy.get_point() };
+        self.remove_store(shard, context);
+        self.stores.insert(shard, Store::new(shard, base, copy.has_lost_ranges()));
+        if copy.purpose == CopyPurpose::Repair {
+            record_mark("store_repaired");
+            context.logs.trim_log(shard, base, None);
+        } else {
+            record_mark("full_copy_installed");
+            context.logs.install_copy(shard, base.point);
+        }
+        context.notices.push_back(match copy.has_lost_ranges() {
+            false => Notice::Info(format!("installed a copy of shard {shard}")),
+            true => Notice::Error(format!(
+                "installed a copy of shard {shard} without the keys that no source could read"
+            )),
+        });
+    }
+
+    pub(crate) fn start_due_repairs(
+        &mut self,
+        is_led: impl Fn(ShardId) -> bool,
+        context: &mut Context,
+    ) {
+        for shard in Vec::from_iter(self.stores.keys().copied().filter(|&shard| !is_led(shard))) {
+            let store = &self.stores[&shard];
+            // The log of a stalled replica would never reach the point of a repair.
+            let needs_new_replica = store.health.damage_time.is_some()
+                && store.is_stalled(context)
+                && !self.rebuilds.is_copying(shard)
+                && context.has_other_member(shard);
+            if needs_new_replica {
+                self.invalidate_store(shard, "damage prevents its checkpoints", context);
+            } else {
+                self.rebuilds.start_due_repair(store, context);
+            }
         }
     }
 
+    /// Reports that the connection to `peer` has ended or begun, so that messages may be lost.
     pub(crate) fn handle_disconnection(&mut self, peer: MetadataServerId, context: &mut Context) {
-        self.sender.close_copies(|receiver, _| receiver == peer, context);
-        self.receiver.abort_copies(|source, _| source == peer);
+        self.sender.close_copies(|copy| copy.receiver == peer, context);
+        self.rebuilds.handle_disconnection(peer, context);
         self.stores.values_mut().for_each(|store| store.handle_disconnection(peer));
+        let reports = context.logs.replicator.get_storage_reports();
+        if let Some(report) = reports.find_report(context.config.server).cloned() {
+            context.send_message(peer, TransferMessage::Storage(report));
+        }
     }
 
     pub(crate) fn handle_message(
@@ -165,15 +262,26 @@ impl StoreSet {
                     store.handle_table_chunk(peer, id, offset, chunk, context);
                 }
             }
-            TransferMessage::CopyRequest { target, start_key } => {
-                let store = self.stores.get(&target.shard);
-                self.sender.handle_request(peer, target, start_key, store, context);
+            // The old store will never reach the point.
+            TransferMessage::CopyRequest {
+                target,
+                request: CopyRequest::Open { point: Some(_) },
+            } if self.rebuilds.is_replacing_replica(target.shard) => {
+                let response = CopyResponse::Closed;
+                context.send_message(peer, TransferMessage::CopyResponse { target, response });
             }
-            TransferMessage::CopyChunk { target, chunk } => {
-                self.receiver.handle_chunk(target, chunk)
+            TransferMessage::CopyRequest { target, request } => {
+                let (copy, store) =
+                    (CopyId { receiver: peer, target }, self.stores.get(&target.shard));
+                self.sender.handle_request(copy, request, store, context);
             }
-            TransferMessage::CopyAborted { target } => {
-                self.sender.close_copies(|receiver, id| receiver == peer && id == target, context);
+            TransferMessage::CopyResponse { target, response } => {
+                if let Some(copy) = self.rebuilds.find_copy(target) {
+                    copy.handle_response(peer, response, context);
+                }
+            }
+            TransferMessage::Storage(report) => {
+                context.logs.replicator.set_storage_report(peer, report);
             }
         }
     }

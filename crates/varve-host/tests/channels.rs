@@ -12,7 +12,7 @@ fn start_host() -> (Host, Endpoint) {
     let stores =
         [0, 1].map(|index| StoreId { shard: ShardId(index), generation: StoreGeneration(0) });
     let restorer = LogRestorer::new(MetadataServerId(0), LogPosition(0), 64);
-    let restored = restorer.match_stores(stores.into(), |_| Ok(LogPosition(0)));
+    let restored = restorer.match_stores(stores.into(), |_| Ok(Default::default()));
     let config = HostConfig {
         server: MetadataServerId(0),
         incarnation: 1,

@@ -85,7 +85,7 @@ impl<S: Storage> LogReader<S> {
         Ok(reader)
     }
 
-    fn scan_segments(
+    pub(crate) fn scan_segments(
         header: LogHeader,
         segments: Vec<Segment<S>>,
         start: u64,
@@ -171,10 +171,7 @@ impl<S: Storage> LogReader<S> {
                     return Ok(result?.map(|position| Batch { position, records: &self.records }));
                 }
             }
-            let is_later_batch = |Fragment { header, .. }: &Fragment| {
-                header.position == header.batch_start && header.position > self.position
-            };
-            let index = self.fragments.iter().position(is_later_batch);
+            let index = self.fragments.iter().position(|it| it.header.batch_start > self.position);
             self.position =
                 index.map_or(self.durable_position, |it| self.fragments[it].header.position);
             self.consumed_count = index.unwrap_or(self.fragments.len());

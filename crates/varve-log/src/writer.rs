@@ -6,7 +6,9 @@ use varve_proto::LogPosition;
 
 use crate::error::IoContext;
 use crate::format::{FRAGMENT_HEADER_BYTES, FragmentHeader, compute_checksum};
-use crate::{LogError, LogHeader, LogReader, Segment, SegmentPlan, Storage, read_log_header};
+use crate::{
+    Batch, LogError, LogHeader, LogReader, Segment, SegmentPlan, Storage, read_log_header,
+};
 
 struct UsedSegment<S: Storage> {
     segment: Segment<S>,
@@ -36,16 +38,40 @@ impl<S: Storage> LogWriter<S> {
         start: LogPosition,
         mut replay_batch: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let header = read_log_header(&storage)?;
-        let segments = Segment::open_all(&storage, true)?;
-        // A killed process leaves its last writes in the page cache only.
-        segments.iter().try_for_each(Segment::flush_cache)?;
-        storage.sync_directory().add_context("fsync", ".")?;
+        let (header, segments) = Self::open_segments(&storage)?;
         let mut reader = LogReader::from_segments(header, segments, start.0)?;
         while let Some(batch) = reader.read_batch()? {
             replay_batch(batch.records)?;
         }
         Ok(Self::from_exhausted_reader(storage, reader)?)
+    }
+
+    /// Like [`Self::open`], but skips damaged batches, which leaves gaps in the positions. The last
+    /// batch for `replay_batch` is an empty one at the log's end.
+    pub fn open_with_gaps<E: From<LogError>>(
+        storage: S,
+        start: LogPosition,
+        mut replay_batch: impl FnMut(Batch<'_>) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let (header, segments) = Self::open_segments(&storage)?;
+        let mut reader = LogReader::scan_segments(header, segments, start.0)?;
+        if start.0 > 0 && reader.fragments.is_empty() {
+            return Err(LogError::MissingPosition(start.0).into());
+        }
+        while let Some(batch) = reader.read_intact_batch()? {
+            replay_batch(batch)?;
+        }
+        replay_batch(Batch { position: reader.get_position(), records: &[] })?;
+        Ok(Self::from_exhausted_reader(storage, reader)?)
+    }
+
+    fn open_segments(storage: &S) -> Result<(LogHeader, Vec<Segment<S>>), LogError> {
+        let header = read_log_header(storage)?;
+        let segments = Segment::open_all(storage, true)?;
+        // A killed process leaves its last writes in the page cache only.
+        segments.iter().try_for_each(Segment::flush_cache)?;
+        storage.sync_directory().add_context("fsync", ".")?;
+        Ok((header, segments))
     }
 
     fn from_exhausted_reader(storage: S, reader: LogReader<S>) -> Result<Self, LogError> {

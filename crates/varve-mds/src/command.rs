@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use varve_host::HostSettings;
 use varve_net::ClusterConfig;
 use varve_proto::MetadataServerId;
 
-use crate::ReopenRequired;
 use crate::inbox::Event;
 use crate::server::{DEFAULT_STORE_CACHE_MIB, ServerHandle, ServerOptions, ShardTask};
 
@@ -28,6 +28,16 @@ pub struct MdsArgs {
     #[arg(long, value_name = "MIB", default_value_t = DEFAULT_STORE_CACHE_MIB)]
     #[arg(value_parser = clap::value_parser!(u32).range(16..=1 << 20))]
     store_cache_mib: u32,
+    /// The rate at which this server reads keys and values for other servers' copies
+    #[arg(long, env = "VARVE_COPY_KIB_PER_SECOND", value_name = "KIB")]
+    #[arg(default_value_t = HostSettings::default().copy_bytes_per_second >> 10)]
+    #[arg(value_parser = clap::value_parser!(u64).range(16..=1 << 30))]
+    copy_kib_per_second: u64,
+    /// Memory for the log that absent replicas lack. One that lacks more fetches a full copy
+    #[arg(long, env = "VARVE_RETAINED_LOG_MIB", value_name = "MIB")]
+    #[arg(default_value_t = HostSettings::default().replication.retained_bytes >> 20)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=1 << 20))]
+    retained_log_mib: u64,
     /// The cores that this server may use; by default all. For machines that run several servers
     #[arg(long = "cores", value_name = "N")]
     core_count: Option<NonZeroUsize>,
@@ -42,7 +52,9 @@ pub struct MdsArgs {
 /// Runs a server until SIGTERM or SIGINT, or until an error stops it.
 pub fn run_server(args: MdsArgs, shard_task: ShardTask) -> Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
-    let defaults = ServerOptions::new(config, MetadataServerId(args.server), args.directory);
+    let mut defaults = ServerOptions::new(config, MetadataServerId(args.server), args.directory);
+    defaults.host_settings.copy_bytes_per_second = args.copy_kib_per_second << 10;
+    defaults.host_settings.replication.retained_bytes = args.retained_log_mib << 20;
     let options = ServerOptions {
         core_count: args.core_count.map_or(defaults.core_count, usize::from),
         store_cache_bytes: (args.store_cache_mib as usize) << 20,
@@ -58,24 +70,18 @@ pub fn run_server(args: MdsArgs, shard_task: ShardTask) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        loop {
-            let server = ServerHandle::start(options.clone())?;
-            let inbox = server.inbox.clone();
-            let mut task = tokio::task::spawn_blocking(|| server.wait_until_stopped());
-            let wait_for_signal = async {
-                tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-            };
-            let result = tokio::select! {
-                result = &mut task => result?,
-                () = wait_for_signal => {
-                    tracing::info!("stopping");
-                    inbox.push_event(Event::Stop);
-                    return task.await?;
-                }
-            };
-            match result {
-                Err(error) if error.is::<ReopenRequired>() => tracing::error!("{error:#}"),
-                result => return result,
+        let server = ServerHandle::start(options)?;
+        let inbox = server.inbox.clone();
+        let mut task = tokio::task::spawn_blocking(|| server.wait_until_stopped());
+        let wait_for_signal = async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        };
+        tokio::select! {
+            result = &mut task => result?,
+            () = wait_for_signal => {
+                tracing::info!("stopping");
+                inbox.push_event(Event::Stop);
+                task.await?
             }
         }
     })

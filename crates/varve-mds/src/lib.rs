@@ -10,6 +10,7 @@
 //! | `read`, `page` | Point reads and directory scans |
 //! | `start` | Log replay, at a start or a takeover |
 //! | `copy-read`, `copy-write`, `delete` | Full copies of stores, and their removal |
+//! | `scrub`, `compact` | The search for damage, and compactions that free space on a full disk |
 //! | `compaction` | RocksDB's background work |
 //! | `release` | Frees caches |
 //! | `control` | Peers' handshakes, reconnection, metrics and free space |
@@ -35,4 +36,3 @@ pub use command::{MdsArgs, run_server};
 pub use directory::{format_replacement, format_server, get_log_directory, read_server_id};
 pub use panics::abort_on_uncontained_panic;
 pub use server::{ServerHandle, ServerOptions, ShardTask};
-pub use store::ReopenRequired;

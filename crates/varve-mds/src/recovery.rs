@@ -12,8 +12,8 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use varve_core::{Replay, ShardState};
-use varve_host::{LogReplay, LogRestorer, RestoredLog};
+use varve_core::{Replay, ShardState, StartError};
+use varve_host::{LogReplay, LogRestorer, RestoredLog, StoreSummary};
 use varve_log::{DirectoryStorage, LogStart, LogWriter};
 use varve_namespace::{LoadedValue, StoreKey};
 use varve_proto::{MetadataServerId, ShardId};
@@ -28,28 +28,34 @@ const CHUNK_BYTES: usize = 128 << 10;
 
 /// Returns the contents of the log in `log_directory`, its writer and its start file.
 pub(crate) fn open_log(
-    host: MetadataServerId,
+    server: MetadataServerId,
+    replica_count: usize,
     log_directory: &Path,
     database: &Arc<Database>,
 ) -> Result<(RestoredLog, LogWriter<DirectoryStorage>, LogStart<DirectoryStorage>)> {
     let storage = DirectoryStorage::new(log_directory);
     let start = LogStart::open(storage.clone())?;
-    let mut restorer = LogRestorer::new(host, start.get_position(), BLOCK_BYTES as usize);
-    let log = LogWriter::open(storage, start.get_position(), |batch| {
-        anyhow::Ok(restorer.add_batch(batch)?)
+    let mut restorer = LogRestorer::new(server, start.get_position(), BLOCK_BYTES as usize)
+        .with_replica_count(replica_count);
+    let mut end = start.get_position();
+    let log = LogWriter::open_with_gaps(storage, start.get_position(), |batch| {
+        if batch.position != end {
+            tracing::error!(
+                "the update log is damaged from position {} to {}",
+                end.0,
+                batch.position.0
+            );
+        }
+        end.0 = batch.position.0 + batch.records.len() as u64;
+        anyhow::Ok(restorer.add_batch(batch.position, batch.records)?)
     })?;
     let restored = restorer.match_stores(database.list_stores(), |store| {
-        let store = database.get_store(store);
-        if database.is_quarantined(&store) {
-            return Err(std::io::Error::other("an earlier read found damage").into());
-        }
-        Ok(ShardState::read_from_store(&store)?.position)
+        StoreSummary::read_from_store(&database.get_store(store))
     });
     Ok((restored, log, start))
 }
 
-pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay> {
-    let config = log.config.clone();
+pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay, StartError> {
     // The first chunk holds the checkpoint's unsettled transactions, and the others the log.
     let unsettled = [Bytes::from(ShardState::read_from_store(store)?.records)];
     let mut chunks = vec![&unsettled[..]];
@@ -64,7 +70,7 @@ pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay> {
     }));
     let (senders, receivers): (Vec<_>, Vec<_>) = chunks.iter().map(|_| sync_channel(1)).unzip();
     let jobs = Mutex::new(chunks.iter().zip(senders).enumerate());
-    let prefetcher = Prefetcher { shard: config.shard, store, first_uses: Mutex::default() };
+    let prefetcher = Prefetcher { shard: log.config.shard, store, first_uses: Mutex::default() };
     std::thread::scope(|scope| {
         for _ in 0..PREFETCH_THREAD_COUNT.min(chunks.len()) {
             scope.spawn(|| {
@@ -73,7 +79,7 @@ pub(crate) fn replay_log(log: &LogReplay, store: &Store) -> Result<Replay> {
                 }
             });
         }
-        let mut replay = Replay::load_checkpoint(config, store)?;
+        let mut replay = log.load_checkpoint(store)?;
         for (index, (chunk, receiver)) in chunks.iter().zip(&receivers).enumerate() {
             replay.insert_values(receiver.recv().unwrap_or_default());
             for records in chunk.iter().filter(|_| index > 0) {

@@ -17,7 +17,10 @@ use crate::inbox::{Event, Inbox};
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::recovery::open_log;
-use crate::store::{Database, ShardHook, StoreWorkers, Worker, start_compaction_threads};
+use crate::store::{
+    Database, ShardHook, StoreWorkers, Worker, replace_unreadable_database,
+    start_compaction_threads,
+};
 use crate::system::{generate_random_number, read_monotonic_time, spawn_thread};
 
 pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
@@ -135,6 +138,9 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
         if options.pins_event_loop { avoid_claimable_cpus } else { || () };
     start_compaction_threads(prepare_background_thread)?;
     let host = options.server;
+    if options.config.replica_count > 1 {
+        replace_unreadable_database(&directory.store_directory, options.server)?;
+    }
     let database = Database::open(&directory.store_directory, host, options.store_cache_bytes)?;
     directory
         .migrate_format(&database)
@@ -142,7 +148,8 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     control.set_database(&database);
     let describe_failure = || format!("cannot replay the update log {:?}", directory.log_directory);
     let (restored, log, log_start) =
-        open_log(host, &directory.log_directory, &database).with_context(describe_failure)?;
+        open_log(host, options.config.replica_count, &directory.log_directory, &database)
+            .with_context(describe_failure)?;
     let config = HostConfig {
         server: host,
         incarnation: generate_random_number()?,

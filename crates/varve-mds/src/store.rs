@@ -6,35 +6,43 @@ mod database;
 mod jobs;
 mod memory;
 mod options;
+mod recovery;
+mod snapshot;
 mod workers;
+mod writer;
 
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use rocksdb::properties::{BACKGROUND_ERRORS, TOTAL_SST_FILES_SIZE, num_files_at_level};
+use rocksdb::properties::{TOTAL_SST_FILES_SIZE, num_files_at_level};
 use rocksdb::{
-    BoundColumnFamily, CStrLike, DBPinnableSlice, IngestExternalFileOptions, ReadOptions,
-    SnapshotWithThreadMode, SstFileWriter,
+    BoundColumnFamily, CStrLike, DBPinnableSlice, IngestExternalFileOptions, SstFileWriter,
+    WriteBatch,
 };
 use varve_core::{ScanVisitor, StoreReader};
-use varve_host::StoreId;
+use varve_host::{LostRanges, StoreId};
 
 pub(crate) use self::database::Database;
-use self::database::RocksDb;
-pub use self::jobs::ReopenRequired;
-pub(crate) use self::jobs::{ShardHook, Worker, describe_failure};
+
+pub(crate) use self::jobs::{ShardHook, Worker};
 pub(crate) use self::options::start_compaction_threads;
+pub(crate) use self::recovery::replace_unreadable_database;
+use self::snapshot::RawReader;
+pub(crate) use self::snapshot::Snapshot;
 pub(crate) use self::workers::{StoreWorkers, complete_cached_reads};
 
-const QUOTA_ERROR_TEXT: &str = "quota exceeded";
+/// Bounds the free space that one step of [`Store::compact_tables`] needs.
+const MANUAL_COMPACTION_BYTES: u64 = 128 << 20;
 
 /// The store of one replica.
 pub(crate) struct Store {
     database: Arc<Database>,
     pub(crate) id: StoreId,
     family_name: String,
+    /// Loaded at the first read, which follows the last write of a copy.
+    lost_ranges: OnceLock<LostRanges>,
 }
 
 impl Store {
@@ -95,28 +103,71 @@ impl Store {
         // snapshot at sequence number 0 for no snapshot, and drops the keys that it should see.
         let _snapshot = rocksdb.snapshot();
         let paths = vec![self.get_staging_path()];
-        rocksdb.ingest_external_file_cf_opts(&self.get_family()?, &options, paths).map_err(
-            |error| {
-                // After EDQUOT in a compaction, unlike ENOSPC, RocksDB refuses writes until it is
-                // reopened. The error must therefore stop the server instead of being retried.
-                let error_count = rocksdb.property_int_value(BACKGROUND_ERRORS);
-                if error.as_ref().contains(QUOTA_ERROR_TEXT) && matches!(error_count, Ok(Some(1..)))
-                {
-                    io::Error::new(io::ErrorKind::QuotaExceeded, error)
-                } else {
-                    convert_error(error)
-                }
-            },
-        )
+        rocksdb
+            .ingest_external_file_cf_opts(&self.get_family()?, &options, paths)
+            .map_err(convert_error)
+    }
+
+    /// Applies `writes` atomically and durably. Unlike an ingestion, which searches the existing tables
+    /// for overlap, this reads none of them.
+    fn write_through_memtable<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> io::Result<()> {
+        let (rocksdb, family) = (&self.database.rocksdb, self.get_family()?);
+        let mut batch = WriteBatch::default();
+        for (key, value) in writes {
+            match value {
+                Some(value) => batch.put_cf(&family, key, value),
+                None => batch.delete_cf(&family, key),
+            }
+        }
+        rocksdb
+            .write_without_wal(batch)
+            .and_then(|()| rocksdb.flush_cf(&family))
+            .map_err(convert_error)
+    }
+
+    /// Merges all tables into the last level, which frees the space of deleted keys.
+    fn compact_tables(&self) -> io::Result<()> {
+        self.set_option("max_compaction_bytes", MANUAL_COMPACTION_BYTES)?;
+        self.database.rocksdb.compact_range_cf(&self.get_family()?, None::<&[u8]>, None::<&[u8]>);
+        self.set_option("max_compaction_bytes", options::MAX_COMPACTION_BYTES)
+    }
+
+    /// The setting lasts until the database is closed.
+    fn set_option(&self, name: &str, value: impl ToString) -> io::Result<()> {
+        let options = [(name, &*value.to_string())];
+        self.database.rocksdb.set_options_cf(&self.get_family()?, &options).map_err(convert_error)
+    }
+
+    fn get_lost_ranges(&self) -> io::Result<&LostRanges> {
+        if let Some(lost_ranges) = self.lost_ranges.get() {
+            return Ok(lost_ranges);
+        }
+        let lost_ranges = LostRanges::read_from_store(&RawReader::new(self))?;
+        Ok(self.lost_ranges.get_or_init(|| lost_ranges))
+    }
+
+    /// Returns the `value` that was read for `key`, unless it may be absent because it was lost.
+    fn check_value<T>(&self, key: &[u8], value: Option<T>) -> io::Result<Option<T>> {
+        let lost_ranges = self.get_lost_ranges()?;
+        if value.is_none() {
+            lost_ranges.check_absent_key(key)?;
+        }
+        Ok(value)
     }
 
     /// Looks up all `keys` together, which shares the work per table file among them.
     pub(crate) fn get_values<'a>(
         &self,
-        keys: impl Iterator<Item = &'a [u8]>,
+        keys: impl Iterator<Item = &'a [u8]> + Clone,
     ) -> io::Result<Vec<Option<DBPinnableSlice<'_>>>> {
-        let values = self.database.rocksdb.batched_multi_get_cf(&self.get_family()?, keys, false);
-        values.into_iter().map(|value| value.map_err(convert_error)).collect()
+        let values =
+            self.database.rocksdb.batched_multi_get_cf(&self.get_family()?, keys.clone(), false);
+        keys.zip(values)
+            .map(|(key, value)| self.check_value(key, value.map_err(convert_error)?))
+            .collect()
     }
 
     /// Looks up `key` without I/O. Returns `None` if that does not show its value or its absence.
@@ -124,7 +175,10 @@ impl Store {
         let Database { rocksdb, cache_only_options, .. } = &*self.database;
         let result = rocksdb.get_pinned_cf_opt(&self.get_family().ok()?, key, cache_only_options);
         // RocksDB may report an uncached block as an empty value. A full read repeats any error.
-        result.ok().filter(|value| value.as_ref().is_none_or(|bytes| !bytes.is_empty()))
+        result.ok().filter(|value| match value {
+            Some(bytes) => !bytes.is_empty(),
+            None => self.lost_ranges.get().is_some_and(LostRanges::is_empty),
+        })
     }
 
     fn read_property(&self, name: impl CStrLike) -> Option<u64> {
@@ -139,86 +193,15 @@ impl Store {
     pub(crate) fn get_file_bytes(&self) -> u64 {
         self.read_property(TOTAL_SST_FILES_SIZE).unwrap_or(0)
     }
-
-    fn read_value(&self, key: &[u8], options: &ReadOptions) -> io::Result<Option<Vec<u8>>> {
-        self.database.rocksdb.get_cf_opt(&self.get_family()?, key, options).map_err(convert_error)
-    }
-
-    fn read_range(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        mut options: ReadOptions,
-        visit: &mut ScanVisitor,
-    ) -> io::Result<()> {
-        // The bound keeps the iterator out of the tombstones that follow the range.
-        options.set_iterate_upper_bound(end);
-        let family = self.get_family()?;
-        let mut iterator = self.database.rocksdb.raw_iterator_cf_opt(&family, options);
-        iterator.seek(start);
-        while iterator.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-            iterator.next();
-        }
-        iterator.status().map_err(convert_error)
-    }
 }
 
 impl StoreReader for Store {
     fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.read_value(key, &ReadOptions::default())
+        self.check_value(key, RawReader::new(self).get_value(key)?)
     }
 
     fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
-        self.read_range(start, end, ReadOptions::default(), visit)
-    }
-}
-
-type DatabaseSnapshot<'a> = SnapshotWithThreadMode<'a, RocksDb>;
-
-self_cell::self_cell!(
-    struct StoreSnapshot {
-        owner: Arc<Store>,
-        #[covariant]
-        dependent: DatabaseSnapshot,
-    }
-);
-
-/// The contents of a store at one instant.
-pub(crate) struct Snapshot {
-    cell: StoreSnapshot,
-    fills_cache: bool,
-}
-
-impl Snapshot {
-    pub(crate) fn new(store: Arc<Store>) -> Self {
-        let cell = StoreSnapshot::new(store, |store| store.database.rocksdb.snapshot());
-        Self { cell, fills_cache: true }
-    }
-
-    /// For a scan of the whole store, which would evict the blocks that clients use.
-    pub(crate) fn without_caching(self) -> Self {
-        Self { fills_cache: false, ..self }
-    }
-
-    fn get_store(&self) -> &Store {
-        self.cell.borrow_owner()
-    }
-
-    fn create_read_options(&self) -> ReadOptions {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(self.cell.borrow_dependent());
-        options.fill_cache(self.fills_cache);
-        options
-    }
-}
-
-impl StoreReader for Snapshot {
-    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.get_store().read_value(key, &self.create_read_options())
-    }
-
-    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
-        self.get_store().read_range(start, end, self.create_read_options(), visit)
+        self.get_lost_ranges()?.scan_range(&RawReader::new(self), start, end, visit)
     }
 }
 
@@ -229,12 +212,8 @@ fn remove_file_if_present(path: &Path) -> io::Result<()> {
     }
 }
 
-/// RocksDB reports ENOSPC and EDQUOT only in the text of its errors.
 fn convert_error(error: rocksdb::Error) -> io::Error {
-    let is_full =
-        ["No space left", QUOTA_ERROR_TEXT].iter().any(|text| error.as_ref().contains(text));
     let kind = match error.kind() {
-        _ if is_full => io::ErrorKind::StorageFull,
         rocksdb::ErrorKind::Corruption => io::ErrorKind::InvalidData,
         _ => io::ErrorKind::Other,
     };
@@ -332,7 +311,8 @@ mod tests {
         drop(store);
         let saved_path = directory.path().join("saved");
         std::fs::rename(&table_path, &saved_path).unwrap();
-        assert!(open_store(directory.path(), 1 << 20).is_err(), "another file was staged");
+        let result = open_store(directory.path(), 1 << 20).unwrap().get_value(b"b");
+        assert!(result.is_err(), "another file was staged: {result:?}");
         assert!(!table_path.exists());
         std::fs::rename(saved_path, staging_path).unwrap();
         assert_eq!(scan_text(&open_store(directory.path(), 1 << 20).unwrap(), "a", "z"), "a1b2");

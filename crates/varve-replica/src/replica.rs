@@ -163,7 +163,7 @@ impl Replica {
         environment.effects.push_back(Effect::StartLeading { group: self.group, epoch });
     }
 
-    fn stop_leading(&mut self, environment: &mut Environment) {
+    pub(crate) fn stop_leading(&mut self, environment: &mut Environment) {
         if let Some(leader) = self.leader.take() {
             self.follower.set_lease_wait_end(leader.get_successor_serve_time(environment));
             self.takeover.record_leader_contact(environment.now);
@@ -185,6 +185,18 @@ impl Replica {
             leader.send_handover(successor, "its copy has failed or is stuck", environment);
             self.stop_leading(environment);
         }
+    }
+
+    /// Returns whether there was such a member.
+    pub(crate) fn resign_to_intact_member(&mut self, environment: &mut Environment) -> bool {
+        let successor =
+            self.leader.as_ref().and_then(|it| it.find_successor(&self.entry, environment));
+        let condition = successor.map(|it| environment.storage.get_condition(it, self.group));
+        let is_intact = condition == Some(StoreCondition::Intact);
+        if is_intact {
+            self.resign_leadership(environment);
+        }
+        is_intact
     }
 
     pub(crate) fn invalidate_store(&mut self, environment: &mut Environment) {
@@ -379,10 +391,6 @@ impl Replica {
 
     /// `retained_bytes` is this replica's share of the memory for absent replicas' logs.
     pub(crate) fn handle_tick(&mut self, retained_bytes: u64, environment: &mut Environment) {
-        if environment.storage.is_suspended(self.member.server, self.group) {
-            self.resign_leadership(environment);
-            self.stop_leading(environment);
-        }
         if let (Some(leader), Some(log)) = (&mut self.leader, &mut self.log) {
             leader.check_followers(log, environment);
             leader.update_voter_lease(&self.entry, log, environment);

@@ -473,6 +473,22 @@ impl Replicator {
         self.update_replica(group, Replica::resign_leadership);
     }
 
+    /// Hands the group over at once if a member with an intact store can take it, and returns
+    /// whether it did.
+    pub fn resign_to_intact_member(&mut self, group: GroupId) -> bool {
+        let mut has_resigned = false;
+        self.update_replica(group, |replica, environment| {
+            has_resigned = replica.resign_to_intact_member(environment);
+        });
+        has_resigned
+    }
+
+    /// Stops leading the group even without a successor, because its state machine has failed.
+    pub fn stop_leading(&mut self, group: GroupId) {
+        self.update_replica(group, Replica::resign_leadership);
+        self.update_replica(group, Replica::stop_leading);
+    }
+
     /// Starts to hand over all groups and to leave all in-sync sets.
     pub fn begin_shutdown(&mut self) {
         self.environment.health.begin_shutdown();

@@ -1,86 +1,18 @@
 //! A server's disk: the production log on simulated storage, and an in-memory store.
 
-use std::collections::BTreeMap;
-use std::io;
-use std::ops::Bound;
-use std::rc::Rc;
+mod store;
 
-use varve_core::{ScanVisitor, StoreReader, WriteBatch, create_initial_writes};
+use std::collections::BTreeMap;
+
+use varve_core::create_initial_writes;
 use varve_host::StoreId;
 use varve_log::{LogHeader, LogStart, SimulatedStorage, format_log};
 use varve_proto::{LogPosition, MetadataServerId, ShardId, StoreGeneration, Timestamp};
-use varve_txn::coverage::record_mark;
 
+pub use self::store::MemoryStore;
 use crate::config::ClusterConfig;
 
 pub(crate) const BLOCK_BYTES: u32 = 64;
-
-/// An ordered store whose writes are atomic and durable. A clone is a snapshot.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct MemoryStore {
-    values: Rc<BTreeMap<Vec<u8>, Vec<u8>>>,
-    /// Reads of the keys with this first byte fail, as they do after a checksum mismatch.
-    damaged_prefix: Option<u8>,
-}
-
-impl MemoryStore {
-    pub fn apply_writes(&mut self, writes: &WriteBatch) {
-        self.apply_pairs(writes.iter());
-    }
-
-    pub(crate) fn apply_pairs<'a>(
-        &mut self,
-        pairs: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-    ) {
-        let values = Rc::make_mut(&mut self.values);
-        for (key, value) in pairs {
-            match value {
-                Some(value) => values.insert(key.to_vec(), value.to_vec()),
-                None => values.remove(key),
-            };
-        }
-    }
-
-    pub(crate) fn damage_keys(&mut self, prefix: u8) {
-        self.damaged_prefix = Some(prefix);
-    }
-
-    /// Returns a snapshot in which every key is readable.
-    pub(crate) fn without_damage(&self) -> Self {
-        Self { damaged_prefix: None, ..self.clone() }
-    }
-
-    fn check_key(&self, key: &[u8]) -> io::Result<()> {
-        if key.first() == self.damaged_prefix.as_ref() {
-            record_mark("store_damage_found");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "simulated checksum mismatch"));
-        }
-        Ok(())
-    }
-
-    /// Returns the bytes of all keys and values.
-    pub fn count_bytes(&self) -> usize {
-        self.values.iter().map(|(key, value)| key.len() + value.len()).sum()
-    }
-}
-
-impl StoreReader for MemoryStore {
-    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.check_key(key)?;
-        Ok(self.values.get(key).cloned())
-    }
-
-    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> io::Result<()> {
-        let entries = self.values.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
-        for (key, value) in entries.take_while(|(key, _)| key.as_slice() < end) {
-            self.check_key(key)?;
-            if visit(key, value).is_break() {
-                break;
-            }
-        }
-        Ok(())
-    }
-}
 
 /// How full a disk is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

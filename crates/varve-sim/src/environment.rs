@@ -103,7 +103,7 @@ impl Environment {
     }
 
     pub(crate) fn observe_checkpoint(&mut self, shard: ShardId, store: &MemoryStore) {
-        if self.config.replica_count > 1 {
+        if self.config.replica_count > 1 && store.is_complete() {
             self.replica_audit.check_checkpoint(shard, store);
         }
     }

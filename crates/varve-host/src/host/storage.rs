@@ -1,41 +1,84 @@
 //! The driver's calls for the disk: the update log, jobs on stores, and their failures.
 
+use bytes::Bytes;
 use varve_core::{FatalError, StoreRequest, StoreResult};
-use varve_proto::{LogPosition, ShardId};
+use varve_proto::{LogPosition, MonotonicTime, ShardId};
+use varve_txn::coverage::record_mark;
 
 use super::{Host, HostError};
-use crate::context::Context;
 use crate::shard::Input;
-use crate::{Job, JobResult, Leadership, Notice, StoreId};
+use crate::{Job, JobResult, Leadership, Notice, StoreId, WriteFailure};
 
 /// How often per `HostSettings::pinned_log_bytes` the log is searched for segments to release.
 const TRIM_CHECK_COUNT: u64 = 8;
+/// Rewriting logs to release old segments adds at most this fraction to the bytes written.
+const REWRITE_COST_DIVISOR: u64 = 8;
+/// Replaces `HostSettings::pinned_log_bytes` while the log may get no further segment. It is below
+/// the size of the spare one, so that removals and votes find room in the existing segments.
+const FULL_DISK_PINNED_LOG_BYTES: u64 = 2 << 20;
 
 impl Host {
     pub(super) fn start_store_work(&mut self) {
-        self.stores.start_due_work(|shard| self.shards.0.contains_key(&shard), &mut self.context);
-    }
-
-    pub(super) fn handle_shard_failure(&mut self, shard: ShardId, error: FatalError) {
-        if self.get_replicator().is_active() {
-            self.stores.invalidate_store(shard, &error.to_string(), &mut self.context);
-            self.apply_effects();
-        } else {
-            self.fatal_error = Some(HostError::OldDisk(error));
+        let Self { stores, storage_monitor, shards, context, .. } = self;
+        storage_monitor.run_due_check(stores, shards, context);
+        for shard in stores.start_due_work(|shard| shards.0.contains_key(&shard), context) {
+            storage_monitor.suspensions.end_suspension(shard, context.now);
+            storage_monitor.request_check();
         }
     }
 
+    pub(super) fn get_store_deadline(&self) -> MonotonicTime {
+        self.storage_monitor.get_next_deadline().min(self.stores.sender.get_next_deadline())
+    }
+
+    /// Returns the store of each replica, with the position of its checkpoint.
+    pub fn iterate_stores(&self) -> impl Iterator<Item = (StoreId, LogPosition)> {
+        self.stores.iterate_stores().map(|store| store.get_checkpoint())
+    }
+
+    pub(super) fn handle_shard_failure(&mut self, shard: ShardId, error: FatalError) {
+        // All members have the same log, and a conflicting outcome may be the other shard's fault.
+        let is_own_disk_old = !self.context.has_other_member(shard)
+            && !matches!(error, FatalError::ConflictingOutcome { .. });
+        if !self.get_replicator().is_active() {
+            self.fatal_error = Some(HostError::OldDisk(error));
+        } else if is_own_disk_old {
+            self.stores.invalidate_store(shard, &error.to_string(), &mut self.context);
+            self.apply_effects();
+        } else {
+            self.suspend_shard(shard, error.to_string());
+        }
+    }
+
+    /// Stops a shard whose state machine has failed. The server and its copy are unaffected, unless
+    /// the cluster has no replicas, in which case the server has no other shard.
+    fn suspend_shard(&mut self, shard: ShardId, cause: String) {
+        if !self.get_replicator().is_active() {
+            self.fatal_error = Some(HostError::Store(cause));
+            return;
+        }
+        record_mark("shard_suspended");
+        let duration = self.storage_monitor.suspensions.suspend_shard(shard, &mut self.context);
+        self.context.notices.push_back(Notice::Error(format!(
+            "shard {shard} has failed, and this server will not lead it for {duration:?}: {cause}"
+        )));
+        self.stop_leading(shard);
+        self.storage_monitor.request_check();
+        self.apply_effects();
+    }
+
     pub(super) fn submit_store_request(&mut self, leadership: Leadership, request: StoreRequest) {
-        let store = self.stores.get_store(leadership.shard);
+        let shard = leadership.shard;
         match request {
             StoreRequest::Checkpoint(checkpoint) => {
-                store.write_leader_checkpoint(leadership, checkpoint, &mut self.context);
+                let demands = self.stores.sender.get_demands(shard);
+                let store = self.stores.get_store(shard);
+                store.write_leader_checkpoint(leadership, checkpoint, demands, &mut self.context);
             }
-            request => self.context.jobs.push_back(Job::Request {
-                leadership,
-                store: store.get_id(),
-                request,
-            }),
+            request => {
+                let store = self.stores.get_store(shard).get_id();
+                self.context.jobs.push_back(Job::Request { leadership, store, request });
+            }
         }
     }
 
@@ -46,20 +89,23 @@ impl Host {
     /// Replaces the contents of `batch` with the pending entries. Once they are durable, the driver
     /// may trim the log below the returned position.
     pub fn take_log_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
-        let Context { logs, config, .. } = &mut self.context;
-        let pinned_bytes = config.settings.pinned_log_bytes;
-        if logs.physical.get_bytes_since_trim() >= pinned_bytes / TRIM_CHECK_COUNT {
+        let pinned_bytes = self.context.config.settings.pinned_log_bytes;
+        let (pinned_bytes, cost_divisor) = match self.context.is_disk_exhausted() {
+            true => (pinned_bytes.min(FULL_DISK_PINNED_LOG_BYTES), 2),
+            false => (pinned_bytes, REWRITE_COST_DIVISOR),
+        };
+        if self.context.logs.physical.get_bytes_since_trim() >= pinned_bytes / TRIM_CHECK_COUNT {
             let bases =
-                self.stores.iterate_stores().map(|(store, position)| (store.shard, position));
-            logs.release_segments(&Vec::from_iter(bases), pinned_bytes);
+                Vec::from_iter(self.iterate_stores().map(|(it, position)| (it.shard, position)));
+            self.context.logs.release_segments(&bases, pinned_bytes, cost_divisor);
         }
-        logs.physical.take_batch(batch)
+        self.context.logs.physical.take_batch(batch)
     }
 
     /// Reports that the physical log is durable through `position`.
     pub fn handle_log_durable(&mut self, position: LogPosition) {
         self.context.logs.handle_log_durable(position);
-        self.stores.handle_log_durable(position, &mut self.context);
+        self.stores.obsolete_stores.set_durable_position(position);
         self.apply_effects();
     }
 
@@ -69,51 +115,91 @@ impl Host {
     }
 
     pub fn handle_job_result(&mut self, result: JobResult) {
+        let Self { stores, storage_monitor, context, .. } = self;
         match result {
-            JobResult::ShardStarted { leadership, store } => {
-                if let Some(store) = self.stores.find_store(store) {
-                    store.finish_start();
+            JobResult::ShardStarted { leadership, store } => self.finish_start(leadership, store),
+            JobResult::StartFailed { leadership, store, is_damage, cause } => {
+                stores.find_store(store).into_iter().for_each(|store| store.finish_start());
+                if is_damage {
+                    stores.record_damage(store, &cause, context);
                 }
-                let Some(led) = self.shards.find_leadership(leadership) else {
-                    return self.context.jobs.push_back(Job::StopShard(leadership));
-                };
-                led.is_running = true;
-                self.peers.add_local_shard(leadership, &mut self.shards, &mut self.context.queues);
+                self.handle_job_result(JobResult::ShardFailed { leadership, cause });
+            }
+            JobResult::ShardFailed { leadership, cause } => {
+                if self.shards.find_leadership(leadership).is_some() {
+                    self.suspend_shard(leadership.shard, cause);
+                }
             }
             JobResult::Read(leadership, result) => self.deliver_result(leadership, result),
-            JobResult::CheckpointWritten { store, result, table } => {
-                let Some(store) = self.stores.find_store(store) else { return };
-                if let Some(owner) = store.finish_checkpoint(table, &mut self.context) {
-                    self.deliver_result(owner, result.expect("a leader's checkpoint has a result"));
+            JobResult::ReadFailed { leadership, store, result, damage } => {
+                damage.into_iter().for_each(|cause| stores.record_damage(store, &cause, context));
+                storage_monitor.add_failed_read(leadership, result);
+            }
+            JobResult::Written { store, result, table } => self.finish_write(store, result, table),
+            JobResult::WriteFailed { store, failure } => self.handle_write_failure(store, failure),
+            JobResult::CopyRead { copy, store, chunk } => {
+                if let Some(cause) = chunk.get_damage() {
+                    stores.record_damage(store, cause, context);
                 }
+                stores.sender.handle_chunk(copy, chunk, context);
             }
-            JobResult::CopyRead { copy, chunk } => {
-                self.stores.sender.handle_read(copy, chunk, &mut self.context);
+            JobResult::TableRead { copy, table } => {
+                stores.sender.handle_table(copy, table, context)
             }
-            JobResult::CopyWritten(store) => self.stores.receiver.finish_write(store.shard, true),
-            JobResult::DiskFull(store) if self.stores.receiver.is_receiving(store) => {
-                self.stores.receiver.finish_write(store.shard, false);
-            }
-            JobResult::DiskFull(store) => {
-                if let Some(store) = self.stores.find_store(store) {
-                    store.postpone_checkpoint(self.context.now);
+            JobResult::Scrubbed { store, result } => {
+                if let Err(cause) = &result {
+                    record_mark("scrub_found_damage");
+                    stores.record_damage(store, cause, context);
                 }
+                storage_monitor.scrubber.finish_read(result.ok().flatten(), context);
             }
-            JobResult::DamageFound { store, cause, .. }
-                if self.context.has_other_member(store.shard) =>
-            {
-                self.handle_failure(store, true, cause);
+            JobResult::Compacted => storage_monitor.reclaimer.finish_compaction(context.now),
+            JobResult::CompactionFailed { suspects } => {
+                storage_monitor.scrubber.start_urgent_pass(suspects, context.now);
             }
-            JobResult::DamageFound { store, cause, failed_read } => {
-                self.context.jobs.push_back(Job::StopCompaction(store));
-                self.context.notices.push_back(Notice::Error(cause));
-                if let Some((leadership, result)) = failed_read {
-                    self.deliver_result(leadership, result);
-                }
-            }
-            JobResult::Failed { store, is_damage, cause } => {
-                self.handle_failure(store, is_damage, cause)
-            }
+        }
+    }
+
+    fn finish_start(&mut self, leadership: Leadership, store: StoreId) {
+        if let Some(store) = self.stores.find_store(store) {
+            store.finish_start();
+        }
+        let Some(led) = self.shards.find_leadership(leadership) else {
+            return self.context.jobs.push_back(Job::StopShard(leadership));
+        };
+        led.is_running = true;
+        self.peers.add_local_shard(leadership, &mut self.shards, &mut self.context.queues);
+        // The shard must know its free space before its first request.
+        self.storage_monitor.request_check();
+    }
+
+    fn finish_write(&mut self, id: StoreId, result: Option<StoreResult>, table: Option<Bytes>) {
+        if let Some(copy) = self.stores.rebuilds.find_copy(id) {
+            return copy.finish_write();
+        }
+        let demands = self.stores.sender.get_demands(id.shard);
+        let Some(store) = self.stores.find_store(id) else { return };
+        let (owner, retained) = store.finish_checkpoint(table, demands, &mut self.context);
+        retained.into_iter().for_each(|table| self.stores.sender.add_retained_table(table));
+        if let Some(owner) = owner {
+            self.deliver_result(owner, result.expect("a leader's checkpoint has a result"));
+        }
+    }
+
+    fn handle_write_failure(&mut self, id: StoreId, failure: WriteFailure) {
+        if let Some(copy) = self.stores.rebuilds.find_copy(id) {
+            copy.finish_write();
+            copy.abort_copy(failure.to_string());
+        } else if let Some(store) = self.stores.find_store(id) {
+            store.postpone_checkpoint(&failure, &self.context);
+        } else {
+            // The store has been deleted.
+            return;
+        }
+        match failure {
+            WriteFailure::DiskFull | WriteFailure::TableRefused(_) => {}
+            WriteFailure::Replay(cause) => self.stores.record_damage(id, &cause, &mut self.context),
+            WriteFailure::Fatal(cause) => self.fatal_error = Some(HostError::Store(cause)),
         }
     }
 
@@ -121,25 +207,6 @@ impl Host {
     fn deliver_result(&mut self, leadership: Leadership, result: StoreResult) {
         if let Some(led) = self.shards.find_leadership(leadership) {
             led.input.push_message(Input::StoreResult(result));
-        }
-    }
-
-    fn handle_failure(&mut self, id: StoreId, is_damage: bool, cause: String) {
-        let is_led = self.shards.0.contains_key(&id.shard);
-        match self.stores.find_store(id) {
-            Some(store) if store.is_damaged() && !is_led => {}
-            Some(_) if is_damage && self.context.has_other_member(id.shard) => {
-                self.context.jobs.push_back(Job::QuarantineStore(id));
-                self.stores.invalidate_store(id.shard, &cause, &mut self.context);
-                self.apply_effects();
-            }
-            Some(_) => self.fatal_error = Some(HostError::Store(cause)),
-            None => {
-                // Otherwise the store has been deleted.
-                if self.stores.receiver.is_receiving(id) {
-                    self.fatal_error = Some(HostError::Store(cause));
-                }
-            }
         }
     }
 }

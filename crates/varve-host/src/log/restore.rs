@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use varve_core::StartError;
+use varve_core::{ShardState, StartError, StoreReader};
 use varve_proto::codec::DecodeError;
 use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, ShardId, StoreGeneration};
 use varve_replica::{Batch, LogPoint};
 
+use super::gap::LogGap;
 use super::{BatchLocation, LogEntry, LogIndex, ReplicaBase, SharedLog};
-use crate::StoreId;
+use crate::{LostRanges, StoreId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -17,6 +18,10 @@ pub enum RestoreError {
     Malformed(#[from] DecodeError),
     #[error("the update log names {0}, which does not exist")]
     MissingStore(StoreId),
+    #[error("the log is damaged at position {}", .0.0)]
+    DamagedLog(LogPosition),
+    #[error("the log is damaged at position {}, where it may have held records of {store}", .position.0)]
+    LogGap { store: StoreId, position: LogPosition },
     #[error("cannot load the checkpoint of {store}: {cause}")]
     Checkpoint { store: StoreId, cause: StartError },
     #[error(
@@ -34,8 +39,27 @@ pub enum RestoreError {
 pub(crate) struct RestoredReplica {
     /// Its position is that of the store's checkpoint.
     pub(crate) base: ReplicaBase,
-    /// Contiguous from `base`, unless the replica is unusable.
-    pub(crate) batches: Result<Vec<Batch>, RestoreError>,
+    pub(crate) has_lost_ranges: bool,
+    /// They continue `base`, unless there is an `error` other than `LogGap`.
+    pub(crate) batches: Vec<Batch>,
+    /// Why the replica may lack durable records.
+    pub(crate) error: Option<RestoreError>,
+}
+
+/// What a start needs to know of a store.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct StoreSummary {
+    position: LogPosition,
+    has_lost_ranges: bool,
+}
+
+impl StoreSummary {
+    pub fn read_from_store(store: &dyn StoreReader) -> Result<Self, StartError> {
+        Ok(Self {
+            position: ShardState::read_from_store(store)?.position,
+            has_lost_ranges: !LostRanges::read_from_store(store)?.is_empty(),
+        })
+    }
 }
 
 /// Everything that a server's disk holds besides the contents of its stores.
@@ -43,8 +67,10 @@ pub struct RestoredLog {
     pub(crate) log: SharedLog,
     pub(crate) replicas: BTreeMap<ShardId, RestoredReplica>,
     pub(crate) states: BTreeMap<u32, Bytes>,
-    /// Stores of replicas that were removed or replaced, and of incomplete copies.
+    /// Stores of replicas that were removed or replaced.
     pub(crate) obsolete_stores: Vec<StoreId>,
+    /// Stores that an interrupted copy has left.
+    pub(crate) partial_copies: Vec<StoreId>,
 }
 
 /// Reads the batches of the physical log in order.
@@ -55,6 +81,8 @@ pub struct LogRestorer {
     bases: BTreeMap<ShardId, Option<ReplicaBase>>,
     batches: BTreeMap<ShardId, Vec<Batch>>,
     states: BTreeMap<u32, Bytes>,
+    gap: Option<LogGap>,
+    has_replicas: bool,
 }
 
 impl LogRestorer {
@@ -75,10 +103,25 @@ impl LogRestorer {
             bases: BTreeMap::new(),
             batches: BTreeMap::new(),
             states: BTreeMap::new(),
+            gap: None,
+            has_replicas: false,
         }
     }
 
-    pub fn add_batch(&mut self, batch: &[u8]) -> Result<(), RestoreError> {
+    /// Accepts gaps in the log if other servers can replace the replicas that they affect.
+    pub fn with_replica_count(self, replica_count: usize) -> Self {
+        Self { has_replicas: replica_count > 1, ..self }
+    }
+
+    /// A `position` above the end of the previous batch shows that damaged batches were skipped.
+    pub fn add_batch(&mut self, position: LogPosition, batch: &[u8]) -> Result<(), RestoreError> {
+        let expected_position = std::mem::replace(&mut self.log.next_location.position, position);
+        if position != expected_position {
+            if !self.has_replicas {
+                return Err(RestoreError::DamagedLog(expected_position));
+            }
+            self.gap = Some(LogGap::new(expected_position, self.gap.take()));
+        }
         let location = self.log.next_location;
         for entry in LogEntry::decode_batch(self.home, location.position, batch)? {
             self.log.index.add_entry(&entry, location);
@@ -86,7 +129,16 @@ impl LogRestorer {
                 LogEntry::Records { shard, epoch, position, records } => {
                     let bytes = Bytes::copy_from_slice(records);
                     let batch = Batch { epoch, position, bytes };
-                    replace_suffix(self.batches.entry(shard).or_default(), batch);
+                    let batches = self.batches.entry(shard).or_default();
+                    if let Some(gap) = &mut self.gap {
+                        let previous_end = batches.last().map(Batch::get_end);
+                        gap.record_entry(
+                            shard,
+                            position,
+                            previous_end == Some(LogPoint { epoch, position }),
+                        );
+                    }
+                    replace_suffix(batches, batch);
                 }
                 LogEntry::Base { shard, base } => {
                     self.bases.insert(shard, base);
@@ -103,45 +155,61 @@ impl LogRestorer {
         Ok(())
     }
 
-    /// Matches the logs with `stores`, all that exist. `read_position` returns the position of a
-    /// store's checkpoint.
+    /// Matches the logs with `stores`, all that exist.
     pub fn match_stores(
         mut self,
         stores: Vec<StoreId>,
-        mut read_position: impl FnMut(StoreId) -> Result<LogPosition, StartError>,
+        mut read_summary: impl FnMut(StoreId) -> Result<StoreSummary, StartError>,
     ) -> RestoredLog {
+        let mut summaries =
+            BTreeMap::from_iter(stores.into_iter().map(|it| (it, read_summary(it))));
+        let mut unlisted_shards = Vec::new();
         // A new or migrated disk has no `Base` entry yet. Its logs begin where the physical one does.
-        for store in stores.iter().filter(|store| store.generation == StoreGeneration(0)) {
+        // After a gap, the entry of any store may be lost. That store is unusable, but is not deleted.
+        let is_unlisted = |(store, summary): &(&StoreId, &Result<_, _>)| {
+            store.generation == StoreGeneration(0) || (self.gap.is_some() && summary.is_ok())
+        };
+        for (store, _) in summaries.iter().filter(is_unlisted) {
             self.bases.entry(store.shard).or_insert_with(|| {
-                let base = Some(ReplicaBase {
-                    generation: StoreGeneration(0),
-                    point: LogPoint { epoch: LeaderEpoch(0), position: self.start },
-                });
-                self.log.append_entry(LogEntry::Base { shard: store.shard, base });
+                unlisted_shards.push(store.shard);
+                let point = LogPoint { epoch: LeaderEpoch(0), position: self.start };
+                let base = Some(ReplicaBase { generation: store.generation, point });
+                if self.gap.is_none() {
+                    self.log.append_entry(LogEntry::Base { shard: store.shard, base });
+                }
                 base
             });
         }
-        let mut restored = RestoredLog {
-            log: self.log,
-            replicas: BTreeMap::new(),
-            states: self.states,
-            obsolete_stores: stores,
-        };
+        let mut replicas = BTreeMap::new();
         for (shard, base) in self.bases {
             let Some(mut base) = base else { continue };
             let store = StoreId { shard, generation: base.generation };
-            let checkpoint = if restored.obsolete_stores.contains(&store) {
-                read_position(store).map_err(|cause| RestoreError::Checkpoint { store, cause })
-            } else {
-                Err(RestoreError::MissingStore(store))
-            };
-            restored.obsolete_stores.retain(|&other| other != store);
-            let batches = self.batches.remove(&shard).unwrap_or_default();
-            let batches = checkpoint
-                .and_then(|checkpoint| skip_prefix(store, &mut base.point, batches, checkpoint));
-            restored.replicas.insert(shard, RestoredReplica { base, batches });
+            let summary = summaries
+                .remove(&store)
+                .ok_or(RestoreError::MissingStore(store))
+                .and_then(|it| it.map_err(|cause| RestoreError::Checkpoint { store, cause }));
+            let has_lost_ranges = summary.as_ref().is_ok_and(|summary| summary.has_lost_ranges);
+            let mut batches = self.batches.remove(&shard).unwrap_or_default();
+            let result = summary
+                .and_then(|it| skip_prefix(store, &mut base.point, &mut batches, it.position));
+            let gap = self.gap.as_ref().filter(|gap| {
+                unlisted_shards.contains(&shard) || !gap.is_log_intact(shard, base.point.position)
+            });
+            let error = result
+                .err()
+                .or(gap.map(|gap| RestoreError::LogGap { store, position: gap.position }));
+            replicas.insert(shard, RestoredReplica { base, has_lost_ranges, batches, error });
         }
-        restored
+        let (partial_copies, obsolete_stores) = summaries
+            .keys()
+            .partition(|store| matches!(summaries[store], Err(StartError::MissingCheckpoint)));
+        RestoredLog {
+            log: self.log,
+            replicas,
+            states: self.states,
+            obsolete_stores,
+            partial_copies,
+        }
     }
 }
 
@@ -157,13 +225,13 @@ fn replace_suffix(batches: &mut Vec<Batch>, batch: Batch) {
     }
 }
 
-/// Advances the logged `base` to `checkpoint`, and returns the records from there on.
+/// Advances the logged `base` to `checkpoint`, and removes the records before it.
 fn skip_prefix(
     store: StoreId,
     base: &mut LogPoint,
-    mut batches: Vec<Batch>,
+    batches: &mut Vec<Batch>,
     checkpoint: LogPosition,
-) -> Result<Vec<Batch>, RestoreError> {
+) -> Result<(), RestoreError> {
     batches.retain(|batch| batch.get_end().position > base.position);
     let start = batches.first().map_or(base.position, |first| first.position.max(base.position));
     let end = batches.last().map_or(base.position, |last| last.get_end().position);
@@ -178,7 +246,7 @@ fn skip_prefix(
     if let Some(first) = batches.first_mut() {
         *first = first.slice_from(checkpoint);
     }
-    Ok(batches)
+    Ok(())
 }
 
 #[cfg(test)]
@@ -211,7 +279,7 @@ mod tests {
         for entry in entries {
             let mut batch = Vec::new();
             entry.append_encoded(&mut batch);
-            restorer.add_batch(&batch).unwrap();
+            restorer.add_batch(restorer.log.get_end_position(), &batch).unwrap();
         }
         restorer
     }
@@ -221,10 +289,12 @@ mod tests {
         restorer: LogRestorer,
         checkpoint: u64,
     ) -> Result<(LeaderEpoch, String, Vec<StoreId>), RestoreError> {
-        let mut log =
-            restorer.match_stores(vec![FORMATTED, COPIED], |_| Ok(LogPosition(checkpoint)));
+        let mut log = restorer.match_stores(vec![FORMATTED, COPIED], |_| {
+            Ok(StoreSummary { position: LogPosition(checkpoint), has_lost_ranges: false })
+        });
         let replica = log.replicas.remove(&SHARD).unwrap();
-        let bytes = replica.batches?.into_iter().flat_map(|batch| batch.bytes).collect();
+        replica.error.map_or(Ok(()), Err)?;
+        let bytes = replica.batches.into_iter().flat_map(|batch| batch.bytes).collect();
         Ok((replica.base.point.epoch, String::from_utf8(bytes).unwrap(), log.obsolete_stores))
     }
 
@@ -266,12 +336,41 @@ mod tests {
     }
 
     #[test]
+    fn replica_survives_a_gap_only_if_later_entries_prove_that_it_lost_no_record() {
+        let restore_after_gap = |later_entries: &[LogEntry<'_>], checkpoint| {
+            let mut restorer = read_entries(&[
+                create_base(FORMATTED, LeaderEpoch(0), 0),
+                create_records(LeaderEpoch(1), 0, "abcd"),
+            ])
+            .with_replica_count(3);
+            let mut batch = Vec::new();
+            later_entries.iter().for_each(|entry| entry.append_encoded(&mut batch));
+            restorer.add_batch(LogPosition(1000), &batch).unwrap();
+            restore_replica(restorer, checkpoint).ok().map(|(_, text, _)| text)
+        };
+        assert_eq!(
+            restore_after_gap(&[create_records(LeaderEpoch(1), 4, "ef")], 2).unwrap(),
+            "cdef"
+        );
+        let checkpoint_entries =
+            [create_records(LeaderEpoch(1), 6, "gh"), create_base(FORMATTED, LeaderEpoch(1), 7)];
+        assert_eq!(restore_after_gap(&checkpoint_entries, 7).unwrap(), "h");
+        assert_eq!(restore_after_gap(&[], 2), None, "the gap may hold the end of the log");
+        assert_eq!(restore_after_gap(&[create_records(LeaderEpoch(1), 6, "gh")], 2), None);
+        assert_eq!(
+            restore_after_gap(&[create_records(LeaderEpoch(2), 4, "ef")], 2),
+            None,
+            "the gap may have replaced `cd`"
+        );
+    }
+
+    #[test]
     fn bare_records_of_disk_version_1_are_continued_by_entries() {
         let mut restorer = LogRestorer::new(MetadataServerId(SHARD.0), LogPosition(100), 64);
-        restorer.add_batch(b"old").unwrap();
+        restorer.add_batch(LogPosition(100), b"old").unwrap();
         let mut batch = Vec::new();
         create_records(LeaderEpoch(0), 103, "new").append_encoded(&mut batch);
-        restorer.add_batch(&batch).unwrap();
+        restorer.add_batch(restorer.log.get_end_position(), &batch).unwrap();
         assert_eq!(
             restore_replica(restorer, 100).unwrap(),
             (LeaderEpoch(0), "oldnew".into(), vec![COPIED])

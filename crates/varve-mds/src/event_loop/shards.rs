@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use flume::{Receiver, Sender, unbounded};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use varve_host::{Host, Leadership, Shard, ShardInput, ShardOutput};
+use varve_host::{Host, JobResult, Leadership, Shard, ShardInput, ShardOutput};
 use varve_proto::MonotonicTime;
 
 use crate::inbox::{Event, Inbox, LedShard};
+use crate::panics::contain_panic;
 use crate::report::Report;
-use crate::store::{Store, complete_cached_reads, describe_failure};
+use crate::store::{Store, complete_cached_reads};
 use crate::system::{ThreadGroup, read_clocks, read_monotonic_time};
 
 /// Less input takes less time than the wake-up of a thread.
@@ -32,17 +33,34 @@ struct ShardWork {
     input: ShardInput,
     output: ShardOutput,
     inbox: Arc<Inbox>,
+    /// The shard is in an undefined state, and waits to be stopped.
+    has_panicked: bool,
 }
 
 impl ShardWork {
     fn run_iteration(&mut self) {
-        let Self { shard, store, input, output, inbox, .. } = self;
-        shard.run_iteration(read_clocks(), input, output, |reads| {
-            complete_cached_reads(store, reads).unwrap_or_else(|error| {
-                inbox.push_event(describe_failure("read", store.id, error.into()));
-                Vec::new()
-            })
+        if self.has_panicked {
+            self.input = ShardInput::default();
+            return;
+        }
+        let Self { shard, store, input, output, .. } = self;
+        let result = contain_panic(|| {
+            shard.run_iteration(read_clocks(), input, output, |reads| {
+                complete_cached_reads(store, reads)
+            });
         });
+        if let Err(cause) = result {
+            (self.input, self.output, self.has_panicked) =
+                (Default::default(), Default::default(), true);
+            self.inbox
+                .push_event(JobResult::ShardFailed { leadership: self.leadership, cause }.into());
+        }
+    }
+
+    fn add_to_totals(&self, stopped_totals: &mut Report) {
+        if !self.has_panicked {
+            stopped_totals.add_stopped_shard(self.shard.get_state_machine());
+        }
     }
 }
 
@@ -109,6 +127,7 @@ impl ShardRunners {
             store: store.clone(),
             input: ShardInput::default(),
             output: ShardOutput::default(),
+            has_panicked: false,
             inbox: self.inbox.clone(),
         };
         let work = Some(Box::new(work));
@@ -127,7 +146,7 @@ impl ShardRunners {
     pub(super) fn remove_shard(&mut self, leadership: Leadership) -> ShardRunner {
         let runner = self.runners.remove(&leadership).expect("only a running shard is stopped");
         if let Some(work) = &runner.work {
-            self.stopped_totals.add_stopped_shard(work.shard.get_state_machine());
+            work.add_to_totals(&mut self.stopped_totals);
         }
         runner
     }
@@ -148,7 +167,7 @@ impl ShardRunners {
     /// Returns whether no shard has a transaction without an outcome.
     pub(super) fn is_drained(&self) -> bool {
         self.runners.values().all(|runner| {
-            let work = runner.work.as_ref();
+            let work = runner.work.as_ref().filter(|work| !work.has_panicked);
             work.is_some_and(|work| {
                 work.shard.get_state_machine().get_status().undecided_count == 0
             })
@@ -200,7 +219,7 @@ impl ShardRunners {
             host.handle_shard_output(work.leadership, &mut work.output);
             match self.runners.get_mut(&work.leadership) {
                 Some(runner) => runner.work = Some(work),
-                None => self.stopped_totals.add_stopped_shard(work.shard.get_state_machine()),
+                None => work.add_to_totals(&mut self.stopped_totals),
             }
         }
         wait_time

@@ -2,32 +2,30 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::ControlFlow;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rocksdb::properties::BACKGROUND_ERRORS;
 use rocksdb::{
     DBWithThreadMode, DEFAULT_COLUMN_FAMILY_NAME, MultiThreaded, Options, ReadOptions, ReadTier,
 };
 use rustix::fs::{FallocateFlags, fallocate};
-use varve_core::StoreReader;
-use varve_host::StoreId;
+use varve_host::{RetainedTable, StoreId};
 use varve_log::server_directory::sync_directory;
 use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 
-use super::{Snapshot, Store, convert_error, options, remove_file_if_present};
+use super::recovery::{delete_retained_tables, restore_staged_tables};
+use super::{Store, convert_error, options, remove_file_if_present};
 
 /// Ends the name of the file that a checkpoint is written to. RocksDB ignores such files.
 const STAGING_EXTENSION: &str = "staging";
 /// Exists once the store in the default column family, which cannot be dropped, is deleted.
 const DELETED_DEFAULT_FILE_NAME: &str = "default.deleted";
-/// Ends the name of an empty file that marks a damaged column family. It is not compacted, because
-/// a compaction that meets damage stops the writes of the whole database.
-const QUARANTINE_EXTENSION: &str = "damaged";
-/// The same for a damaged column family that stays in use, because it is the only copy.
-const UNCOMPACTED_EXTENSION: &str = "uncompacted";
+/// Ends the name of a further link to a checkpoint's table, which a copy needs.
+pub(super) const RETAINED_EXTENSION: &str = "retained";
 /// Holds the space that RocksDB needs to open, so that a server can restart on a full disk.
 const RESERVE_FILE_NAME: &str = "reserved-space";
 const RESERVE_STEP_BYTES: u64 = 256 << 10;
@@ -63,9 +61,9 @@ impl Database {
             .with_context(|| format!("cannot open the store {directory:?}"))?;
         let reserve_path = directory.join(RESERVE_FILE_NAME);
         remove_file_if_present(&reserve_path)?;
-        let open_database = || Self::open_families(directory, server, &options, &names);
-        let database = open_database()
-            .or_else(|error| open_with_staged_table(directory, error, open_database))?;
+        delete_retained_tables(directory)?;
+        let database = Self::open_families(directory, server, &options, &names)?;
+        restore_staged_tables(&database)?;
         // On a full disk, a smaller reserve or none is no reason to stay down.
         let _ = allocate_reserve(&reserve_path);
         Ok(database)
@@ -81,8 +79,7 @@ impl Database {
         let families = names.iter().map(|name| {
             let mut options = options.clone();
             options.set_disable_auto_compactions(
-                is_default_deleted && name == DEFAULT_COLUMN_FAMILY_NAME
-                    || has_damage_marker(directory, name),
+                is_default_deleted && name == DEFAULT_COLUMN_FAMILY_NAME,
             );
             (name, options)
         });
@@ -114,7 +111,7 @@ impl Database {
         } else {
             format!("shard-{}-{}", id.shard, id.generation)
         };
-        Store { database: self.clone(), id, family_name }
+        Store { database: self.clone(), id, family_name, lost_ranges: Default::default() }
     }
 
     /// Returns the store `id`, which is created empty unless it exists.
@@ -131,54 +128,25 @@ impl Database {
         let Ok(family) = store.get_family() else { return Ok(()) };
         self.stores.lock().retain(|&id| id != store.id);
         if store.id == self.default_store {
-            self.stop_compaction(store, &self.rocksdb.path().join(DELETED_DEFAULT_FILE_NAME))?;
+            File::create(self.rocksdb.path().join(DELETED_DEFAULT_FILE_NAME))?;
+            sync_directory(self.rocksdb.path())?;
+            store.set_option("disable_auto_compactions", true)?;
             // The few files of level 0 remain.
             self.rocksdb.delete_file_in_range_cf(&family, [0], [u8::MAX]).map_err(convert_error)?;
         } else {
             self.rocksdb.drop_cf(&store.family_name).map_err(convert_error)?;
         }
-        remove_file_if_present(&store.get_staging_path())?;
-        let marker_path = get_quarantine_path(self.rocksdb.path(), &store.family_name);
-        remove_file_if_present(&marker_path.with_extension(UNCOMPACTED_EXTENSION))?;
-        remove_file_if_present(&marker_path)
+        remove_file_if_present(&store.get_staging_path())
     }
 
-    pub(super) fn quarantine_store(&self, store: &Store) -> io::Result<()> {
-        self.stop_compaction(store, &get_quarantine_path(self.rocksdb.path(), &store.family_name))
+    /// RocksDB does not tell in which store, or why.
+    pub(super) fn count_failed_compactions(&self) -> u64 {
+        self.rocksdb.property_int_value(BACKGROUND_ERRORS).ok().flatten().unwrap_or(0)
     }
 
-    pub(crate) fn is_quarantined(&self, store: &Store) -> bool {
-        get_quarantine_path(self.rocksdb.path(), &store.family_name).exists()
-    }
-
-    pub(super) fn keep_damaged_store(&self, store: &Store) -> io::Result<()> {
-        let marker_path = get_quarantine_path(self.rocksdb.path(), &store.family_name);
-        self.stop_compaction(store, &marker_path.with_extension(UNCOMPACTED_EXTENSION))
-    }
-
-    pub(super) fn has_known_damage(&self, store: &Store) -> bool {
-        has_damage_marker(self.rocksdb.path(), &store.family_name)
-    }
-
-    /// Creates the file `marker_path`, which has the same effect at later starts.
-    fn stop_compaction(&self, store: &Store, marker_path: &Path) -> io::Result<()> {
-        let family = store.get_family()?;
-        File::create(marker_path)?;
-        sync_directory(self.rocksdb.path())?;
-        let options = [("disable_auto_compactions", "true")];
-        self.rocksdb.set_options_cf(&family, &options).map_err(convert_error)
-    }
-
-    /// Reads all stores, and returns the first with damage that was not known.
-    pub(super) fn find_damage(self: &Arc<Self>) -> Option<(StoreId, io::Error)> {
-        let stores = self.list_stores().into_iter().map(|id| Arc::new(self.get_store(id)));
-        stores.filter(|store| !self.has_known_damage(store)).find_map(|store| {
-            let snapshot = Snapshot::new(store.clone()).without_caching();
-            let result =
-                snapshot.scan_range(&[], &[u8::MAX], &mut |_, _| ControlFlow::Continue(()));
-            let error = result.err().filter(|error| error.kind() == io::ErrorKind::InvalidData)?;
-            Some((store.id, error))
-        })
+    pub(super) fn get_retained_path(&self, RetainedTable { store, end }: RetainedTable) -> PathBuf {
+        let stem = format!("shard-{}-{}-{}", store.shard, store.generation, end.position.0);
+        self.rocksdb.path().join(stem).with_extension(RETAINED_EXTENSION)
     }
 
     /// Returns the sum of `measure_store` over all stores.
@@ -193,49 +161,12 @@ impl Database {
     }
 }
 
-fn has_damage_marker(directory: &Path, family_name: &str) -> bool {
-    let path = get_quarantine_path(directory, family_name);
-    path.exists() || path.with_extension(UNCOMPACTED_EXTENSION).exists()
-}
-
-fn get_quarantine_path(directory: &Path, family_name: &str) -> PathBuf {
-    directory.join(family_name).with_extension(QUARANTINE_EXTENSION)
-}
-
 fn parse_family_name(name: &str) -> Option<StoreId> {
     let (shard, generation) = name.strip_prefix("shard-")?.split_once('-')?;
     Some(StoreId {
         shard: ShardId(shard.parse().ok()?),
         generation: StoreGeneration(generation.parse().ok()?),
     })
-}
-
-/// If the manifest's `fsync` fails, RocksDB deletes the table file that it was ingesting, although
-/// the manifest may name it. A staging file is then that file's last link. RocksDB compares each
-/// table's unique ID with the manifest, so it refuses any other file.
-fn open_with_staged_table(
-    directory: &Path,
-    error: anyhow::Error,
-    open_database: impl Fn() -> Result<Arc<Database>>,
-) -> Result<Arc<Database>> {
-    let message = format!("{error:#}");
-    let missing_table =
-        message.split_once(".sst: No such file").and_then(|(text, _)| text.rsplit_once('/'));
-    let Some((_, table_number)) = missing_table else { return Err(error) };
-    let table_path = directory.join(format!("{table_number}.sst"));
-    for entry in std::fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.extension().is_some_and(|extension| extension == STAGING_EXTENSION)
-            && std::fs::hard_link(path, &table_path).is_ok()
-        {
-            File::open(directory)?.sync_all()?;
-            if let Ok(database) = open_database() {
-                return Ok(database);
-            }
-            std::fs::remove_file(&table_path)?;
-        }
-    }
-    Err(error)
 }
 
 /// Allocates in steps, so that a nearly full disk yields as much as it has.

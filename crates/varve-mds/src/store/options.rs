@@ -7,6 +7,9 @@ use crate::system::spawn_thread;
 
 /// A table file is synced in steps, because one large fsync would delay the update log's.
 pub(super) const SYNC_BYTES: u64 = 1 << 20;
+/// RocksDB's default for the size of these table files.
+pub(super) const MAX_COMPACTION_BYTES: u64 = 25 * TABLE_BYTES;
+const TABLE_BYTES: u64 = 32 << 20;
 const COMPACTION_THREAD_COUNT: i32 = 2;
 /// Compaction yields to request processing, but keeps a share of a saturated CPU.
 const COMPACTION_NICE_VALUE: i32 = 5;
@@ -25,10 +28,13 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     // whose first blocks are not cached; 10,000 erases all.
     let mut options = Options::default().get_options_from_string("uncache_aggressiveness=10000")?;
     options.set_block_based_table_factory(&table);
+    // With these checks, one unreadable table keeps the database from opening, and one failed
+    // compaction stops the writes to all its stores. Each read still verifies its blocks' checksums.
+    options.set_paranoid_checks(false);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_level_compaction_dynamic_level_bytes(true);
     options.set_level_zero_file_num_compaction_trigger(8);
-    options.set_target_file_size_base(32 << 20);
+    options.set_target_file_size_base(TABLE_BYTES);
     options.set_max_bytes_for_level_base(64 << 20);
     // One job is reserved for memtable flushes, which never happen.
     options.set_max_background_jobs(COMPACTION_THREAD_COUNT + 1);

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use flume::{Sender, unbounded};
 use rustc_hash::FxHashMap;
@@ -73,7 +72,8 @@ pub(crate) struct StoreWorkers {
     follower_checkpoints: ThreadPool,
     copy_reads: ThreadPool,
     copy_writes: ThreadPool,
-    /// One thread, so that a store is never quarantined after its deletion.
+    scrubs: ThreadPool,
+    compactions: ThreadPool,
     deletions: ThreadPool,
     releases: ThreadPool,
 }
@@ -95,6 +95,8 @@ impl StoreWorkers {
             follower_checkpoints: start_background_pool("follow", CHECKPOINT_THREAD_COUNT)?,
             copy_reads: start_background_pool("copy-read", COPY_THREAD_COUNT)?,
             copy_writes: start_background_pool("copy-write", COPY_THREAD_COUNT)?,
+            scrubs: start_background_pool("scrub", 1)?,
+            compactions: start_background_pool("compact", 1)?,
             deletions: start_background_pool("delete", 1)?,
             releases: start_background_pool("release", 1)?,
             worker,
@@ -120,19 +122,20 @@ impl StoreWorkers {
             Job::Request { leadership, store, request } => {
                 self.submit_request(leadership, store, request);
             }
-            Job::WriteCheckpoint { store, source } => {
+            Job::WriteCheckpoint { store, source, retained } => {
                 let store = self.open_store(store);
                 let pool = match source {
                     CheckpointSource::Leader { .. } => &self.checkpoints,
                     _ => &self.follower_checkpoints,
                 };
-                pool.submit_task(move |worker| worker.write_checkpoint(&store, source));
+                pool.submit_task(move |worker| worker.write_checkpoint(&store, source, retained));
             }
-            Job::ReadCopy { copy, store, read } => {
-                let store = self.open_store(store);
-                let open_snapshot = || Arc::new(Snapshot::new(store).without_caching());
-                let snapshot =
-                    self.copy_snapshots.entry(copy).or_insert_with(open_snapshot).clone();
+            Job::OpenCopy { copy, store } => {
+                let snapshot = Snapshot::new(self.open_store(store)).without_caching();
+                self.copy_snapshots.insert(copy, Arc::new(snapshot));
+            }
+            Job::ReadCopy { copy, read, .. } => {
+                let snapshot = self.copy_snapshots[&copy].clone();
                 self.copy_reads.submit_task(move |worker| worker.read_copy(copy, &read, &snapshot));
             }
             Job::CloseCopy(copy) => {
@@ -145,9 +148,19 @@ impl StoreWorkers {
                 let store = self.open_store(store);
                 self.deletions.submit_task(move |worker| worker.stop_compaction(&store));
             }
-            Job::QuarantineStore(store) => {
+            Job::ReadTable { copy, table } => {
+                self.copy_reads.submit_task(move |worker| worker.read_table(copy, table));
+            }
+            Job::DeleteTable(table) => {
+                self.deletions.submit_task(move |worker| worker.writer.delete_table(table));
+            }
+            Job::Scrub { store, read } => {
                 let store = self.open_store(store);
-                self.deletions.submit_task(move |worker| worker.quarantine_store(&store));
+                self.scrubs.submit_task(move |worker| worker.scrub_store(store, &read));
+            }
+            Job::CompactStore(store) => {
+                let store = self.open_store(store);
+                self.compactions.submit_task(move |worker| worker.compact_store(&store));
             }
             Job::DeleteStore(id) => {
                 let store = self.open_store(id);
@@ -197,24 +210,25 @@ impl StoreWorkers {
 
 impl Drop for StoreWorkers {
     fn drop(&mut self) {
-        self.worker.is_stopping.store(true, Relaxed);
+        self.worker.writer.stop_work();
     }
 }
 
 /// Removes those of a few `reads` that the store's cache can answer, and returns their results. A
 /// hand-over would cost two wake-ups and delay them by an iteration.
-pub(crate) fn complete_cached_reads(
-    store: &Store,
-    reads: &mut Vec<KeyRead>,
-) -> io::Result<Vec<StoreResult>> {
+pub(crate) fn complete_cached_reads(store: &Store, reads: &mut Vec<KeyRead>) -> Vec<StoreResult> {
     let mut results = Vec::new();
     if reads.len() <= MAX_INLINE_READ_COUNT {
         for read in std::mem::take(reads) {
             match store.find_cached_value(read.get_key()) {
-                Some(value) => results.push(read.complete(value.as_deref())?),
+                Some(value) => match read.complete(value.as_deref()) {
+                    Ok(result) => results.push(result),
+                    // The full read reports the error.
+                    Err((read, _)) => reads.push(*read),
+                },
                 None => reads.push(read),
             }
         }
     }
-    Ok(results)
+    results
 }

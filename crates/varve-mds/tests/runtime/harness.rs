@@ -69,11 +69,13 @@ impl Cluster {
     }
 
     pub(crate) fn start_server(&mut self, index: u8) {
-        let options = ServerOptions {
+        let mut options = ServerOptions {
             is_fault_injection_enabled: true,
             core_count: 8,
             ..self.get_options(index)
         };
+        // The tests choose which read finds their damage.
+        options.host_settings.min_scrub_pause = TIMEOUT * 10;
         self.servers[usize::from(index)] = Some(ServerHandle::start(options).unwrap());
     }
 

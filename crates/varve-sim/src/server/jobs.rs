@@ -2,8 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use varve_core::{SnapshotId, StartError, StoreReader, StoreRequest};
-use varve_host::{CheckpointSource, CopyId, Job, JobResult, Leadership, LogReplay, Shard, StoreId};
+use varve_core::{SnapshotId, StartError, StoreReader, StoreRequest, WriteBatch};
+use varve_host::{
+    CheckpointSource, CopyId, Job, JobResult, Leadership, LogReplay, RetainedTable, Shard, StoreId,
+    WriteFailure,
+};
 use varve_proto::codec::{decode_value, encode_value};
 
 use super::Host;
@@ -26,6 +29,7 @@ pub(crate) enum Completion {
 pub(super) struct JobRunner {
     snapshots: BTreeMap<(Leadership, SnapshotId), MemoryStore>,
     copy_snapshots: BTreeMap<CopyId, MemoryStore>,
+    retained_tables: BTreeMap<RetainedTable, Vec<u8>>,
 }
 
 impl JobRunner {
@@ -50,11 +54,15 @@ impl JobRunner {
             Job::Request { leadership, request: StoreRequest::ReadPage(ref page), .. } => {
                 snapshot = Some(self.snapshots[&(leadership, page.get_snapshot())].clone());
             }
-            Job::ReadCopy { copy, store, .. } => {
-                let open_snapshot =
-                    || host.disk.find_store(store).expect("the store is current").clone();
-                snapshot =
-                    Some(self.copy_snapshots.entry(copy).or_insert_with(open_snapshot).clone());
+            Job::OpenCopy { copy, store } => {
+                let store = host.disk.find_store(store).expect("the store is current");
+                self.copy_snapshots.insert(copy, store.clone());
+                return None;
+            }
+            Job::ReadCopy { copy, .. } => snapshot = Some(self.copy_snapshots[&copy].clone()),
+            Job::DeleteTable(table) => {
+                self.retained_tables.remove(&table).expect("only a retained table is deleted");
+                return None;
             }
             Job::CloseCopy(copy) => {
                 self.copy_snapshots.remove(&copy).expect("only an open copy is closed");
@@ -64,101 +72,128 @@ impl JobRunner {
                 host.disk.delete_store(store);
                 return None;
             }
-            Job::QuarantineStore(_) | Job::StopCompaction(_) => return None,
+            Job::StopCompaction(_) => return None,
             _ => {}
         }
         Some(PendingJob { job, snapshot })
     }
-}
 
-impl PendingJob {
-    pub(super) fn execute(self, host: &mut Host, environment: &mut Environment) -> Completion {
-        let (Job::StartShard { store, .. }
-        | Job::Request { store, .. }
-        | Job::WriteCheckpoint { store, .. }
-        | Job::ReadCopy { store, .. }
-        | Job::WriteCopy { store, .. }) = self.job
-        else {
-            unreachable!("prepare_job has done it");
-        };
-        if let Job::WriteCopy { .. } = self.job {
-            host.disk.other_stores.entry(store).or_default();
-        }
-        self.execute_on_store(store, host, environment).unwrap_or_else(|error| {
-            Completion::Other(JobResult::Failed {
-                store,
-                is_damage: true,
-                cause: error.to_string(),
+    pub(super) fn execute_job(
+        &mut self,
+        PendingJob { job, snapshot }: PendingJob,
+        host: &mut Host,
+        environment: &mut Environment,
+    ) -> Completion {
+        // Every read of a deleted store fails.
+        let read_store = |id| {
+            host.disk.find_store(id).cloned().unwrap_or_else(|| {
+                let mut store = MemoryStore::default();
+                store.add_bad_block(Vec::new()..vec![u8::MAX]);
+                store
             })
+        };
+        Completion::Other(match job {
+            Job::StartShard { leadership, store: id, replay } => {
+                let store = &read_store(id);
+                environment.observe_replay(leadership, store, &replay);
+                let (now, incarnation) =
+                    (host.read_clocks(environment), environment.scheduler.random.u64(..));
+                let result = replay
+                    .apply_batches(store)
+                    .and_then(|replay| LogReplay::start_shard(replay, now, incarnation, store));
+                match result.inspect_err(|error| check_replay_error(error, environment)) {
+                    Ok(shard) => return Completion::Started(leadership, id, shard.into()),
+                    Err(error) => JobResult::from_start_error(leadership, id, &error),
+                }
+            }
+            Job::Request { leadership, store, request } => {
+                let (failure, result) = match request {
+                    StoreRequest::Read(read) => {
+                        let value = read_store(store).get_value(read.get_key());
+                        (
+                            read.create_failure(),
+                            value.and_then(|it| read.complete(it.as_deref()).map_err(|it| it.1)),
+                        )
+                    }
+                    StoreRequest::ReadPage(page) => {
+                        (page.create_failure(), page.execute(&snapshot.expect("it has one")))
+                    }
+                    _ => unreachable!("prepare_job has done it"),
+                };
+                match result {
+                    Ok(result) => JobResult::Read(leadership, result),
+                    Err(error) => JobResult::from_read_error(leadership, store, failure, &error),
+                }
+            }
+            Job::WriteCheckpoint { store, source, retained } => self
+                .write_checkpoint(store, source, retained, host, environment)
+                .unwrap_or_else(|failure| JobResult::WriteFailed { store, failure }),
+            Job::WriteCopy { store, .. } if host.disk_space == DiskSpace::Exhausted => {
+                JobResult::WriteFailed { store, failure: WriteFailure::DiskFull }
+            }
+            Job::WriteCopy { store: id, writes } => {
+                let store = host.disk.other_stores.entry(id).or_default();
+                let pairs = writes.decode_pairs().expect("a source has encoded them");
+                store.apply_pairs(pairs.into_iter().map(|[key, value]| (key, Some(value))));
+                environment.observe_checkpoint(id.shard, store);
+                JobResult::Written { store: id, result: None, table: None }
+            }
+            Job::ReadCopy { copy, store, read } => {
+                let chunk = read.execute(&snapshot.expect("it has one").get_raw_reader());
+                JobResult::CopyRead { copy, store, chunk }
+            }
+            Job::ReadTable { copy, table } => JobResult::TableRead {
+                copy,
+                table: self.retained_tables.get(&table).cloned().map(Into::into),
+            },
+            Job::Scrub { store, read } => {
+                let result = read.execute(&read_store(store).get_raw_reader());
+                JobResult::Scrubbed { store, result: result.map_err(|error| error.to_string()) }
+            }
+            Job::CompactStore(_) => JobResult::Compacted,
+            _ => unreachable!("prepare_job has done it"),
         })
     }
 
-    fn execute_on_store(
-        self,
+    fn write_checkpoint(
+        &mut self,
         id: StoreId,
+        source: CheckpointSource,
+        retained: Option<RetainedTable>,
         host: &mut Host,
         environment: &mut Environment,
-    ) -> Result<Completion, StartError> {
-        let now = host.read_clocks(environment);
-        let is_full = host.disk_space == DiskSpace::Exhausted;
-        let store = host.disk.find_store_mut(id).ok_or(StartError::MissingCheckpoint)?;
-        let result = match self.job {
-            Job::StartShard { leadership, replay, .. } => {
-                environment.observe_replay(leadership, store, &replay);
-                let incarnation = environment.scheduler.random.u64(..);
-                let shard =
-                    LogReplay::start_shard(replay.apply_batches(store)?, now, incarnation, store)?;
-                return Ok(Completion::Started(leadership, id, shard.into()));
-            }
-            Job::Request { leadership, request: StoreRequest::Read(read), .. } => {
-                let value = store.get_value(read.get_key())?;
-                JobResult::Read(leadership, read.complete(value.as_deref())?)
-            }
-            Job::Request { leadership, request: StoreRequest::ReadPage(page), .. } => {
-                JobResult::Read(leadership, page.execute(&self.snapshot.expect("it has one"))?)
-            }
-            Job::WriteCheckpoint {
-                source: CheckpointSource::Leader { checkpoint, is_shipped },
-                ..
-            } => {
+    ) -> Result<JobResult, WriteFailure> {
+        let store = host
+            .disk
+            .find_store_mut(id)
+            .ok_or_else(|| WriteFailure::Fatal(format!("{id} does not exist")))?;
+        let encode_table = |writes: WriteBatch| encode_value(&Vec::from_iter(writes.iter()));
+        let is_shipped = matches!(source, CheckpointSource::Leader { is_shipped: true, .. });
+        let (table, result) = match source {
+            CheckpointSource::Leader { checkpoint, .. } => {
                 let position = checkpoint.get_position().0;
                 trace!(environment.scheduler, "server {} writes {id} at {position}", host.id);
-                let writes = checkpoint.encode_writes();
-                store.apply_writes(&writes);
-                let table = is_shipped.then(|| encode_value(&Vec::from_iter(writes.iter())).into());
-                JobResult::CheckpointWritten {
-                    store: id,
-                    result: Some(checkpoint.complete()),
-                    table,
-                }
+                (encode_table(checkpoint.encode_writes()), Some(checkpoint.complete()))
             }
-            Job::WriteCheckpoint { .. } | Job::WriteCopy { .. } if is_full => {
-                JobResult::DiskFull(id)
+            _ if host.disk_space == DiskSpace::Exhausted => return Err(WriteFailure::DiskFull),
+            CheckpointSource::Table(table) => (table.into(), None),
+            CheckpointSource::Replay(replay) => {
+                let checkpoint =
+                    (replay.apply_batches(store).and_then(|it| it.into_checkpoint(store)))
+                        .inspect_err(|error| check_replay_error(error, environment))
+                        .map_err(|error| WriteFailure::Replay(error.to_string()))?;
+                (encode_table(checkpoint.encode_writes()), None)
             }
-            Job::WriteCheckpoint { source: CheckpointSource::Table(table), .. } => {
-                store.apply_pairs(decode_value::<Vec<_>>(&table)?);
-                JobResult::CheckpointWritten { store: id, result: None, table: None }
-            }
-            Job::WriteCheckpoint { source: CheckpointSource::Replay(replay), .. } => {
-                let checkpoint = replay.apply_batches(store)?.into_checkpoint(store)?;
-                store.apply_writes(&checkpoint.encode_writes());
-                JobResult::CheckpointWritten { store: id, result: None, table: None }
-            }
-            Job::ReadCopy { copy, read, .. } => JobResult::CopyRead {
-                copy,
-                chunk: read.execute(&self.snapshot.expect("it has one"))?,
-            },
-            Job::WriteCopy { writes, .. } => {
-                store.apply_pairs(
-                    writes.decode_pairs()?.into_iter().map(|[key, value]| (key, Some(value))),
-                );
-                JobResult::CopyWritten(id)
-            }
-            _ => unreachable!("prepare_job has done it"),
         };
-        if let JobResult::CheckpointWritten { .. } = result {
-            environment.observe_checkpoint(id.shard, store);
-        }
-        Ok(Completion::Other(result))
+        store.apply_pairs(decode_value::<Vec<_>>(&table).expect("the table is valid"));
+        environment.observe_checkpoint(id.shard, store);
+        self.retained_tables.extend(retained.map(|retained| (retained, table.clone())));
+        Ok(JobResult::Written { store: id, result, table: is_shipped.then(|| table.into()) })
     }
+}
+
+/// With replicas, a server survives an inapplicable record, which would hide the bug that wrote it.
+fn check_replay_error(error: &StartError, environment: &Environment) {
+    let is_hidden = environment.config.replica_count > 1 && !matches!(error, StartError::Store(_));
+    assert!(!is_hidden, "replay failed on a readable store: {error}");
 }

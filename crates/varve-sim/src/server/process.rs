@@ -5,9 +5,10 @@ use std::error::Error;
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_core::{ShardState, ShardStateMachine};
+use varve_core::ShardStateMachine;
 use varve_host::{
     HostConfig, Job, JobResult, Leadership, LogRestorer, Shard, ShardInput, ShardOutput,
+    StoreSummary,
 };
 use varve_log::{LogError, LogStart, LogWriter, SimulatedStorage};
 use varve_proto::codec::encode_value;
@@ -87,15 +88,16 @@ impl Process {
         let disk = &host.disk;
         let log_start = LogStart::open(disk.log.clone())?;
         let start = log_start.get_position();
-        let mut restorer = LogRestorer::new(config.server, start, BLOCK_BYTES as usize);
-        let log = LogWriter::open(disk.log.clone(), start, |batch| {
-            restorer.add_batch(batch).map_err(Box::<dyn Error>::from)
+        let mut restorer = LogRestorer::new(config.server, start, BLOCK_BYTES as usize)
+            .with_replica_count(config.replica_count);
+        let log = LogWriter::open_with_gaps(disk.log.clone(), start, |batch| {
+            restorer.add_batch(batch.position, batch.records).map_err(Box::<dyn Error>::from)
         })?;
         let end = log.get_position();
         trace!(environment.scheduler, "server {} read its log from {start:?} to {end:?}", host.id);
         let restored = restorer.match_stores(disk.list_stores(), |store| {
             let store = disk.find_store(store).expect("the store was listed");
-            Ok(ShardState::read_from_store(store)?.position)
+            StoreSummary::read_from_store(store)
         });
         let mut process = Self {
             server: varve_host::Host::new(
@@ -118,7 +120,8 @@ impl Process {
         // As in the real runtime, the start includes the replay of the shards that need no takeover.
         while let Some(job) = process.server.pop_job() {
             if let Some(job) = process.jobs.prepare_job(job, host) {
-                process.complete_job(job.execute(host, environment));
+                let completion = process.jobs.execute_job(job, host, environment);
+                process.complete_job(completion);
             }
         }
         if let Some(error) = process.server.get_fatal_error() {
@@ -209,7 +212,7 @@ impl Process {
             }
             ServerEvent::LogWritten => self.finish_log_write(host, environment)?,
             ServerEvent::ExecuteJob(job) => {
-                let completion = job.execute(host, environment);
+                let completion = self.jobs.execute_job(*job, host, environment);
                 host.schedule_store_event(ServerEvent::CompleteJob(completion.into()), environment);
             }
             ServerEvent::CompleteJob(completion) => self.complete_job(*completion),

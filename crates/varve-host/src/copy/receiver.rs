@@ -1,0 +1,284 @@
+//! One copy that this server receives.
+
+use bytes::Bytes;
+use varve_proto::codec::encode_value;
+use varve_proto::{MetadataServerId, MonotonicTime};
+use varve_replica::{LogPoint, StoreCondition};
+use varve_txn::coverage::record_mark;
+
+use super::chunk::Continuation;
+use super::sources::{Selection, Sources};
+use super::{CopyRequest, CopyResponse, CopyWrites, KeyChunk, RESPONSE_TIMEOUT};
+use crate::context::Context;
+use crate::gaps::{LOST_RANGES_KEY, LostRanges};
+use crate::{CheckpointSource, Job, StoreId};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CopyPurpose {
+    /// The replicator awaits the copy, which replaces the log too. It lacks what no replica can
+    /// read and, unless it `requires_all_replicas`, what only an absent one might.
+    NewReplica { requires_all_replicas: bool },
+    /// The copy replaces only the damaged store of a replica, which stays a member meanwhile.
+    Repair,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum CopyState {
+    ReadingKeys,
+    ReadingTables,
+    /// Since this time, the new store can be installed.
+    Complete(MonotonicTime),
+    /// No source could read some keys. With `has_all_members`, another attempt would not either.
+    Unreadable {
+        has_all_members: bool,
+    },
+    /// With the cause.
+    Aborted(String),
+}
+
+/// The responses that a source owes.
+struct Stream {
+    source: MetadataServerId,
+    /// See `CopyRequest::ReadKeys`.
+    lost_end: Option<Bytes>,
+    /// Chunks are acknowledged only while the write buffer has room.
+    unacknowledged_count: usize,
+    activity_time: MonotonicTime,
+}
+
+pub(crate) struct IncomingCopy {
+    pub(crate) target: StoreId,
+    pub(crate) purpose: CopyPurpose,
+    state: CopyState,
+    sources: Sources,
+    stream: Option<Stream>,
+    /// The checkpoint that the new store holds once all received data is written.
+    point: LogPoint,
+    next_key: Bytes,
+    lost_ranges: LostRanges,
+    writes: CopyWrites,
+    table: Vec<u8>,
+    is_writing: bool,
+}
+
+impl IncomingCopy {
+    pub(crate) fn start_copy(
+        target: StoreId,
+        purpose: CopyPurpose,
+        primary_source: MetadataServerId,
+        context: &mut Context,
+    ) -> Self {
+        Self {
+            target,
+            purpose,
+            state: CopyState::ReadingKeys,
+            sources: Sources::open_primary(target, primary_source, context),
+            stream: None,
+            point: LogPoint::default(),
+            next_key: Bytes::new(),
+            lost_ranges: LostRanges::default(),
+            writes: CopyWrites::default(),
+            table: Vec::new(),
+            is_writing: false,
+        }
+    }
+
+    pub(crate) fn get_state(&self) -> &CopyState {
+        &self.state
+    }
+
+    /// While this holds, the new store may be neither installed nor deleted.
+    pub(crate) fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+
+    pub(crate) fn get_point(&self) -> LogPoint {
+        self.point
+    }
+
+    pub(crate) fn has_lost_ranges(&self) -> bool {
+        !self.lost_ranges.is_empty()
+    }
+
+    pub(crate) fn abort_copy(&mut self, cause: impl Into<String>) {
+        if !matches!(self.state, CopyState::Unreadable { .. } | CopyState::Aborted(_)) {
+            self.state = CopyState::Aborted(cause.into());
+        }
+    }
+
+    pub(crate) fn close_sources(
+        &mut self,
+        is_selected: impl Fn(MetadataServerId) -> bool,
+        context: &mut Context,
+    ) {
+        self.stream.take_if(|stream| is_selected(stream.source));
+        self.sources.close_sources(is_selected, context);
+    }
+
+    pub(crate) fn finish_write(&mut self) {
+        assert!(std::mem::take(&mut self.is_writing), "{} is not being written", self.target);
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        source: MetadataServerId,
+        response: CopyResponse,
+        context: &mut Context,
+    ) {
+        let stream = self.stream.as_mut().filter(|stream| stream.source == source);
+        match (response, stream, &self.state) {
+            (CopyResponse::Closed, ..) => {
+                self.stream.take_if(|stream| stream.source == source);
+                self.sources.handle_closed(source);
+            }
+            (CopyResponse::Opened(point), _, CopyState::ReadingKeys) => {
+                self.point = point;
+                self.sources.handle_opened(source, point, context);
+            }
+            (CopyResponse::Keys(chunk), Some(stream), CopyState::ReadingKeys) => {
+                let KeyChunk { pairs, continuation } = chunk;
+                self.writes.push_pairs(pairs);
+                match (continuation, stream.lost_end.clone()) {
+                    (Continuation::NextKey(key), _) => {
+                        self.next_key = key;
+                        stream.unacknowledged_count += 1;
+                        return;
+                    }
+                    (_, Some(lost_end)) => self.next_key = lost_end,
+                    (Continuation::Gap { keys, .. }, None) => {
+                        self.next_key = keys.start.clone();
+                        self.sources.record_gap(source, keys);
+                    }
+                    (Continuation::End, None) => self.finish_keys(context),
+                }
+                self.stream = None;
+            }
+            (CopyResponse::TableChunk { bytes, end }, Some(stream), CopyState::ReadingTables) => {
+                self.table.extend_from_slice(&bytes);
+                stream.unacknowledged_count += 1;
+                if let Some(end) = end {
+                    self.stream = None;
+                    self.point = end;
+                    self.is_writing = true;
+                    let source = CheckpointSource::Table(std::mem::take(&mut self.table).into());
+                    let store = self.target;
+                    context.jobs.push_back(Job::WriteCheckpoint { store, source, retained: None });
+                }
+            }
+            (CopyResponse::UpToDate, Some(_), CopyState::ReadingTables) => {
+                self.stream = None;
+                self.state = CopyState::Complete(context.now);
+            }
+            _ => {}
+        }
+    }
+
+    fn finish_keys(&mut self, context: &mut Context) {
+        if self.has_lost_ranges() {
+            self.writes.push_pair(LOST_RANGES_KEY, &encode_value(&self.lost_ranges));
+        }
+        let primary = self.sources.get_primary();
+        self.close_sources(|source| source != primary, context);
+        self.state = CopyState::ReadingTables;
+    }
+
+    /// Starts the due requests and writes.
+    pub(crate) fn advance_copy(&mut self, context: &mut Context) {
+        if !matches!(self.state, CopyState::ReadingKeys | CopyState::ReadingTables) {
+            return;
+        }
+        if context.is_disk_full() {
+            return self.abort_copy("the free space is below the reserve");
+        }
+        let buffer_bytes = context.config.settings.copy_write_bytes;
+        let min_bytes = if self.state == CopyState::ReadingKeys { buffer_bytes } else { 1 };
+        if !self.is_writing && self.writes.get_byte_count() >= min_bytes {
+            self.is_writing = true;
+            let writes = std::mem::take(&mut self.writes);
+            context.jobs.push_back(Job::WriteCopy { store: self.target, writes });
+        }
+        self.sources.run_timers(context);
+        self.advance_stream(self.writes.get_byte_count() < buffer_bytes, context);
+        let primary = self.sources.get_primary();
+        if self.sources.is_closed(primary) {
+            return self.abort_copy(format!("server {primary} has ended it or does not respond"));
+        }
+        match self.state {
+            _ if self.stream.is_some() => {}
+            CopyState::ReadingKeys => self.request_keys(context),
+            _ if self.is_writing => {}
+            _ => self.start_stream(primary, CopyRequest::ReadTable, context),
+        }
+    }
+
+    fn advance_stream(&mut self, has_buffer_space: bool, context: &mut Context) {
+        let Some(stream) = &mut self.stream else { return };
+        let source = stream.source;
+        while stream.unacknowledged_count > 0 && has_buffer_space {
+            stream.unacknowledged_count -= 1;
+            stream.activity_time = context.now;
+            self.sources.send_request(source, CopyRequest::Acknowledge, context);
+        }
+        if stream.unacknowledged_count == 0
+            && context.now - stream.activity_time >= RESPONSE_TIMEOUT
+        {
+            self.close_sources(|other| other == source, context);
+        }
+    }
+
+    fn request_keys(&mut self, context: &mut Context) {
+        let start_key = self.next_key.clone();
+        let primary = self.sources.get_primary();
+        let (source, lost_end) = match self.sources.select_source(&start_key) {
+            Selection::Pending => return,
+            Selection::Source(source) => (source, None),
+            // A store without the shard's last key has no checkpoint.
+            Selection::LostUntil(end) if end != LOST_RANGES_KEY && self.accepts_loss(context) => {
+                record_mark("copy_has_lost_range");
+                self.lost_ranges.push_range(start_key.clone()..end.clone());
+                (primary, Some(end))
+            }
+            Selection::LostUntil(_) => {
+                let has_all_members = self.sources.has_all_members();
+                self.state = CopyState::Unreadable { has_all_members };
+                return;
+            }
+        };
+        if source != primary {
+            record_mark("copy_merged_sources");
+        }
+        self.start_stream(source, CopyRequest::ReadKeys { start_key, lost_end }, context);
+    }
+
+    /// A damaged store answers more reads than an incomplete copy of it, so a repair accepts a loss
+    /// only after some replica has. Otherwise one lost range would prevent all later repairs.
+    fn accepts_loss(&self, context: &Context) -> bool {
+        let shard = self.target.shard;
+        let is_incomplete =
+            |member| context.get_condition(member, shard) == StoreCondition::Incomplete;
+        if self.sources.has_all_members() && context.iterate_members(shard).any(is_incomplete) {
+            return true;
+        }
+        match self.purpose {
+            CopyPurpose::NewReplica { requires_all_replicas } => {
+                self.sources.has_all_replicas() || !requires_all_replicas
+            }
+            CopyPurpose::Repair => false,
+        }
+    }
+
+    fn start_stream(
+        &mut self,
+        source: MetadataServerId,
+        request: CopyRequest,
+        context: &mut Context,
+    ) {
+        let lost_end = match &request {
+            CopyRequest::ReadKeys { lost_end, .. } => lost_end.clone(),
+            _ => None,
+        };
+        let activity_time = context.now;
+        self.stream = Some(Stream { source, lost_end, unacknowledged_count: 0, activity_time });
+        self.sources.send_request(source, request, context);
+    }
+}

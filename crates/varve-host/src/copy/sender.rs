@@ -1,0 +1,289 @@
+//! The copies for which this server is a source.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use varve_proto::{LogPosition, MonotonicTime, ShardId};
+use varve_replica::LogPoint;
+use varve_txn::coverage::record_mark;
+
+use super::chunk::Continuation;
+use super::{ChunkRead, CopyId, CopyRequest, CopyResponse, KeyChunk, RECEIVER_TIMEOUT};
+use crate::context::Context;
+use crate::store::Store;
+use crate::{Job, RetainedTable, StoreId, TransferMessage};
+
+/// Unacknowledged chunks of one stream.
+const WINDOW_CHUNK_COUNT: usize = 4;
+/// The log stays pinned for this long after a copy, in which the receiver starts to fetch it.
+const LOG_PIN_TERM: Duration = Duration::from_secs(10);
+
+/// What the outgoing copies of a shard require of its checkpoints.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CopyDemands {
+    pub(crate) retains_tables: bool,
+    /// A follower's next checkpoint ends here, so that a snapshot can be opened.
+    pub(crate) stop_position: Option<LogPosition>,
+    /// The log stays in memory from here on.
+    pub(crate) pinned_position: Option<LogPosition>,
+}
+
+#[derive(Default)]
+enum Stream {
+    #[default]
+    Idle,
+    /// `next_key` is `None` while a chunk is being read.
+    Keys { next_key: Option<Bytes>, lost_end: Option<Bytes> },
+    /// The unsent bytes.
+    Table(Bytes),
+}
+
+struct OutgoingCopy {
+    store: StoreId,
+    is_primary: bool,
+    has_snapshot: bool,
+    /// The checkpoint that the receiver has once it has written all that it has requested.
+    point: LogPoint,
+    /// The receiver needs the tables up to here, and the log from here on.
+    pinned_position: Option<LogPosition>,
+    stream: Stream,
+    unacknowledged_count: usize,
+    request_time: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(crate) struct CopySender {
+    /// These wait until the store is idle at the requested point. The time is that of the request.
+    pending_opens: BTreeMap<CopyId, (Option<LogPoint>, MonotonicTime)>,
+    copies: BTreeMap<CopyId, OutgoingCopy>,
+    retained_tables: BTreeSet<RetainedTable>,
+    /// The pins of copies that have ended, with their expiry.
+    expiring_pins: Vec<(ShardId, LogPosition, MonotonicTime)>,
+    /// Limits the rate of all copies together.
+    next_read_time: MonotonicTime,
+}
+
+impl CopySender {
+    pub(crate) fn get_demands(&self, shard: ShardId) -> CopyDemands {
+        let opens = self.pending_opens.iter().filter(|(id, _)| id.target.shard == shard);
+        let copies = self.copies.values().filter(|copy| copy.store.shard == shard);
+        let old_pins = self.expiring_pins.iter().filter(|pin| pin.0 == shard).map(|pin| pin.1);
+        CopyDemands {
+            retains_tables: copies.clone().any(|copy| copy.is_primary),
+            stop_position: opens.filter_map(|(_, &(point, _))| Some(point?.position)).min(),
+            pinned_position: copies.filter_map(|copy| copy.pinned_position).chain(old_pins).min(),
+        }
+    }
+
+    pub(crate) fn add_retained_table(&mut self, table: RetainedTable) {
+        self.retained_tables.insert(table);
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        id: CopyId,
+        request: CopyRequest,
+        store: Option<&Store>,
+        context: &mut Context,
+    ) {
+        match request {
+            CopyRequest::Open { point } => {
+                self.pending_opens.insert(id, (point, context.now));
+            }
+            CopyRequest::Close => self.close_copies(|other| other == id, context),
+            _ => {}
+        }
+        let (Some(copy), Some(store)) = (self.copies.get_mut(&id), store) else { return };
+        copy.request_time = context.now;
+        match request {
+            CopyRequest::ReadKeys { start_key, lost_end } if copy.has_snapshot => {
+                copy.stream = Stream::Keys { next_key: Some(start_key), lost_end };
+                copy.unacknowledged_count = 0;
+            }
+            CopyRequest::ReadTable if copy.is_primary => {
+                copy.close_snapshot(id, context);
+                if copy.pin_log(store.get_point().position, context) <= copy.point.position {
+                    return send_response(id, CopyResponse::UpToDate, context);
+                }
+                record_mark("copy_outlasted_log");
+                let table = self.retained_tables.iter().find(|table| {
+                    table.store == copy.store && table.end.position > copy.point.position
+                });
+                let table = *table.expect("each checkpoint after the snapshot was retained");
+                copy.point = table.end;
+                context.jobs.push_back(Job::ReadTable { copy: id, table });
+            }
+            CopyRequest::Acknowledge => {
+                copy.unacknowledged_count = copy.unacknowledged_count.saturating_sub(1);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn handle_chunk(&mut self, id: CopyId, chunk: KeyChunk, context: &mut Context) {
+        let Some(copy) = self.copies.get_mut(&id) else { return };
+        match (&mut copy.stream, &chunk.continuation) {
+            (Stream::Keys { next_key, .. }, Continuation::NextKey(key)) => {
+                *next_key = Some(key.clone());
+            }
+            (stream, _) => *stream = Stream::Idle,
+        }
+        send_response(id, CopyResponse::Keys(chunk), context);
+    }
+
+    /// `table` is `None` if it could not be read.
+    pub(crate) fn handle_table(&mut self, id: CopyId, table: Option<Bytes>, context: &mut Context) {
+        match (self.copies.get_mut(&id), table) {
+            (Some(copy), Some(table)) => {
+                copy.stream = Stream::Table(table);
+                copy.unacknowledged_count = 0;
+            }
+            _ => self.close_copies(|other| other == id, context),
+        }
+    }
+
+    /// Returns when the rate permits a read that is waiting.
+    pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
+        let is_waiting = self.copies.values().any(OutgoingCopy::can_read_keys);
+        if is_waiting { self.next_read_time } else { MonotonicTime::NEVER }
+    }
+
+    /// Opens snapshots, starts reads, sends tables, and frees what no copy needs any more.
+    pub(crate) fn advance_copies(
+        &mut self,
+        stores: &BTreeMap<ShardId, Store>,
+        context: &mut Context,
+    ) {
+        let now = context.now;
+        self.open_snapshots(stores, context);
+        let abandoned =
+            self.copies.iter().find(|(_, it)| now - it.request_time >= RECEIVER_TIMEOUT);
+        if let Some((&id, _)) = abandoned {
+            self.close_copies(|other| other == id, context);
+        }
+        self.start_read(context);
+        for (&id, copy) in &mut self.copies {
+            copy.send_table_chunks(id, context);
+        }
+        self.expiring_pins.retain(|&(_, _, expiry)| now < expiry);
+        let is_unused = |table: &RetainedTable| {
+            !self
+                .copies
+                .values()
+                .any(|copy| copy.is_primary && copy.store == table.store && copy.point <= table.end)
+        };
+        context.jobs.extend(self.retained_tables.extract_if(.., is_unused).map(Job::DeleteTable));
+    }
+
+    fn open_snapshots(&mut self, stores: &BTreeMap<ShardId, Store>, context: &mut Context) {
+        self.pending_opens.retain(|&id, &mut (requested_point, request_time)| {
+            let store = stores.get(&id.target.shard).filter(|store| {
+                !store.health.is_unusable
+                    && requested_point.is_none_or(|it| it.position >= store.get_point().position)
+                    && context.now - request_time < RECEIVER_TIMEOUT
+            });
+            let Some(store) = store else {
+                send_response(id, CopyResponse::Closed, context);
+                return false;
+            };
+            let point = store.get_point();
+            if !store.is_idle() || requested_point.is_some_and(|requested| requested != point) {
+                return true;
+            }
+            let copy = OutgoingCopy {
+                store: store.get_id(),
+                is_primary: requested_point.is_none(),
+                has_snapshot: true,
+                point,
+                pinned_position: None,
+                stream: Stream::Idle,
+                unacknowledged_count: 0,
+                request_time: context.now,
+            };
+            context.jobs.push_back(Job::OpenCopy { copy: id, store: copy.store });
+            self.copies.insert(id, copy);
+            send_response(id, CopyResponse::Opened(point), context);
+            false
+        });
+    }
+
+    /// Reads a chunk for the copy that has waited longest, if the rate permits.
+    fn start_read(&mut self, context: &mut Context) {
+        let copies = self.copies.iter_mut().filter(|(_, copy)| copy.can_read_keys());
+        if context.now >= self.next_read_time
+            && let Some((&id, copy)) = copies.min_by_key(|(_, copy)| copy.request_time)
+            && let Stream::Keys { next_key, lost_end } = &mut copy.stream
+            && let Some(start_key) = next_key.take()
+        {
+            let settings = &context.config.settings;
+            // At a low rate, whole chunks would be further apart than the receivers wait.
+            let max_bytes =
+                settings.chunk_bytes.min(settings.copy_bytes_per_second.div_ceil(8) as usize);
+            let interval =
+                Duration::from_secs_f64(max_bytes as f64 / settings.copy_bytes_per_second as f64);
+            // A late timer does not lower the rate, and an idle period earns no burst.
+            self.next_read_time = context.now.max(self.next_read_time + interval);
+            copy.unacknowledged_count += 1;
+            let read = ChunkRead { start_key, lost_end: lost_end.clone(), max_bytes };
+            context.jobs.push_back(Job::ReadCopy { copy: id, store: copy.store, read });
+        }
+    }
+
+    pub(crate) fn close_copies(
+        &mut self,
+        is_selected: impl Fn(CopyId) -> bool,
+        context: &mut Context,
+    ) {
+        for (id, _) in self.pending_opens.extract_if(.., |&id, _| is_selected(id)) {
+            send_response(id, CopyResponse::Closed, context);
+        }
+        for (id, mut copy) in self.copies.extract_if(.., |&id, _| is_selected(id)) {
+            copy.close_snapshot(id, context);
+            let (shard, expiry) = (copy.store.shard, context.now + LOG_PIN_TERM);
+            self.expiring_pins.extend(copy.pinned_position.map(|it| (shard, it, expiry)));
+            send_response(id, CopyResponse::Closed, context);
+        }
+    }
+}
+
+impl OutgoingCopy {
+    fn can_read_keys(&self) -> bool {
+        matches!(self.stream, Stream::Keys { next_key: Some(_), .. })
+            && self.unacknowledged_count < WINDOW_CHUNK_COUNT
+    }
+
+    fn close_snapshot(&mut self, id: CopyId, context: &mut Context) {
+        if std::mem::take(&mut self.has_snapshot) {
+            context.jobs.push_back(Job::CloseCopy(id));
+        }
+    }
+
+    /// Returns the position that the receiver must reach. It stays fixed while the log after it
+    /// fits in memory, so that the receiver does not chase each new checkpoint.
+    fn pin_log(&mut self, checkpoint: LogPosition, context: &Context) -> LogPosition {
+        let position = self.pinned_position.unwrap_or_default().max(self.point.position);
+        let is_in_memory = checkpoint.0 - position.0 <= context.config.settings.backlog_bytes / 2
+            && context.logs.find_point(self.store.shard, position).is_some();
+        *self.pinned_position.insert(if is_in_memory { position } else { checkpoint })
+    }
+
+    fn send_table_chunks(&mut self, id: CopyId, context: &mut Context) {
+        while self.unacknowledged_count < WINDOW_CHUNK_COUNT
+            && let Stream::Table(unsent) = &mut self.stream
+        {
+            let bytes = unsent.split_to(unsent.len().min(context.config.settings.chunk_bytes));
+            let end = unsent.is_empty().then_some(self.point);
+            if end.is_some() {
+                self.stream = Stream::Idle;
+            }
+            self.unacknowledged_count += 1;
+            send_response(id, CopyResponse::TableChunk { bytes, end }, context);
+        }
+    }
+}
+
+fn send_response(id: CopyId, response: CopyResponse, context: &mut Context) {
+    context
+        .send_message(id.receiver, TransferMessage::CopyResponse { target: id.target, response });
+}

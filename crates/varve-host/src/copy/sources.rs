@@ -1,0 +1,185 @@
+//! The servers from which a receiver reads one copy, and the choice among them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use varve_proto::{MetadataServerId, MonotonicTime};
+use varve_replica::{LogPoint, ServerState};
+
+use super::{CopyRequest, KEEPALIVE_INTERVAL, RESPONSE_TIMEOUT};
+use crate::context::Context;
+use crate::{StoreId, TransferMessage};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SourceState {
+    /// With the time of the request.
+    Opening(MonotonicTime),
+    Open,
+    Closed,
+}
+
+struct Source {
+    server: MetadataServerId,
+    state: SourceState,
+    is_member: bool,
+    /// It has answered that it has no store at the copy's point.
+    has_refused: bool,
+    /// The latest range that it could not read.
+    gap: Option<Range<Bytes>>,
+}
+
+pub(super) enum Selection {
+    Source(MetadataServerId),
+    /// A source that may have the key has not opened its snapshot yet.
+    Pending,
+    /// No source can read the keys up to this one.
+    LostUntil(Bytes),
+}
+
+pub(super) struct Sources {
+    target: StoreId,
+    /// The primary source is first.
+    sources: Vec<Source>,
+    keepalive_time: MonotonicTime,
+}
+
+impl Sources {
+    pub(super) fn open_primary(
+        target: StoreId,
+        server: MetadataServerId,
+        context: &mut Context,
+    ) -> Self {
+        let mut sources = Self { target, sources: Vec::new(), keepalive_time: context.now };
+        sources.open_source(server, None, context);
+        sources
+    }
+
+    fn open_source(
+        &mut self,
+        server: MetadataServerId,
+        point: Option<LogPoint>,
+        context: &mut Context,
+    ) {
+        let state = match context.is_connected(server) {
+            true => SourceState::Opening(context.now),
+            false => SourceState::Closed,
+        };
+        let is_member = context.iterate_members(self.target.shard).any(|member| member == server);
+        self.sources.push(Source { server, state, is_member, has_refused: false, gap: None });
+        self.send_request(server, CopyRequest::Open { point }, context);
+    }
+
+    pub(super) fn send_request(
+        &self,
+        server: MetadataServerId,
+        request: CopyRequest,
+        context: &mut Context,
+    ) {
+        context.send_message(server, TransferMessage::CopyRequest { target: self.target, request });
+    }
+
+    pub(super) fn get_primary(&self) -> MetadataServerId {
+        self.sources[0].server
+    }
+
+    pub(super) fn is_closed(&self, server: MetadataServerId) -> bool {
+        !self.sources.iter().any(|it| it.server == server && it.state != SourceState::Closed)
+    }
+
+    /// Returns whether every member has a snapshot for this copy.
+    pub(super) fn has_all_members(&self) -> bool {
+        self.sources.iter().all(|source| source.state == SourceState::Open || !source.is_member)
+    }
+
+    /// Returns whether, in addition, no other server may have a replica that could catch up.
+    pub(super) fn has_all_replicas(&self) -> bool {
+        self.has_all_members()
+            && self.sources.iter().all(|it| it.state == SourceState::Open || it.has_refused)
+    }
+
+    pub(super) fn handle_closed(&mut self, server: MetadataServerId) {
+        if let Some(source) = self.find_source(server) {
+            source.has_refused = source.state != SourceState::Open;
+            source.state = SourceState::Closed;
+        }
+    }
+
+    fn find_source(&mut self, server: MetadataServerId) -> Option<&mut Source> {
+        self.sources.iter_mut().find(|it| it.server == server && it.state != SourceState::Closed)
+    }
+
+    /// The primary source's snapshot determines the point of all others.
+    pub(super) fn handle_opened(
+        &mut self,
+        server: MetadataServerId,
+        point: LogPoint,
+        context: &mut Context,
+    ) {
+        let Some(source) = self.find_source(server) else { return };
+        source.state = SourceState::Open;
+        if self.sources.len() == 1 {
+            let states = context.logs.replicator.get_map().servers.clone();
+            for (other, state) in (0..).map(MetadataServerId).zip(states) {
+                if other != server && state != ServerState::Removed {
+                    self.open_source(other, Some(point), context);
+                }
+            }
+        }
+    }
+
+    pub(super) fn record_gap(&mut self, server: MetadataServerId, keys: Range<Bytes>) {
+        if let Some(source) = self.find_source(server) {
+            source.gap = Some(keys);
+        }
+    }
+
+    /// Returns a source that has not failed at `key`.
+    pub(super) fn select_source(&self, key: &Bytes) -> Selection {
+        let mut gap_ends = Vec::new();
+        let mut is_pending = false;
+        for source in &self.sources {
+            match (source.state, &source.gap) {
+                (SourceState::Open, Some(gap)) if gap.start == *key => gap_ends.push(&gap.end),
+                (SourceState::Open, _) => return Selection::Source(source.server),
+                (SourceState::Opening(_), _) => is_pending = true,
+                (SourceState::Closed, _) => {}
+            }
+        }
+        let end = gap_ends.into_iter().min().filter(|_| !is_pending);
+        end.cloned().map_or(Selection::Pending, Selection::LostUntil)
+    }
+
+    pub(super) fn close_sources(
+        &mut self,
+        is_selected: impl Fn(MetadataServerId) -> bool,
+        context: &mut Context,
+    ) {
+        for index in 0..self.sources.len() {
+            let Source { server, state, .. } = self.sources[index];
+            if state != SourceState::Closed && is_selected(server) {
+                self.sources[index].state = SourceState::Closed;
+                self.send_request(server, CopyRequest::Close, context);
+            }
+        }
+    }
+
+    /// Sends keepalives, and gives up the sources that do not open their snapshots.
+    pub(super) fn run_timers(&mut self, context: &mut Context) {
+        let is_keepalive_due = context.now - self.keepalive_time >= KEEPALIVE_INTERVAL;
+        if is_keepalive_due {
+            self.keepalive_time = context.now;
+        }
+        for index in 0..self.sources.len() {
+            let Source { server, state, .. } = self.sources[index];
+            match state {
+                SourceState::Opening(time) if context.now - time >= RESPONSE_TIMEOUT => {
+                    self.close_sources(|other| other == server, context);
+                }
+                SourceState::Open if is_keepalive_due => {
+                    self.send_request(server, CopyRequest::Keepalive, context);
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Key ranges of a store that cannot be read: behind a bad block, or because a copy lacks them.
+
+use std::io;
+use std::ops::{ControlFlow, Range};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use varve_core::{ScanVisitor, StoreReader};
+use varve_proto::codec::decode_value;
+
+/// Holds the store's [`LostRanges`], if it has any. It is above every key of the shard.
+pub(crate) const LOST_RANGES_KEY: &[u8] = &[0xfe];
+
+/// The key ranges that no source could read when a store was copied, in order.
+///
+/// A key that is present in such a range was written later, and is valid. The absence of a key
+/// proves nothing, so the driver passes every read through these methods.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostRanges(Vec<Range<Bytes>>);
+
+impl LostRanges {
+    /// `raw_store` shows the stored keys without these checks.
+    pub fn read_from_store(raw_store: &dyn StoreReader) -> io::Result<Self> {
+        let Some(bytes) = raw_store.get_value(LOST_RANGES_KEY)? else { return Ok(Self::default()) };
+        decode_value(&bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// `range` follows all earlier ones.
+    pub(crate) fn push_range(&mut self, range: Range<Bytes>) {
+        match self.0.last_mut() {
+            Some(last) if last.end == range.start => last.end = range.end,
+            _ => self.0.push(range),
+        }
+    }
+
+    /// Returns the first range that ends after `key`.
+    pub(crate) fn find_next_range(&self, key: &[u8]) -> Option<&Range<Bytes>> {
+        self.0.iter().find(|range| range.end > *key)
+    }
+
+    /// Fails if `key`, which the store lacks, may have been lost.
+    pub fn check_absent_key(&self, key: &[u8]) -> io::Result<()> {
+        match self.find_next_range(key) {
+            Some(range) if range.start <= *key => Err(create_loss_error(range)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Scans `raw_store`, and fails when the scan reaches a lost range.
+    pub fn scan_range(
+        &self,
+        raw_store: &dyn StoreReader,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut ScanVisitor<'_>,
+    ) -> io::Result<()> {
+        let Some(range) = self.find_next_range(start).filter(|range| range.start < *end) else {
+            return raw_store.scan_range(start, end, visit);
+        };
+        let mut flow = ControlFlow::Continue(());
+        if range.start > *start {
+            raw_store.scan_range(start, &range.start, &mut |key, value| {
+                flow = visit(key, value);
+                flow
+            })?;
+        }
+        if flow.is_break() { Ok(()) } else { Err(create_loss_error(range)) }
+    }
+}
+
+/// The error of a read in a lost range. Unlike other read errors, it shows no new damage.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the keys from \"{}\" to \"{}\" were damaged on every copy",
+    .0.start.escape_ascii(), .0.end.escape_ascii()
+)]
+struct LostRangeError(Range<Bytes>);
+
+fn create_loss_error(range: &Range<Bytes>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, LostRangeError(range.clone()))
+}
+
+/// Returns whether the `error` of a read shows damage, and not a known lost range.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    !error.get_ref().is_some_and(|cause| cause.is::<LostRangeError>())
+}
+
+/// Keys that a scan could not read. A bad block hides its range in all tables of the store.
+pub(crate) struct Gap {
+    pub(crate) keys: Range<Bytes>,
+    pub(crate) cause: io::Error,
+}
+
+/// Scans `start..end`. After an error, every key below the returned gap has been visited.
+pub(crate) fn scan_until_gap(
+    store: &dyn StoreReader,
+    start: &[u8],
+    end: &[u8],
+    visit: &mut ScanVisitor<'_>,
+) -> Result<(), Gap> {
+    if start >= end {
+        return Ok(());
+    }
+    let mut next_key = start.to_vec();
+    let result = store.scan_range(start, end, &mut |key, value| {
+        key.clone_into(&mut next_key);
+        next_key.push(0);
+        visit(key, value)
+    });
+    result.map_err(|cause| {
+        let gap_end = find_gap_end(store, &next_key, end);
+        Gap { keys: next_key.into()..gap_end.into(), cause }
+    })
+}
+
+/// Returns a key above `gap_start` at which a scan can begin, or `end`. A store does not tell the
+/// range of a bad block, so this is an exponential search over the first 16 bytes of the keys.
+fn find_gap_end(store: &dyn StoreReader, gap_start: &[u8], end: &[u8]) -> Vec<u8> {
+    let create_key = |prefix: u128| {
+        let key = &prefix.to_be_bytes()[..16 - prefix.trailing_zeros() as usize / 8];
+        key.min(end).to_vec()
+    };
+    let is_readable = |prefix| {
+        let key = create_key(prefix);
+        key == end || store.scan_range(&key, end, &mut |_, _| ControlFlow::Break(())).is_ok()
+    };
+    let prefix = std::array::from_fn(|index| gap_start.get(index).copied().unwrap_or(0));
+    let mut unreadable = u128::from_be_bytes(prefix);
+    let mut readable = unreadable + 1;
+    while !is_readable(readable) {
+        let step = (readable - unreadable).saturating_mul(2);
+        (unreadable, readable) = (readable, readable.saturating_add(step));
+    }
+    while readable - unreadable > 1 {
+        let middle = unreadable.midpoint(readable);
+        *if is_readable(middle) { &mut readable } else { &mut unreadable } = middle;
+    }
+    create_key(readable)
+}
+
+/// Scans as if the unreadable ranges of the store were empty.
+pub(crate) struct GapSkippingReader<'a>(pub(crate) &'a dyn StoreReader);
+
+impl StoreReader for GapSkippingReader<'_> {
+    fn get_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.0.get_value(key)
+    }
+
+    fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> io::Result<()> {
+        let mut start = Bytes::copy_from_slice(start);
+        while let Err(gap) = scan_until_gap(self.0, &start, end, visit) {
+            start = gap.keys.end;
+        }
+        Ok(())
+    }
+}

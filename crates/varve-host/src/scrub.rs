@@ -1,0 +1,119 @@
+//! Reads all stores in turn, so that damage is found while the other copies are intact.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use bytes::Bytes;
+use varve_core::StoreReader;
+use varve_proto::MonotonicTime;
+
+use crate::context::Context;
+use crate::{Job, StoreId};
+
+/// The pause after a pass is this multiple of its duration, within the bounds.
+const PAUSE_FACTOR: u32 = 20;
+const MAX_PAUSE: Duration = Duration::from_secs(24 * 3600);
+/// The share of a second that one read covers.
+const READS_PER_SECOND: u32 = 10;
+
+/// One step of a scrub.
+pub struct ScrubRead {
+    start_key: Bytes,
+    max_bytes: u64,
+}
+
+impl ScrubRead {
+    /// Returns the key at which the scrub continues, unless it has reached the end. `raw_store`
+    /// must not check its lost ranges.
+    pub fn execute(&self, raw_store: &dyn StoreReader) -> io::Result<Option<Bytes>> {
+        let (mut byte_count, mut next_key) = (0, None);
+        raw_store.scan_range(&self.start_key, &[u8::MAX], &mut |key, value| {
+            if byte_count >= self.max_bytes {
+                next_key = Some(Bytes::copy_from_slice(key));
+                return ControlFlow::Break(());
+            }
+            byte_count += (key.len() + value.len()) as u64;
+            ControlFlow::Continue(())
+        })?;
+        Ok(next_key)
+    }
+}
+
+pub(crate) struct Scrubber {
+    /// The stores that the current pass has not finished, each with its next key.
+    queue: VecDeque<(StoreId, Bytes)>,
+    pass_start_time: MonotonicTime,
+    next_read_time: MonotonicTime,
+    is_reading: bool,
+    /// A compaction has failed, so the pass runs at the rate of a copy.
+    is_urgent: bool,
+}
+
+impl Scrubber {
+    pub(crate) fn new(first_pass_time: MonotonicTime) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            pass_start_time: first_pass_time,
+            next_read_time: first_pass_time,
+            is_reading: false,
+            is_urgent: false,
+        }
+    }
+
+    /// Searches `stores`, in this order, for the damage that may have failed a compaction.
+    pub(crate) fn start_urgent_pass(&mut self, stores: Vec<StoreId>, now: MonotonicTime) {
+        if !self.is_urgent && !self.is_reading {
+            self.queue = stores.into_iter().map(|store| (store, Bytes::new())).collect();
+            self.is_urgent = true;
+            self.pass_start_time = now;
+            self.next_read_time = now;
+        }
+    }
+
+    /// `stores` are those without known damage.
+    pub(crate) fn start_due_read(
+        &mut self,
+        stores: impl Iterator<Item = StoreId> + Clone,
+        context: &mut Context,
+    ) {
+        if self.is_reading || context.now < self.next_read_time {
+            return;
+        }
+        if self.queue.is_empty() {
+            self.queue = stores.clone().map(|store| (store, Bytes::new())).collect();
+            self.pass_start_time = context.now;
+        }
+        self.queue.retain(|(queued, _)| stores.clone().any(|store| store == *queued));
+        let Some((store, start_key)) = self.queue.front().cloned() else {
+            return self.finish_pass(context);
+        };
+        let settings = &context.config.settings;
+        let rate = match self.is_urgent {
+            true => settings.copy_bytes_per_second,
+            false => settings.scrub_bytes_per_second,
+        };
+        let read = ScrubRead { start_key, max_bytes: rate.div_ceil(READS_PER_SECOND.into()) };
+        self.is_reading = true;
+        self.next_read_time = context.now + Duration::from_secs(1) / READS_PER_SECOND;
+        context.jobs.push_back(Job::Scrub { store, read });
+    }
+
+    /// `next_key` is `None` at the end of the store, and after an error.
+    pub(crate) fn finish_read(&mut self, next_key: Option<Bytes>, context: &Context) {
+        self.is_reading = false;
+        let (store, _) = self.queue.pop_front().expect("the queue outlasts a read");
+        match next_key {
+            Some(key) => self.queue.push_front((store, key)),
+            None if self.queue.is_empty() => self.finish_pass(context),
+            None => {}
+        }
+    }
+
+    fn finish_pass(&mut self, context: &Context) {
+        let pause = ((context.now - self.pass_start_time) * PAUSE_FACTOR).min(MAX_PAUSE);
+        self.next_read_time = context.now + pause.max(context.config.settings.min_scrub_pause);
+        self.is_urgent = false;
+    }
+}

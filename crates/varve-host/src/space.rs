@@ -1,0 +1,66 @@
+//! Free space: what a shard may use, and the compaction that returns the space of removed files.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use varve_proto::{LogPosition, MonotonicTime, ShardId};
+
+use crate::context::Context;
+use crate::shard_logs::to_group;
+use crate::{Job, StoreId};
+
+const MIN_COMPACTION_PAUSE: Duration = Duration::from_secs(2);
+/// The pause after a compaction is at least this multiple of its duration.
+const COMPACTION_PAUSE_FACTOR: u32 = 4;
+
+/// Returns the free and total bytes of the fullest disk that each change of `shard` must reach.
+///
+/// A replica that has left the set because it is full counts too, until another server replaces it.
+/// Otherwise the shard would grow again with a copy less.
+pub(crate) fn measure_shard_space(shard: ShardId, context: &Context) -> Option<(u64, u64)> {
+    let reports = context.logs.replicator.get_storage_reports();
+    let targets = context.find_entry(shard).into_iter().flat_map(|entry| &entry.targets);
+    let stalled_targets = targets.copied().filter(|&it| reports.is_stalled(it, to_group(shard)));
+    let servers = context.iterate_members(shard).chain(stalled_targets);
+    let spaces = servers.filter_map(|server| reports.find_report(server)?.disk_space);
+    spaces.chain(context.conditions.disk_space).min()
+}
+
+/// Compacts the stores while the disk is below its reserve. Removals write too few bytes to start
+/// a compaction of the tables that hold the removed keys, so the disk would stay full.
+#[derive(Default)]
+pub(crate) struct SpaceReclaimer {
+    /// For each shard, the start of its latest compaction and the checkpoint that this covered.
+    compactions: BTreeMap<ShardId, (MonotonicTime, LogPosition)>,
+    /// Of the compaction in progress.
+    start_time: Option<MonotonicTime>,
+    next_time: MonotonicTime,
+}
+
+impl SpaceReclaimer {
+    /// `stores` are those without known damage, with the positions of their checkpoints.
+    pub(crate) fn start_due_compaction(
+        &mut self,
+        stores: impl Iterator<Item = (StoreId, LogPosition)>,
+        context: &mut Context,
+    ) {
+        let has_room = context.is_disk_full() && !context.is_disk_exhausted();
+        if !has_room || self.start_time.is_some() || context.now < self.next_time {
+            return;
+        }
+        let find_compaction = |store: StoreId| self.compactions.get(&store.shard).copied();
+        let changed_stores = stores.filter(|&(store, position)| {
+            find_compaction(store).is_none_or(|(_, compacted)| compacted != position)
+        });
+        if let Some((store, position)) = changed_stores.min_by_key(|it| find_compaction(it.0)) {
+            self.compactions.insert(store.shard, (context.now, position));
+            self.start_time = Some(context.now);
+            context.jobs.push_back(Job::CompactStore(store));
+        }
+    }
+
+    pub(crate) fn finish_compaction(&mut self, now: MonotonicTime) {
+        let duration = now - self.start_time.take().expect("a compaction is in progress");
+        self.next_time = now + MIN_COMPACTION_PAUSE.max(duration * COMPACTION_PAUSE_FACTOR);
+    }
+}

@@ -1,0 +1,28 @@
+//! What this process has learned about the damage of one store. A restart forgets it, so a read
+//! error that was transient leaves no trace.
+
+use varve_proto::MonotonicTime;
+use varve_replica::StoreCondition;
+
+#[derive(Default)]
+pub(crate) struct StoreHealth {
+    /// When a read of the store first failed.
+    pub(crate) damage_time: Option<MonotonicTime>,
+    pub(crate) has_lost_ranges: bool,
+    /// The latest repair found keys that no member can read.
+    pub(crate) is_beyond_repair: bool,
+    /// The replica counts as empty until a copy replaces it. The store gets no further checkpoint.
+    pub(crate) is_unusable: bool,
+}
+
+impl StoreHealth {
+    pub(crate) fn get_condition(&self) -> StoreCondition {
+        if self.damage_time.is_some() || self.is_unusable {
+            StoreCondition::Damaged
+        } else if self.has_lost_ranges {
+            StoreCondition::Incomplete
+        } else {
+            StoreCondition::Intact
+        }
+    }
+}

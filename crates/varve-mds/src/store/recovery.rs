@@ -1,0 +1,82 @@
+//! What a start does about files of the database that are missing, unreadable or left over.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rocksdb::{ErrorKind, Options};
+use varve_core::StoreReader;
+use varve_log::server_directory::sync_directory;
+use varve_proto::MetadataServerId;
+
+use super::Database;
+use super::database::{RETAINED_EXTENSION, RocksDb};
+use super::snapshot::RawReader;
+use crate::system::read_clocks;
+
+/// If the manifest is damaged or missing, moves the database aside and creates one without stores.
+/// The update log keeps the server's votes, and the replicas that it names are then copied again.
+pub(crate) fn replace_unreadable_database(
+    directory: &Path,
+    server: MetadataServerId,
+) -> Result<()> {
+    let Err(error) = RocksDb::list_cf(&Options::default(), directory) else { return Ok(()) };
+    let paths = list_paths(directory).with_context(|| format!("cannot list {directory:?}"))?;
+    // An empty directory may be a volume that is not mounted.
+    if paths.is_empty() || (error.kind() != ErrorKind::Corruption && has_manifest(directory)?) {
+        return Ok(());
+    }
+    let saved_directory = directory.join(format!("damaged-{}", read_clocks().wall.0));
+    fs::create_dir(&saved_directory)?;
+    for path in paths.iter().filter(|path| path.is_file()) {
+        fs::rename(path, saved_directory.join(path.strip_prefix(directory)?))?;
+    }
+    sync_directory(&saved_directory)?;
+    tracing::error!(%error, "the stores are unreadable; their files are now in {saved_directory:?}");
+    let database = Database::create(directory, server)?;
+    for store in database.list_stores() {
+        database.delete_store(&database.get_store(store))?;
+    }
+    Ok(())
+}
+
+fn has_manifest(directory: &Path) -> io::Result<bool> {
+    match fs::read(directory.join("CURRENT")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        name => Ok(directory.join(String::from_utf8_lossy(&name?).trim_end()).is_file()),
+    }
+}
+
+fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+/// No copy outlasts the process of its source.
+pub(super) fn delete_retained_tables(directory: &Path) -> io::Result<()> {
+    let is_retained = |path: &PathBuf| path.extension().is_some_and(|it| it == RETAINED_EXTENSION);
+    list_paths(directory)?.into_iter().filter(is_retained).try_for_each(fs::remove_file)
+}
+
+/// If the manifest's `fsync` fails, RocksDB deletes the table file that it was ingesting, although
+/// the manifest may name it. The staging file is then that file's last link. RocksDB compares each
+/// table's unique ID with the manifest, so it refuses to read any other file.
+pub(super) fn restore_staged_tables(database: &Arc<Database>) -> Result<()> {
+    let directory = database.rocksdb.path();
+    let tables = database.rocksdb.live_files()?;
+    for store in database.list_stores().into_iter().map(|id| database.get_store(id)) {
+        for table in tables.iter().filter(|table| table.column_family_name == store.family_name) {
+            let path = directory.join(table.name.trim_start_matches('/'));
+            // This fails unless the table is missing and the staging file exists.
+            if fs::hard_link(store.get_staging_path(), &path).is_ok() {
+                let last_key = table.end_key.as_deref().unwrap_or_default();
+                if RawReader::new(&store).get_value(last_key).is_err() {
+                    fs::remove_file(&path)?;
+                }
+                sync_directory(directory)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,224 @@
+//! Writes checkpoints and copies to the stores, and tells a full disk from other failures.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
+use varve_core::WriteBatch;
+use varve_host::{CheckpointSource, CopyWrites, JobResult, RetainedTable, StoreId, WriteFailure};
+
+use super::{Database, Store, remove_file_if_present};
+use crate::panics::contain_panic;
+use crate::recovery::replay_log;
+
+/// Each unmerged file costs every read a filter probe. Above this count a checkpoint waits, and
+/// the state machine in turn slows its clients.
+const MAX_UNMERGED_FILE_COUNT: u64 = 24;
+/// Bounds that wait, because the compaction may be failing.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// A write that fails for this long on a disk with space stops the server. RocksDB itself takes up
+/// to 5 s to notice that a full disk has space again.
+const WRITE_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
+/// A disk without this much space is full. It is what RocksDB needs to resume, and exceeds a table.
+const PROBE_BYTES: u64 = 64 << 20;
+const PROBE_FILE_NAME: &str = "space-probe";
+
+pub(super) struct StoreWriter {
+    database: Arc<Database>,
+    uncompacted_stores: Mutex<FxHashSet<StoreId>>,
+    failed_compaction_count: AtomicU64,
+    is_stopping: AtomicBool,
+}
+
+impl StoreWriter {
+    pub(super) fn new(database: Arc<Database>) -> Self {
+        Self {
+            database,
+            uncompacted_stores: Mutex::default(),
+            failed_compaction_count: AtomicU64::new(0),
+            is_stopping: AtomicBool::new(false),
+        }
+    }
+
+    /// Ends all waits and compactions.
+    pub(super) fn stop_work(&self) {
+        self.is_stopping.store(true, Relaxed);
+        self.database.rocksdb.cancel_all_background_work(false);
+    }
+
+    pub(super) fn stop_compaction(&self, store: &Store) -> io::Result<()> {
+        self.uncompacted_stores.lock().insert(store.id);
+        store.set_option("disable_auto_compactions", true)
+    }
+
+    /// Reports the compactions that have failed since the last call.
+    pub(super) fn check_compactions(&self) -> Option<JobResult> {
+        let count = self.database.count_failed_compactions();
+        (self.failed_compaction_count.fetch_max(count, Relaxed) < count).then(|| {
+            let mut suspects = self.database.list_stores();
+            suspects
+                .sort_by_cached_key(|&id| self.database.get_store(id).get_unmerged_file_count());
+            suspects.reverse();
+            JobResult::CompactionFailed { suspects }
+        })
+    }
+
+    pub(super) fn write_checkpoint(
+        &self,
+        store: &Store,
+        source: CheckpointSource,
+        retained: Option<RetainedTable>,
+    ) -> Result<JobResult, WriteFailure> {
+        let deadline = Instant::now() + COMPACTION_TIMEOUT;
+        while store.get_unmerged_file_count() > MAX_UNMERGED_FILE_COUNT
+            && Instant::now() < deadline
+            && !self.uncompacted_stores.lock().contains(&store.id)
+            && self.wait_unless_stopping()
+        {}
+        let retain_table = |()| {
+            let Some(path) = retained.map(|it| self.database.get_retained_path(it)) else {
+                return Ok(());
+            };
+            remove_file_if_present(&path)?;
+            fs::hard_link(store.get_staging_path(), path)
+        };
+        let (mut result, mut table) = (None, None);
+        let writes = match source {
+            CheckpointSource::Leader { checkpoint, is_shipped } => {
+                let writes = checkpoint.encode_writes();
+                self.write_when_space_permits(store, || {
+                    store.stage_writes(writes.iter()).and_then(retain_table)?;
+                    if is_shipped {
+                        table = Some(fs::read(store.get_staging_path())?.into());
+                    }
+                    Ok(())
+                })?;
+                result = Some(checkpoint.complete());
+                Some(writes)
+            }
+            CheckpointSource::Table(table) => {
+                self.write_unless_full(store, || store.stage_table(&table).and_then(retain_table))?;
+                None
+            }
+            CheckpointSource::Replay(log) => {
+                let checkpoint = contain_panic(|| replay_log(&log, store)?.into_checkpoint(store))
+                    .and_then(|result| result.map_err(|error| error.to_string()));
+                let writes = checkpoint.map_err(WriteFailure::Replay)?.encode_writes();
+                self.write_unless_full(store, || {
+                    store.stage_writes(writes.iter()).and_then(retain_table)
+                })?;
+                Some(writes)
+            }
+        };
+        self.ingest_table(store, writes.as_ref())
+            .inspect_err(|_| retained.into_iter().for_each(|table| self.delete_table(table)))?;
+        Ok(JobResult::Written { store: store.id, result, table })
+    }
+
+    pub(super) fn write_copy(
+        &self,
+        id: StoreId,
+        writes: &CopyWrites,
+    ) -> Result<JobResult, WriteFailure> {
+        let pairs =
+            writes.decode_pairs().map_err(|it| WriteFailure::TableRefused(it.to_string()))?;
+        let store = &self.database.get_store(id);
+        self.write_unless_full(store, || {
+            let pairs = pairs.iter().map(|&[key, value]| (key, Some(value)));
+            self.database.create_store(id)?.stage_writes(pairs)
+        })?;
+        self.ingest_table(store, None)?;
+        Ok(JobResult::Written { store: id, result: None, table: None })
+    }
+
+    pub(super) fn delete_table(&self, table: RetainedTable) {
+        let path = self.database.get_retained_path(table);
+        if let Err(error) = remove_file_if_present(&path) {
+            tracing::error!(%error, "cannot delete {path:?}; the next start tries again");
+        }
+    }
+
+    /// Ingests the staging file. If damage prevents that, applies its `writes` where they are known.
+    fn ingest_table(&self, store: &Store, writes: Option<&WriteBatch>) -> Result<(), WriteFailure> {
+        let mut refusal = Ok(());
+        self.write_when_space_permits(store, || match (store.ingest_staged_writes(), writes) {
+            (Ok(()), _) => Ok(()),
+            (Err(error), _) if self.is_disk_full(&error) => Err(ErrorKind::StorageFull.into()),
+            (Err(_), Some(writes)) => store.write_through_memtable(writes.iter()),
+            (Err(error), None) => {
+                refusal = Err(WriteFailure::TableRefused(error.to_string()));
+                Ok(())
+            }
+        })?;
+        refusal
+    }
+
+    fn write_when_space_permits(
+        &self,
+        store: &Store,
+        mut attempt_write: impl FnMut() -> io::Result<()>,
+    ) -> Result<(), WriteFailure> {
+        let mut is_waiting = false;
+        loop {
+            match self.write_unless_full(store, &mut attempt_write) {
+                Err(WriteFailure::DiskFull) if self.wait_unless_stopping() => {}
+                result => return result,
+            }
+            if !std::mem::replace(&mut is_waiting, true) {
+                tracing::error!("the store's disk is full; the checkpoint waits");
+            }
+        }
+    }
+
+    fn write_unless_full(
+        &self,
+        store: &Store,
+        mut attempt_write: impl FnMut() -> io::Result<()>,
+    ) -> Result<(), WriteFailure> {
+        let deadline = Instant::now() + WRITE_ERROR_TIMEOUT;
+        while let Err(error) = attempt_write() {
+            if self.is_disk_full(&error) {
+                return Err(WriteFailure::DiskFull);
+            }
+            if error.kind() != ErrorKind::Other
+                || Instant::now() >= deadline
+                || !self.wait_unless_stopping()
+            {
+                return Err(WriteFailure::Fatal(format!("cannot write to {}: {error}", store.id)));
+            }
+        }
+        Ok(())
+    }
+
+    /// RocksDB's errors have no error number, so after one of them the file system is asked.
+    fn is_disk_full(&self, error: &io::Error) -> bool {
+        let probe_space = || {
+            let path = self.database.rocksdb.path().join(PROBE_FILE_NAME);
+            let file = File::create(&path)?;
+            remove_file_if_present(&path)?;
+            // Unlike an allocation, this takes no space from other writes, but it misses quotas.
+            let volume = rustix::fs::fstatvfs(&file)?;
+            if volume.f_bavail * volume.f_frsize < PROBE_BYTES {
+                return Err(Errno::NOSPC.into());
+            }
+            io::Result::Ok(fallocate(&file, FallocateFlags::empty(), 0, PROBE_BYTES)?)
+        };
+        let is_full = |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        is_full(error.kind())
+            || (error.kind() == ErrorKind::Other
+                && probe_space().is_err_and(|it| is_full(it.kind())))
+    }
+
+    fn wait_unless_stopping(&self) -> bool {
+        std::thread::sleep(RETRY_INTERVAL);
+        !self.is_stopping.load(Relaxed)
+    }
+}
