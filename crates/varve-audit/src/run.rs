@@ -9,7 +9,9 @@ use anyhow::ensure;
 use rustix::process::Pid;
 use varve_client::proto::{MetadataServerId, MetadataServerSet};
 use varve_cluster::LocalCluster;
-use varve_cluster::faults::{Fault, FaultKind, FaultSchedule, Machines, ScheduleOptions};
+use varve_cluster::faults::{
+    Fault, FaultKind, FaultSchedule, Machines, SLOW_COPY_ENVIRONMENT, ScheduleOptions,
+};
 
 const MACHINE_COUNT: u8 = 6;
 const MOUNT_COUNT: usize = 3;
@@ -74,7 +76,12 @@ pub(crate) fn record_under_faults(options: &RunOptions) -> anyhow::Result<(Machi
     let audit_program = std::env::current_exe()?;
     fs::create_dir(&options.directory)?;
     std::env::set_current_dir(&options.directory)?;
-    let cluster = LocalCluster::open(audit_program.with_file_name("varve"), Path::new("."))?;
+    let mut cluster = LocalCluster::open(audit_program.with_file_name("varve"), Path::new("."))?;
+    if options.administration {
+        cluster
+            .environment
+            .extend(SLOW_COPY_ENVIRONMENT.map(|(name, value)| (name.into(), value.into())));
+    }
     let machines = Machines::create_cluster(cluster, MACHINE_COUNT, options.replicas)?;
     let cluster = &machines.cluster;
     cluster.start_all()?;

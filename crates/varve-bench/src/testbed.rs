@@ -39,6 +39,7 @@ impl Testbed {
         args: &TestbedArgs,
         server_count: usize,
         replica_count: usize,
+        environment: &[(&str, &str)],
     ) -> anyhow::Result<Self> {
         // Not the system's temporary directory: on tmpfs, fsync would cost nothing.
         let directory = match &args.dir {
@@ -52,6 +53,9 @@ impl Testbed {
         creation.with_context(|| format!("cannot create {directory:?}"))?;
         let mut cluster = LocalCluster::open(std::env::current_exe()?, &directory)?;
         cluster.metadata_server_arguments.push("--enable-fault-injection".into());
+        cluster
+            .environment
+            .extend(environment.iter().map(|(name, value)| (name.into(), value.into())));
         let _ports = cluster.create_files(ClusterSpecification {
             metadata_server_count: server_count,
             base_port: args.base_port,

@@ -155,6 +155,18 @@ fn chaos_with_replicas_finds_no_broken_promise() {
 }
 
 #[test]
+fn chaos_with_growth_and_administration_finds_no_broken_promise() {
+    let options =
+        "--grow --administration --replicas 3 --duration 1 --groups 2 --rate 300 --seed 1";
+    let report = run_with_own_cluster(&format!("chaos {options}"));
+    assert!(report["checked_operation_count"].as_u64().unwrap() > 0);
+    for kind in ["grow", "set_replicas", "drain", "recover", "full_disk", "bad_blocks", "slow_copy"]
+    {
+        assert!(report["faults"][kind].as_u64() >= Some(1), "no {kind} in {report}");
+    }
+}
+
+#[test]
 fn mkdir_after_the_end_of_a_pause_does_not_count_as_misplaced() {
     // The measured window is rounded to 0.1 s, so it ends about 45 ms after this duration.
     let options = "--metadata-servers 4 --rate 2000 --processes 256 --clients 4 --duration 2.052";

@@ -16,7 +16,9 @@ pub use self::machines::{Machines, cut_disk_power};
 pub use self::schedule::{FaultKind, FaultSchedule, ScheduleOptions};
 use crate::LocalCluster;
 
-const COPY_DELAY: Duration = Duration::from_millis(500);
+/// With this environment, servers keep no log for absent replicas and copy stores slowly.
+pub const SLOW_COPY_ENVIRONMENT: [(&str, &str); 2] =
+    [("VARVE_RETAINED_LOG_MIB", "0"), ("VARVE_COPY_KIB_PER_SECOND", "1024")];
 const HUNG_FSYNC_DELAY: Duration = Duration::from_secs(3600);
 
 /// A fault of one metadata server. Those that the server simulates itself replace each other, and
@@ -44,8 +46,6 @@ pub enum Fault {
     /// Cuts the links to these peers in both directions. Clients still reach the server.
     Partition(MetadataServerSet),
     SlowLinks(MetadataServerSet, Duration),
-    /// The server sends copies slowly, and keeps no log in memory for absent followers.
-    SlowCopies,
 }
 
 impl Fault {
@@ -77,7 +77,6 @@ impl Fault {
                 (faults.incoming_delay, faults.outgoing_delay) =
                     (cut_links(peers), cut_links(peers));
             }
-            Self::SlowCopies => faults.copy_delay = COPY_DELAY,
             Self::SlowLinks(peers, delay) => faults.outgoing_delay = LinkDelay { peers, delay },
         }
         cluster.set_faults(server, faults)

@@ -183,6 +183,7 @@ impl LocalCluster {
         if let Some(namespace_path) = self.network_namespaces.get(&server) {
             command = Command::new("nsenter");
             command.arg(format!("--net={namespace_path}")).arg(&self.program);
+            command.envs(self.environment.clone());
         }
         command.args(self.create_server_arguments(server)?).current_dir("/");
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);

@@ -47,8 +47,6 @@ pub struct Faults {
     pub disconnected_peers: MetadataServerSet,
     pub incoming_delay: LinkDelay,
     pub outgoing_delay: LinkDelay,
-    /// Added to each frame of a store copy. While it is set, no log is kept for absent replicas.
-    pub copy_delay: Duration,
     /// The server ignores votes, outcomes and recovery messages, so its transactions stay in doubt.
     pub is_withholding_outcomes: bool,
 }

@@ -14,7 +14,7 @@ use serde::Serialize;
 use varve_check::history::History;
 use varve_check::linearizability::{CheckOptions, CheckReport, check_history};
 use varve_client::Connector;
-use varve_cluster::faults::{FaultKind, FaultSchedule, ScheduleOptions};
+use varve_cluster::faults::{FaultKind, FaultSchedule, SLOW_COPY_ENVIRONMENT, ScheduleOptions};
 
 use self::mount_load::MountGroup;
 use self::recorded_load::RecordedLoad;
@@ -48,7 +48,7 @@ pub struct ChaosArgs {
     #[arg(long, conflicts_with = "external_faults")]
     grow: bool,
     /// Also drain servers, change the replica count, recover shards, fill disks, damage stores and
-    /// slow their copies. Needs five servers and three replicas
+    /// slow their copies, each at least once. Needs five servers and three replicas
     #[arg(long, conflicts_with_all = ["external_faults", "mounts"])]
     administration: bool,
     /// Groups of four contending callers, each with its own history
@@ -121,6 +121,7 @@ pub fn run_chaos(args: ChaosArgs) -> anyhow::Result<()> {
             &args.testbed,
             if args.grow { 1 } else { args.metadata_servers.into() },
             if args.grow { 1 } else { args.replicas.into() },
+            if args.administration { &SLOW_COPY_ENVIRONMENT } else { &[] },
         )?;
         let result = run_and_check_load(&args, seed, testbed.connector.clone(), Some(&testbed));
         testbed.finish_run(result)
@@ -155,7 +156,10 @@ fn run_and_check_load(
     let end_seconds = climate.get_elapsed_seconds() + args.duration.as_secs_f64();
     climate.set_expected_duration(end_seconds);
     let mut run_faults = || {
-        while climate.wait_until(0.0) && climate.get_elapsed_seconds() < end_seconds {
+        while climate.wait_until(0.0)
+            && (climate.get_elapsed_seconds() < end_seconds
+                || schedule.as_ref().is_some_and(|it| !it.has_run_all_kinds()))
+        {
             match &mut schedule {
                 Some(schedule) => schedule.run_round()?,
                 None => drop(climate.wait_until(end_seconds)),

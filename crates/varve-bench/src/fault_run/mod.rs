@@ -127,7 +127,7 @@ pub fn run_fault_scenario(args: FaultRunArgs) -> anyhow::Result<()> {
     let is_replicated = matches!(args.scenario, Scenario::Failover { .. });
     let replica_count = if is_replicated { failover::REPLICA_COUNT } else { 1 };
     let testbed =
-        Testbed::start_cluster(&args.testbed, args.metadata_servers.into(), replica_count)?;
+        Testbed::start_cluster(&args.testbed, args.metadata_servers.into(), replica_count, &[])?;
     let seed = args.seed.unwrap_or_else(generate_seed);
     let experiment =
         Experiment { args: &args, testbed: &testbed, server: MetadataServerId(args.server), seed };

@@ -204,7 +204,11 @@ impl Generator {
                 changes.uid = Some(self.choose_user().uid);
                 changes.gid = Some(self.choose_user().gid);
             }
-            7 => changes.default_stripe_count = Some([-1, 1, 2][self.random.usize(..3)]),
+            // Valid also if shards are added during the run.
+            7 => {
+                changes.default_stripe_count =
+                    Some([-1, 1, self.shard_count.min(2) as i16][self.random.usize(..3)])
+            }
             _ => {
                 changes.access_time = self.choose_time_change();
                 changes.modify_time = self.choose_time_change();

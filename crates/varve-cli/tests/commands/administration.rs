@@ -83,7 +83,7 @@ fn a_rolling_restart_under_load_gives_no_client_an_error() {
             let copy_line = format!("cp {} varve:/run/output", local_path.display());
             run_lines(
                 &cluster,
-                &["mkdir /run", &copy_line, "mv /run/output /output", "rmdir /run"],
+                &["mkdir /run", &copy_line, "mv /run/output /output", "rmdir varve:/run"],
             );
             let output = cluster.create_command().args(["cat", "/output"]).output().unwrap();
             assert!(output.stdout == contents, "{}", String::from_utf8_lossy(&output.stderr));

@@ -86,20 +86,23 @@ pub(super) fn check_progress(cluster: &LocalCluster) -> anyhow::Result<()> {
     result.and_then(|()| run_line(cluster, "rmdir varve:/progress-check"))
 }
 
-/// Also requires that each of `voters` may vote, which a new disk may not at first.
+/// Also requires that `replaced_server` may vote, which a new disk may not at first.
 pub(super) fn has_all_copies(
     cluster: &LocalCluster,
-    voters: impl IntoIterator<Item = MetadataServerId>,
+    replaced_server: Option<MetadataServerId>,
 ) -> anyhow::Result<bool> {
     Ok(cluster.fetch_redundancy()?.is_some_and(|redundancy| {
         redundancy.has_all_copies()
-            && voters.into_iter().all(|server| {
+            && replaced_server.is_none_or(|server| {
                 redundancy.statuses[server.to_index()].as_ref().is_ok_and(|it| it.is_voter_repaired)
             })
     }))
 }
 
-pub(super) fn wait_for_copies(cluster: &LocalCluster) -> anyhow::Result<()> {
+pub(super) fn wait_for_copies(
+    cluster: &LocalCluster,
+    replaced_server: Option<MetadataServerId>,
+) -> anyhow::Result<()> {
     if cluster.load_config()?.replica_count == 1 {
         return Ok(());
     }
@@ -107,7 +110,7 @@ pub(super) fn wait_for_copies(cluster: &LocalCluster) -> anyhow::Result<()> {
     let is_repaired = wait_until(|| {
         cluster.check_running(servers)?;
         let redundancy = cluster.fetch_redundancy()?.filter(|redundancy| redundancy.is_settled());
-        redundancy.map_or(Ok(false), |redundancy| has_all_copies(cluster, redundancy.map.voters))
+        redundancy.map_or(Ok(false), |_| has_all_copies(cluster, replaced_server))
     })?;
     ensure!(
         is_repaired,

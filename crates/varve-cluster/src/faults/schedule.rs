@@ -43,7 +43,8 @@ pub enum FaultKind {
     HungDisk,
     FullDisk,
     BadBlocks,
-    /// A lost disk whose copy takes longer than the leaders keep their logs in memory.
+    /// A lost disk, with faults on the other servers during its copies. They outlast the retained
+    /// log if the servers have [`super::SLOW_COPY_ENVIRONMENT`].
     SlowCopy,
     Grow,
     SetReplicas,
@@ -133,15 +134,19 @@ impl<'a> FaultSchedule<'a> {
                     self.pending_kinds = self.options.administration.clone();
                     self.random.shuffle(&mut self.pending_kinds);
                     self.run_usual_round()?;
-                    administration::wait_for_copies(self.cluster)?;
+                    administration::wait_for_copies(self.cluster, self.unrepaired_server.take())?;
                 }
-                self.unrepaired_server = None;
                 let kind = self.pending_kinds.pop().expect("the list was just filled");
                 self.run_administration(kind, config.replica_count)?;
             }
         }
         administration::check_progress(self.cluster)?;
-        administration::wait_for_copies(self.cluster)
+        administration::wait_for_copies(self.cluster, self.unrepaired_server.take())
+    }
+
+    /// Returns whether each kind of administration has had a round.
+    pub fn has_run_all_kinds(&self) -> bool {
+        self.options.administration.iter().all(|kind| self.fault_counts.contains_key(kind))
     }
 
     pub fn record_fault(
@@ -201,10 +206,7 @@ impl<'a> FaultSchedule<'a> {
                 Fault::LostDisk.inject_into(cluster, server)?;
                 Fault::LostDisk.remove_from(cluster, server)?;
                 self.unrepaired_server = Some(server);
-                servers.iter().try_for_each(|&it| Fault::SlowCopies.inject_into(cluster, it))?;
-                self.run_usual_faults()?;
-                administration::wait_for_copies(cluster)?;
-                servers.iter().try_for_each(|&it| Fault::SlowCopies.remove_from(cluster, it))
+                self.run_usual_faults()
             }
             _ => anyhow::bail!("{kind:?} is not a kind of administration"),
         }
@@ -350,6 +352,9 @@ impl<'a> FaultSchedule<'a> {
         };
         self.record_fault(kind, (server.0, fault))?;
         self.cluster.check_running(server.into())?;
+        if matches!(fault, Fault::LostDisk | Fault::OldDisk) {
+            self.unrepaired_server = Some(server);
+        }
         if fault == Fault::OldDisk {
             self.cluster.save_disk(server)?;
             self.cluster.start_all()?;

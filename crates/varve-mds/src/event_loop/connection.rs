@@ -61,7 +61,6 @@ impl Connection {
     pub(super) fn apply_faults(&mut self, faults: &Faults) {
         self.incoming_frames.set_delay(faults.incoming_delay, self.endpoint);
         self.outgoing_frames.set_delay(faults.outgoing_delay, self.endpoint);
-        self.outgoing_frames.add_copy_delay(faults.copy_delay, self.endpoint);
     }
 
     pub(super) fn has_frame(&self) -> bool {

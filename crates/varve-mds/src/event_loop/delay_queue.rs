@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use varve_host::Endpoint;
 use varve_net::LinkDelay;
-use varve_proto::{MonotonicTime, PeerTraffic};
+use varve_proto::MonotonicTime;
 
 #[derive(Default)]
 pub(super) struct DelayQueue {
@@ -18,12 +18,6 @@ impl DelayQueue {
     pub(super) fn set_delay(&mut self, link: LinkDelay, endpoint: Endpoint) {
         let is_affected = matches!(endpoint, Endpoint::Peer(peer, _) if link.peers.contains(peer));
         self.delay = if is_affected { link.delay } else { Duration::ZERO };
-    }
-
-    pub(super) fn add_copy_delay(&mut self, delay: Duration, endpoint: Endpoint) {
-        if matches!(endpoint, Endpoint::Peer(_, PeerTraffic::Bulk)) {
-            self.delay = self.delay.saturating_add(delay);
-        }
     }
 
     /// Returns whether frames must pass through this queue.
