@@ -1,67 +1,32 @@
 //! An in-memory [`Disk`] with deterministic crashes and power loss, for tests and simulation.
 
+mod sparse_file;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use varve_log::{LogHeader, SimulatedStorage, format_log};
-use varve_proto::{DiskId, DiskVersion, ObjectId};
+use varve_log::{LogHeader, SimulatedStorage, Storage, format_log};
+use varve_proto::{DiskId, DiskVersion, ObjectId, Space};
 
+use self::sparse_file::SparseFile;
 use crate::checksum::{BLOCK_BYTES, get_block_range};
 use crate::disk::{Disk, DiskSpace, IndexRow, IndexWrite, get_bucket_index};
 use crate::read::copy_overlap;
 use crate::row::CheckpointRow;
 
-/// The unit in which unsynced writes survive or not.
-const SECTOR_BYTES: usize = 512;
 const TOTAL_BYTES: u64 = 1 << 40;
 
 #[derive(Clone, Default)]
-struct SparseFile {
-    length: u64,
-    /// The bytes from `length` on are zeros.
-    blocks: BTreeMap<u64, Arc<Vec<u8>>>,
-}
-
-impl SparseFile {
-    fn allocate_block(&mut self, block: u64) -> &mut Vec<u8> {
-        Arc::make_mut(
-            self.blocks.entry(block).or_insert_with(|| vec![0; BLOCK_BYTES as usize].into()),
-        )
-    }
-
-    fn set_length(&mut self, length: u64) {
-        self.length = length;
-        self.blocks.split_off(&length.div_ceil(BLOCK_BYTES));
-        if let Some(block) = self.blocks.get_mut(&(length / BLOCK_BYTES)) {
-            Arc::make_mut(block)[(length % BLOCK_BYTES) as usize..].fill(0);
-        }
-    }
-
-    /// Takes a random subset of the sectors of `cached`, and perhaps its length.
-    fn write_back_partially(&mut self, cached: &Self, random: &mut fastrand::Rng) {
-        let survival_percent = [0, 50, 100][random.usize(..3)];
-        for (block, contents) in &cached.blocks {
-            let sectors = self.allocate_block(*block).chunks_mut(SECTOR_BYTES);
-            for (target, source) in sectors.zip(contents.chunks(SECTOR_BYTES)) {
-                if random.u32(..100) < survival_percent {
-                    target.copy_from_slice(source);
-                }
-            }
-        }
-        self.set_length(if random.bool() { cached.length } else { self.length });
-    }
-}
-
-#[derive(Default)]
 struct ObjectFile {
     cached: SparseFile,
     durable: SparseFile,
     is_name_durable: bool,
 }
 
+#[derive(Clone)]
 struct State {
     random: fastrand::Rng,
     files: BTreeMap<ObjectId, ObjectFile>,
@@ -74,6 +39,10 @@ struct State {
     has_crashed: bool,
     is_full: bool,
     is_nearly_full: bool,
+    /// A limit on the space of all objects.
+    capacity: Option<Space>,
+    /// A replay may exceed `capacity`, which stands for its use of the reserve.
+    is_replaying: bool,
 }
 
 /// Clones refer to the same disk. Dropping a store and opening another one models `kill -9`.
@@ -101,6 +70,8 @@ impl SimulatedDisk {
             has_crashed: false,
             is_full: false,
             is_nearly_full: false,
+            capacity: None,
+            is_replaying: false,
         };
         let disk = Self { id, journal, state: Arc::new(Mutex::new(state)) };
         disk.write_index_rows(vec![CheckpointRow::new(0, header).encode_row()])
@@ -136,7 +107,8 @@ impl SimulatedDisk {
     /// Loses or keeps each unsynced sector, length, creation and removal.
     pub fn cut_power(&self) {
         self.clear_crash();
-        let State { random, files, removed_files, .. } = &mut *self.state.lock();
+        let State { random, files, removed_files, is_replaying, .. } = &mut *self.state.lock();
+        *is_replaying = true;
         self.journal.cut_power(random.u64(..));
         files.retain(|_, file| file.is_name_durable || random.bool());
         files.extend(std::mem::take(removed_files).into_iter().filter(|_| random.bool()));
@@ -156,6 +128,50 @@ impl SimulatedDisk {
     /// Changes only the space that the disk reports.
     pub fn set_nearly_full(&self, is_nearly_full: bool) {
         self.state.lock().is_nearly_full = is_nearly_full;
+    }
+
+    /// Limits the objects to their present space and `free`, or removes the limit.
+    pub fn set_free_space(&self, free: Option<Space>) {
+        let mut state = self.state.lock();
+        state.capacity = free.map(|free| state.get_used_space() + free);
+    }
+
+    /// Returns an independent snapshot with the same page cache. `seed` gives it new incarnations.
+    pub fn copy_disk(&self, seed: u64) -> Self {
+        let state = State { random: fastrand::Rng::with_seed(seed), ..self.state.lock().clone() };
+        Self { id: self.id, journal: self.journal.copy_disk(), state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Changes one bit of the file of `id`. Returns its offset, unless the file has no block.
+    pub fn corrupt_block(&self, id: ObjectId) -> Option<u64> {
+        let State { random, files, .. } = &mut *self.state.lock();
+        let ObjectFile { cached, durable, .. } = files.get_mut(&id)?;
+        let block = *random.choice(cached.blocks.keys())?;
+        let byte_index = random.u64(..BLOCK_BYTES.min(cached.length - block * BLOCK_BYTES));
+        let bit = 1 << random.u8(..8);
+        for file in
+            [cached, durable].into_iter().filter(|it| it.length > block * BLOCK_BYTES + byte_index)
+        {
+            file.allocate_block(block)[byte_index as usize] ^= bit;
+        }
+        Some(block * BLOCK_BYTES + byte_index)
+    }
+
+    /// Changes one bit in a nonzero byte of one of the journal's files.
+    pub fn damage_journal(&self) {
+        let random = &mut self.state.lock().random;
+        let names = self.journal.list_files().expect("the journal has no fault");
+        let change_bit = |bytes: &mut Vec<u8>, random: &mut fastrand::Rng| {
+            if let Some(byte) =
+                random.choice(Vec::from_iter(bytes.iter_mut().filter(|it| **it != 0)))
+            {
+                *byte ^= 1 << random.u8(..8);
+            }
+        };
+        let name = random.choice(names).expect("the journal has files");
+        self.journal
+            .damage_file(&name, |bytes| change_bit(bytes, random))
+            .expect("the file exists");
     }
 
     pub fn list_files(&self) -> BTreeSet<ObjectId> {
@@ -178,6 +194,20 @@ impl SimulatedDisk {
 }
 
 impl State {
+    fn get_used_space(&self) -> Space {
+        let block_count: usize = self.files.values().map(|file| file.cached.blocks.len()).sum();
+        Space { bytes: block_count as u64 * BLOCK_BYTES, object_count: self.files.len() as u64 }
+    }
+
+    fn check_capacity(&self, cost: Space) -> io::Result<()> {
+        match self.capacity.filter(|_| !self.is_replaying) {
+            Some(capacity) if !cost.fits_in(capacity - self.get_used_space()) => {
+                Err(io::ErrorKind::StorageFull.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn get_file(&mut self, id: &ObjectId) -> io::Result<&mut ObjectFile> {
         self.files.get_mut(id).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
@@ -193,6 +223,15 @@ impl Disk for SimulatedDisk {
 
     fn get_space(&self) -> io::Result<DiskSpace> {
         let mut state = self.state.lock();
+        if let Some(capacity) = state.capacity {
+            let free = capacity - state.get_used_space();
+            return Ok(DiskSpace {
+                free_bytes: free.bytes,
+                total_bytes: capacity.bytes,
+                free_inode_count: free.object_count,
+                total_inode_count: capacity.object_count.max(1),
+            });
+        }
         let free_bytes = if state.is_full && state.random.bool() {
             0
         } else if state.is_nearly_full {
@@ -213,6 +252,7 @@ impl Disk for SimulatedDisk {
 
     fn append_incarnation(&self, position: u64) -> io::Result<Vec<DiskVersion>> {
         let mut state = self.start_operation()?;
+        state.is_replaying = false;
         let incarnation = state.random.u32(..);
         state.starts.push(DiskVersion { position, incarnation });
         Ok(state.starts.clone())
@@ -223,7 +263,11 @@ impl Disk for SimulatedDisk {
     }
 
     fn open_or_create_object(&self, id: ObjectId) -> io::Result<ObjectId> {
-        self.start_operation()?.files.entry(id).or_default();
+        let mut state = self.start_operation()?;
+        if !state.files.contains_key(&id) {
+            state.check_capacity(Space { bytes: 0, object_count: 1 })?;
+            state.files.insert(id, ObjectFile::default());
+        }
         Ok(id)
     }
 
@@ -262,11 +306,13 @@ impl Disk for SimulatedDisk {
         let end = offset + data.len() as u64;
         for block in get_block_range(offset..end) {
             let mut state = self.start_operation()?;
-            let is_full = state.is_full;
-            let file = &mut state.get_file(file)?.cached;
-            if is_full && !file.blocks.contains_key(&block) {
-                return Err(io::ErrorKind::StorageFull.into());
+            if !state.get_file(file)?.cached.blocks.contains_key(&block) {
+                state.check_capacity(Space { bytes: BLOCK_BYTES, object_count: 0 })?;
+                if state.is_full {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
             }
+            let file = &mut state.get_file(file)?.cached;
             copy_overlap(data, offset, file.allocate_block(block), block * BLOCK_BYTES);
             file.length = file.length.max(end.min((block + 1) * BLOCK_BYTES));
         }
