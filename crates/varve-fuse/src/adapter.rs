@@ -16,11 +16,12 @@ use fuser::{
     ReplyIoctl, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
     SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
 use varve_client::{BootClock, Client, ConnectionRequest, Error, LocalServer, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
 
+use crate::attributes::ReplyAttributes;
 use crate::call_stack::StackClassifier;
 use crate::caller::Caller;
 use crate::convert::{convert_changes, convert_name, convert_new_file};
@@ -28,10 +29,11 @@ use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
 use crate::errno::report_stale_inode;
-use crate::file::{OpenFiles, WriteMode};
+use crate::file::{OpenFiles, OpenRequest, WriteMode};
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::namespace::Namespace;
+use crate::page_cache::{AttributeRequest, PageAccess};
 use crate::reply::{Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::read_usage;
@@ -79,12 +81,13 @@ impl Adapter {
     }
 
     /// Returns `operation`, followed by `PageCache::prepare_reply`.
-    fn prepare_reply<F: Future<Output = Result<FileAttr, Error>>>(
+    fn prepare_reply<F: Future<Output = Result<ReplyAttributes, Error>>>(
         &self,
+        request: AttributeRequest,
         operation: F,
     ) -> impl Future<Output = Result<FileAttr, Error>> + use<F> {
         let page_cache = &self.file_system.files.page_cache;
-        operation.and_then(|attributes| page_cache.prepare_reply(attributes))
+        operation.and_then(move |reply| page_cache.prepare_reply(request, reply).map(Ok))
     }
 
     fn run_xattr_change(
@@ -110,7 +113,7 @@ impl Adapter {
     fn run_lock_request(
         &self,
         request: &Request,
-        (number, handle): (INodeNo, HandleNumber),
+        handle: HandleNumber,
         lock: LockRequest,
         is_blocking: bool,
         reply: ReplyEmpty,
@@ -118,10 +121,10 @@ impl Adapter {
         let files = &self.file_system.files;
         if is_blocking && lock.mode.is_some() {
             self.dispatcher.run_interruptible(request, Lock, reply, |interrupt| {
-                files.set_lock(number, handle, lock, Some(interrupt))
+                files.set_lock(handle, lock, Some(interrupt))
             });
         } else {
-            let operation = files.set_lock(number, handle, lock, None);
+            let operation = files.set_lock(handle, lock, None);
             self.dispatcher.run_operation(request, Lock, reply, operation);
         }
     }
@@ -150,7 +153,7 @@ impl Filesystem for Adapter {
             Err(errno) => return reply.send_errno(errno),
         };
         let operation = self.file_system.namespace.look_up_entry(request.into(), key);
-        let operation = self.prepare_reply(operation);
+        let operation = self.prepare_reply(AttributeRequest::from_query(request), operation);
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
@@ -170,35 +173,44 @@ impl Filesystem for Adapter {
         }
         self.classifier.observe_request(request.pid());
         let operation = namespace.get_attributes(request.into(), number);
-        let operation = self.prepare_reply(operation);
+        let operation = self.prepare_reply(AttributeRequest::from_query(request), operation);
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn setattr(
         &self, request: &Request, number: INodeNo, changes: SetAttr, handle: Option<HandleNumber>,
-        _: bool, reply: ReplyAttr,
+        is_unprivileged: bool, reply: ReplyAttr,
     ) {
         let FileSystem { client, namespace, files, .. } = self.file_system;
         let caller = self.end_lookups(request, number);
         // The kernel sends a size with no other change but the time, which truncation sets.
         let Some(size) = changes.size else {
-            let operation = namespace.set_attributes(caller, number, convert_changes(&changes));
-            let operation = self.prepare_reply(operation);
+            let changes = convert_changes(&changes);
+            let operation = async move {
+                if changes.mode.is_some() || changes.modify_time.is_some() {
+                    // A later write-back would clear the new setuid bit or replace the new time.
+                    files.page_cache.write_back_mappings(number).await?;
+                }
+                namespace.set_attributes(caller, number, changes).await
+            };
+            let operation = self.prepare_reply(AttributeRequest::from_change(request), operation);
             return self.dispatcher.run_operation(request, MetadataChange, reply, operation);
         };
         self.dispatcher.run_operation(request, DataChange, reply, async move {
-            let _truncation = files.page_cache.begin_truncation(number);
+            let reference =
+                files.page_cache.add_reference(number, PageAccess::None, None, caller.thread_id);
+            reference.file.begin_truncation();
             // `O_TRUNC` also comes with a read-only handle.
             if let Some(handle) = handle && !files.handles.get_handle(handle)?.is_read_only {
-                files.truncate_file(handle, size).await?;
+                files.truncate_file(handle, size, is_unprivileged.then_some(caller)).await?;
             } else {
                 let file = namespace.get_file(number)?;
                 let result = caller.create_client(client)?.truncate_file(file, size).await;
                 result.map_err(report_stale_inode)?;
             }
             let attributes = namespace.read_changed_attributes(caller, number).await?;
-            files.page_cache.record_truncation(&attributes);
-            Ok(attributes)
+            reference.file.record_truncation(&attributes);
+            Ok(*attributes)
         });
     }
 
@@ -256,7 +268,7 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let operation = async move { namespace.link_file(caller, number, key?).await };
-        let operation = self.prepare_reply(operation);
+        let operation = self.prepare_reply(AttributeRequest::from_change(request), operation);
         self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
@@ -394,9 +406,10 @@ impl Filesystem for Adapter {
         // The kernel repeats a path walk only once, so a file that is replaced again and again
         // has to be opened as the lookup found it.
         let link_time = namespace.end_lookups(caller, number);
-self.dispatcher.run_operation(request, MetadataRead, reply, async move {
+        let open_request = OpenRequest { flags, thread_id: caller.thread_id };
+        self.dispatcher.run_operation(request, MetadataRead, reply, async move {
             let file = namespace.get_file(number)?;
-            let open_file = |client| files.open_file(client, file, flags, link_time);
+            let open_file = |client| files.open_file(client, file, open_request, link_time);
             if flags.acc_mode() == OpenAccMode::O_RDONLY {
                 namespace.run_checked_read(caller, open_file).await
             } else {
@@ -412,22 +425,27 @@ self.dispatcher.run_operation(request, MetadataRead, reply, async move {
         let FileSystem { client, namespace, files, .. } = self.file_system;
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
+        let open_request = OpenRequest { flags, thread_id: caller.thread_id };
+        let attribute_request = AttributeRequest::from_change(request);
         self.dispatcher.run_operation(request, MetadataChange, reply, async move {
             let key = key?;
             let start_time = BootClock.get_time();
             let client = caller.create_client(client)?;
             let parent = namespace.get_directory(parent)?;
-            let (attributes, opened) =
-                files.create_file(client, parent, key.name.clone(), mode.bits(), flags).await?;
-            Ok((namespace.register_creation(caller, key, attributes, start_time), opened))
+            let create = files.create_file(client, parent, key.name.clone(), mode.bits(), open_request);
+            let (attributes, opened) = create.await?;
+            let attributes = namespace.register_creation(caller, key, attributes, start_time);
+            let open_file = files.handles.get_handle(opened.handle)?;
+            Ok((open_file.reference.file.record_reply(attribute_request, attributes), opened))
         });
     }
 
     fn read(
         &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, length: u32,
-        flags: OpenFlags, _: Option<LockOwner>, reply: ReplyData,
+        _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        let operation = self.file_system.files.read_file(handle, offset, length, flags);
+        // Only a direct read names a lock owner.
+        let operation = self.file_system.files.read_file(handle, offset, length, owner.is_none());
         self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 
@@ -436,7 +454,7 @@ self.dispatcher.run_operation(request, MetadataRead, reply, async move {
         write_flags: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
         let files = &self.file_system.files;
-        let mode = WriteMode::new(flags, write_flags);
+        let mode = WriteMode::new(request.into(), flags, write_flags);
         // `data` is borrowed, and is copied only for a write that has to wait.
         let byte_count = data.len() as u32;
         match files.try_write_file(handle, offset, data, mode) {
@@ -487,22 +505,22 @@ self.dispatcher.run_operation(request, MetadataRead, reply, async move {
     }
 
     fn setlk(
-        &self, request: &Request, number: INodeNo, handle: HandleNumber, owner: LockOwner,
+        &self, request: &Request, _: INodeNo, handle: HandleNumber, owner: LockOwner,
         start: u64, end: u64, lock_type: LockType, pid: u32, is_blocking: bool, reply: ReplyEmpty,
     ) {
         let mode = convert_lock_type(lock_type);
         let lock = LockRequest { class: LockClass::Range, owner: owner.0, pid, start, end, mode };
-        self.run_lock_request(request, (number, handle), lock, is_blocking, reply);
+        self.run_lock_request(request, handle, lock, is_blocking, reply);
     }
 
     fn flock(
-        &self, request: &Request, number: INodeNo, handle: HandleNumber, owner: LockOwner,
+        &self, request: &Request, _: INodeNo, handle: HandleNumber, owner: LockOwner,
         lock_type: LockType, pid: u32, is_blocking: bool, reply: ReplyEmpty,
     ) {
         let mode = convert_lock_type(lock_type);
         let end = i64::MAX as u64;
         let lock = LockRequest { class: LockClass::Flock, owner: owner.0, pid, start: 0, end, mode };
-        self.run_lock_request(request, (number, handle), lock, is_blocking, reply);
+        self.run_lock_request(request, handle, lock, is_blocking, reply);
     }
 
     fn ioctl(

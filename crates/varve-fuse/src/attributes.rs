@@ -4,16 +4,50 @@
 //! every reply carries their true values. A directory's counts and times need all its stripes, and
 //! are exact only in the reply to a `stat`.
 
+use std::ops::Deref;
 use std::time::{Duration, SystemTime};
 
+use fuser::{FileAttr, INodeNo};
 use varve_client::{Client, Error};
-use varve_proto::{Attributes, DirectoryHandle, LayoutKind, Node, Permissions, Query, QueryOutput};
+use varve_proto::{
+    Attributes, ContentState, DirectoryHandle, LayoutKind, Node, Permissions, Query, QueryOutput,
+};
 
-use crate::convert::convert_system_time;
+use crate::convert::{convert_attributes, convert_system_time};
 
 /// How long an entry reply waits for a directory's permissions. The caller holds the parent's lock,
 /// so a longer wait would delay calls that need only healthy servers.
 const ENTRY_PERMISSIONS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The attributes for a reply, before `PageCache::prepare_reply`.
+#[derive(Debug, Clone, Copy)]
+pub struct ReplyAttributes {
+    pub(crate) attributes: FileAttr,
+    /// False if the size may lack writes that returned before the request.
+    pub(crate) is_exact: bool,
+}
+
+impl ReplyAttributes {
+    /// fuser sends `ino` as the node number of an entry.
+    pub(crate) fn with_number(self, ino: INodeNo) -> Self {
+        Self { attributes: FileAttr { ino, ..self.attributes }, ..self }
+    }
+}
+
+impl From<Attributes> for ReplyAttributes {
+    fn from(attributes: Attributes) -> Self {
+        let is_exact = attributes.contents != ContentState::Provisional;
+        Self { attributes: convert_attributes(&attributes), is_exact }
+    }
+}
+
+impl Deref for ReplyAttributes {
+    type Target = FileAttr;
+
+    fn deref(&self) -> &FileAttr {
+        &self.attributes
+    }
+}
 
 /// Reads exact attributes, with this node's uncommitted writes.
 pub(crate) async fn read_attributes(client: &Client, node: Node) -> Result<Attributes, Error> {
@@ -61,8 +95,8 @@ pub(crate) async fn read_directory_entry(
     if let Some(attributes) = find_leased_attributes(client, directory) {
         return Ok(attributes);
     }
-    let unreachable_servers = client.get_unreachable_shards();
-    if directory.shards.iter().any(|server| !unreachable_servers.contains(server)) {
+    let unreachable_shards = client.get_unreachable_shards();
+    if directory.shards.iter().any(|shard| !unreachable_shards.contains(shard)) {
         let client = client.with_timeout(ENTRY_PERMISSIONS_TIMEOUT);
         match read_directory_permissions(&client, directory, last_known).await {
             Err(error) if error.is_retryable() => {}
@@ -97,6 +131,6 @@ pub(crate) fn create_partial_attributes(node: Node, permissions: Permissions) ->
         access_time: time,
         modify_time: time,
         change_time: time,
-        contents: varve_proto::ContentState::Volatile,
+        contents: ContentState::Provisional,
     }
 }

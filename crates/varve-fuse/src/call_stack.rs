@@ -14,6 +14,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use crate::own_thread::run_on_own_thread;
+
 /// Holds the innermost frames, of which about ten matter.
 const STACK_BUFFER_BYTES: usize = 2048;
 /// A stack is readable only while its thread is off the CPU, normally microseconds after the
@@ -100,11 +102,13 @@ impl StackClassifier {
         is_verified
     }
 
-    fn run_probe(&self, system_call: impl FnOnce()) -> KernelCall {
-        let thread_id = rustix::thread::gettid().as_raw_pid().cast_unsigned();
-        *self.probe.lock() = Some(Probe { thread_id, latest_call: KernelCall::Unknown });
-        system_call();
-        self.probe.lock().take().expect("only this function takes the probe").latest_call
+    fn run_probe(&self, system_call: impl FnOnce() + Send) -> KernelCall {
+        let run_call = |thread_id| {
+            *self.probe.lock() = Some(Probe { thread_id, latest_call: KernelCall::Unknown });
+            system_call();
+            self.probe.lock().take().expect("only this function takes the probe").latest_call
+        };
+        run_on_own_thread(run_call).unwrap_or(KernelCall::Unknown)
     }
 
     /// Call this for each GETATTR. A lease could answer the probe's without any classification.

@@ -23,6 +23,9 @@ const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 const REQUEST_THREAD_COUNT: usize = 2;
 /// Threads for the connections to data servers. Each encrypts about a gigabyte per second.
 const DATA_THREAD_COUNT: usize = 4;
+/// A notification blocks its thread while its pages wait for a data server. Other files must not
+/// queue behind those.
+const MAX_BLOCKING_THREAD_COUNT: usize = 1 << 15;
 /// Leased entries, inodes and stripes, of about 200 bytes each.
 const CACHE_CAPACITY: usize = 1 << 19;
 /// Marks the background process, which reports on stdout when it has mounted.
@@ -142,6 +145,7 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
 fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<&'static Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(thread_count).thread_name(thread_name).enable_all();
+    builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
     Ok(Box::leak(Box::new(builder.build()?)))
 }
 

@@ -4,21 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicI32;
 
 use bytes::Bytes;
-use fuser::{
-    FileAttr, FileHandle as HandleNumber, FopenFlags, INodeNo, Notifier, OpenAccMode, OpenFlags,
-    WriteFlags,
-};
+use fuser::{FileAttr, FileHandle as HandleNumber, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
 use futures::{StreamExt, TryStreamExt};
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
-    Attributes, DirectoryHandle, Errno, FileHandle, FileKind, MonotonicTime, Name, Node,
+    Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle, FileKind,
+    MonotonicTime, Name, Node,
 };
 
 use crate::attributes::read_attributes;
+use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
-use crate::page_cache::{CachedHandle, PageCache, ValidationRequest};
+use crate::page_cache::{FileReference, PageAccess, PageCache, ValidationRequest};
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -27,12 +26,41 @@ const OPEN_FOR_EXECUTION: i32 = 0x20;
 const MAX_CONCURRENT_CHANGE_COUNT: usize = 64;
 
 pub(crate) struct OpenFile {
-    pub(crate) file: File,
+    pub(crate) file: Arc<File>,
     pub(crate) is_read_only: bool,
-    number: INodeNo,
-    /// `None` if the handle bypasses the page cache.
-    cached_handle: Option<CachedHandle>,
+    pub(crate) reference: FileReference,
+    /// The opener's writes leave the setuid and setgid bits in place.
+    keeps_privilege_bits: bool,
     descriptor_hint: AtomicI32,
+}
+
+impl OpenFile {
+    fn is_direct(&self) -> bool {
+        self.reference.access < PageAccess::Cached
+    }
+
+    /// Notes a change of the contents by `writer`, who lacks `CAP_FSETID` and may not be the opener.
+    fn record_unprivileged_write(&self, writer: Option<Caller>) {
+        if let Some(Caller { uid, gid, .. }) = writer.filter(|_| self.keeps_privilege_bits) {
+            let credentials = Credentials::new(uid, gid, Vec::new());
+            self.file.record_unprivileged_write(
+                &credentials.with_capabilities(Default::default()).into(),
+            );
+        }
+    }
+
+    /// Notes a write for which the kernel chose `offset`. An append may have had another.
+    fn record_write(&self, offset: u64, actual_offset: u64, data: &[u8], mode: WriteMode) {
+        self.record_unprivileged_write(mode.unprivileged_writer);
+        let cached_file = &self.reference.file;
+        match self.is_direct() {
+            true => cached_file.record_direct_write(offset..offset + data.len() as u64),
+            false => cached_file.record_cached_write(offset, data),
+        }
+        if actual_offset != offset {
+            cached_file.mark_stale();
+        }
+    }
 }
 
 /// How one write request is carried out.
@@ -41,10 +69,12 @@ pub(crate) struct WriteMode {
     is_append: bool,
     is_synchronous: bool,
     is_writeback: bool,
+    /// Present if the writer lacks `CAP_FSETID`.
+    unprivileged_writer: Option<Caller>,
 }
 
 impl WriteMode {
-    pub(crate) fn new(flags: OpenFlags, write_flags: WriteFlags) -> Self {
+    pub(crate) fn new(caller: Caller, flags: OpenFlags, write_flags: WriteFlags) -> Self {
         // The kernel writes mapped pages back through any writable handle.
         let is_writeback = write_flags.contains(WriteFlags::FUSE_WRITE_CACHE);
         let has_flag = |flag| !is_writeback && flags.0 & flag != 0;
@@ -52,8 +82,17 @@ impl WriteMode {
             is_append: has_flag(libc::O_APPEND),
             is_synchronous: has_flag(libc::O_DSYNC),
             is_writeback,
+            unprivileged_writer: write_flags
+                .contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
+                .then_some(caller),
         }
     }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct OpenRequest {
+    pub(crate) flags: OpenFlags,
+    pub(crate) thread_id: u32,
 }
 
 fn convert_open_flags(flags: OpenFlags) -> OpenOptions {
@@ -77,52 +116,58 @@ pub(crate) struct OpenFiles {
 impl OpenFiles {
     pub(crate) fn new(client: Client) -> Self {
         Self {
-            client,
             handles: HandleTable::new(),
-            page_cache: Arc::new(PageCache::new()),
+            page_cache: Arc::new(PageCache::new(client.clone())),
+            client,
             running_releases: Default::default(),
         }
     }
 
-    pub(crate) fn set_notifier(&self, notifier: Notifier) {
-        self.page_cache.set_notifier(notifier);
-    }
-
-    async fn register_file(&self, file: File, flags: OpenFlags) -> Result<Opened, Error> {
-        let uses_page_cache = match flags.acc_mode() {
-            _ if flags.0 & libc::O_DIRECT != 0 => false,
-            OpenAccMode::O_RDONLY => true,
+    async fn register_file(
+        &self,
+        client: &Client,
+        file: File,
+        request: OpenRequest,
+    ) -> Result<Opened, Error> {
+        let OpenRequest { flags, thread_id } = request;
+        let access = match flags.acc_mode() {
             // The page cache would cost such a handle a third of its speed.
-            OpenAccMode::O_WRONLY => false,
+            OpenAccMode::O_WRONLY => PageAccess::None,
+            _ if flags.0 & libc::O_DIRECT != 0 => PageAccess::Direct,
+            OpenAccMode::O_RDONLY => PageAccess::Cached,
             // The page cache would put appended bytes at the kernel's idea of the end of the file.
             // Without it, the kernel refuses shared mappings, which only one node may have.
-            OpenAccMode::O_RDWR => flags.0 & libc::O_APPEND == 0 && file.claim_mapping().await?,
+            _ if flags.0 & libc::O_APPEND == 0 && file.claim_mapping().await? => {
+                PageAccess::Writable
+            }
+            OpenAccMode::O_RDWR => PageAccess::Direct,
         };
+        let file = Arc::new(file);
         let number = convert_inode(file.get_handle().inode);
-        if flags.0 & libc::O_TRUNC != 0 {
-            self.page_cache.record_end_of_file(number, 0);
+        let reader = (access != PageAccess::None).then_some(&file);
+        let reference = self.page_cache.add_reference(number, access, reader, thread_id);
+        if reader.is_some() {
+            reference.file.prepare_open(&file).await?;
         }
-        let mut cached_handle = None;
-        if uses_page_cache {
-            let is_writable = flags.acc_mode() == OpenAccMode::O_RDWR;
-            cached_handle = Some(self.page_cache.open_handle(number, &file, is_writable).await?);
-        }
-        let is_read_only = flags.acc_mode() == OpenAccMode::O_RDONLY;
-        let flags = match &cached_handle {
-            None => FopenFlags::FOPEN_DIRECT_IO,
-            Some(handle) if handle.keeps_pages => FopenFlags::FOPEN_KEEP_CACHE,
-            Some(_) => FopenFlags::empty(),
+        let open_flags = match access {
+            PageAccess::None | PageAccess::Direct => FopenFlags::FOPEN_DIRECT_IO,
+            _ if reference.keeps_pages => FopenFlags::FOPEN_KEEP_CACHE,
+            _ => FopenFlags::empty(),
         };
-        Ok(Opened {
-            handle: self.handles.insert_handle(OpenFile {
-                file,
-                is_read_only,
-                number,
-                cached_handle,
-                descriptor_hint: AtomicI32::new(-1),
-            }),
-            flags,
-        })
+        let handle = self.handles.insert_handle(OpenFile {
+            file,
+            is_read_only: flags.acc_mode() == OpenAccMode::O_RDONLY,
+            reference,
+            keeps_privilege_bits: client.get_effective_credentials().keeps_privilege_bits(),
+            descriptor_hint: AtomicI32::new(-1),
+        });
+        Ok(Opened { handle, flags: open_flags })
+    }
+
+    async fn refresh_copy_source(&self, request: OpenRequest) {
+        if request.flags.acc_mode() != OpenAccMode::O_RDONLY {
+            self.page_cache.refresh_latest_input(request.thread_id).await;
+        }
     }
 
     /// Opens `file` as `client`. `link_time` is the start of the caller's lookup of it.
@@ -130,11 +175,13 @@ impl OpenFiles {
         &self,
         client: Client,
         file: FileHandle,
-        flags: OpenFlags,
+        request: OpenRequest,
         link_time: Option<MonotonicTime>,
     ) -> Result<Opened, Error> {
-        let result = client.open_linked_file(file, convert_open_flags(flags), link_time).await;
-        self.register_file(result.map_err(report_stale_inode)?, flags).await
+        self.refresh_copy_source(request).await;
+        let result =
+            client.open_linked_file(file, convert_open_flags(request.flags), link_time).await;
+        self.register_file(&client, result.map_err(report_stale_inode)?, request).await
     }
 
     /// Creates and opens a file that the kernel has just found absent.
@@ -144,8 +191,10 @@ impl OpenFiles {
         parent: DirectoryHandle,
         name: Name,
         mode: u16,
-        flags: OpenFlags,
+        request: OpenRequest,
     ) -> Result<(Attributes, Opened), Error> {
+        self.refresh_copy_source(request).await;
+        let flags = request.flags;
         let options = convert_open_flags(flags);
         let (file, attributes) = loop {
             match client.create_open_file(parent, name.clone(), mode, options).await {
@@ -180,8 +229,10 @@ impl OpenFiles {
             }
         };
         // The file exists by now, so an error must not be `EAGAIN`.
-        let opened =
-            self.register_file(file, flags).await.map_err(|error| error.to_data_errno())?;
+        let opened = self
+            .register_file(&client, file, request)
+            .await
+            .map_err(|error| error.to_data_errno())?;
         Ok((attributes, opened))
     }
 
@@ -192,18 +243,28 @@ impl OpenFiles {
         thread_id: u32,
     ) -> Result<FileAttr, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle, descriptor_hint, .. } = &*open_file;
-        let node = Node::File(file.get_handle());
-        let attributes = read_attributes(&self.client, node).await.map_err(report_stale_inode)?;
-        let request = ValidationRequest { number: *number, file, thread_id, descriptor_hint };
-        match cached_handle {
-            Some(_) => self.page_cache.validate_pages(request, &open_file, attributes).await,
-            None => self.page_cache.validate_size(request, attributes).await,
-        }
+        let request = ValidationRequest { thread_id, descriptor_hint: &open_file.descriptor_hint };
+        open_file.reference.file.validate_pages(request).await
     }
 
-    pub(crate) async fn truncate_file(&self, handle: HandleNumber, size: u64) -> Result<(), Error> {
-        self.handles.get_handle(handle)?.file.truncate(size).await.map_err(report_stale_inode)
+    /// `unprivileged_writer` is the caller, if that lacks `CAP_FSETID`.
+    pub(crate) async fn truncate_file(
+        &self,
+        handle: HandleNumber,
+        size: u64,
+        unprivileged_writer: Option<Caller>,
+    ) -> Result<(), Error> {
+        let open_file = self.handles.get_handle(handle)?;
+        let result = match unprivileged_writer.filter(|_| open_file.keeps_privilege_bits) {
+            Some(writer) => {
+                // The descriptor permits the truncation, whatever the mode is.
+                let client =
+                    writer.create_capable_client(&self.client, CapabilitySet::DAC_OVERRIDE);
+                client.truncate_file(open_file.file.get_handle(), size).await
+            }
+            None => open_file.file.truncate(size).await,
+        };
+        result.map_err(report_stale_inode)
     }
 
     /// Serves `syncfs` and `sync`. It reports discarded writes, and leaves them for `fsync` too.
@@ -221,14 +282,14 @@ impl OpenFiles {
         handle: HandleNumber,
         offset: u64,
         length: u32,
-        flags: OpenFlags,
+        fills_pages: bool,
     ) -> Result<Bytes, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle, .. } = &*open_file;
-        if cached_handle.is_none() || flags.0 & libc::O_DIRECT != 0 {
-            return file.read_at(offset, length as usize).await;
+        let OpenFile { file, reference, .. } = &*open_file;
+        match fills_pages {
+            true => reference.file.read_pages(file, offset, length as usize).await,
+            false => file.read_at(offset, length as usize).await,
         }
-        self.page_cache.read_pages(*number, file, offset, length as usize).await
     }
 
     /// Like [`Self::write_file`], but returns false and changes nothing if that would have to wait.
@@ -240,24 +301,22 @@ impl OpenFiles {
         mode: WriteMode,
     ) -> Result<bool, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle, .. } = &*open_file;
-        let is_direct = cached_handle.is_none();
+        let OpenFile { file, reference, .. } = &*open_file;
         if mode.is_synchronous
             || mode.is_writeback
-            || (is_direct && self.page_cache.has_handles(*number))
+            || (open_file.is_direct() && reference.file.may_use_pages())
         {
             return Ok(false);
         }
+        open_file.record_unprivileged_write(mode.unprivileged_writer);
         let actual_offset = match mode.is_append {
             true => file.try_append(data)?,
             false => file.try_write_at(offset, data)?.then_some(offset),
         };
         let Some(actual_offset) = actual_offset else { return Ok(false) };
-        if self.page_cache.record_write(*number, offset..offset + data.len() as u64, is_direct)
-            || actual_offset != offset
-        {
-            // A handle was opened during the write, or the kernel had another end of file.
-            self.page_cache.mark_stale(*number);
+        open_file.record_write(offset, actual_offset, data, mode);
+        if open_file.is_direct() {
+            reference.file.mark_stale();
         }
         Ok(true)
     }
@@ -270,28 +329,23 @@ impl OpenFiles {
         mode: WriteMode,
     ) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let OpenFile { file, number, cached_handle, .. } = &*open_file;
-        let end = if mode.is_append { u64::MAX } else { offset + data.len() as u64 };
-        let _extension =
-            cached_handle.is_none().then(|| self.page_cache.begin_direct_write(*number, end));
-        let (start, length) = if mode.is_writeback {
+        if mode.is_writeback {
             return self.write_back_pages(&open_file, offset, data).await;
-        } else if mode.is_append {
+        }
+        let (file, cached_file) = (&open_file.file, &open_file.reference.file);
+        let end = if mode.is_append { u64::MAX } else { offset + data.len() as u64 };
+        let _extension = open_file.is_direct().then(|| cached_file.begin_direct_write(end));
+        open_file.record_unprivileged_write(mode.unprivileged_writer);
+        let (actual_offset, length) = match mode.is_append {
             // The kernel extends its size from `offset`, which ignores other nodes' appends.
-            let actual_offset = file.append(&data).await?;
-            if actual_offset != offset {
-                self.page_cache.mark_stale(*number);
-            }
-            (actual_offset.min(offset), 0)
-        } else {
-            file.write_at(offset, &data).await?;
-            (offset, data.len())
+            true => (file.append(&data).await?, 0),
+            false => file.write_at(offset, &data).await.map(|()| (offset, data.len()))?,
         };
-        let range = offset..offset + data.len() as u64;
-        // Not every kernel drops the pages that other handles have of a direct write's range.
-        if self.page_cache.record_write(*number, range, cached_handle.is_none()) {
-            self.page_cache.invalidate_pages(*number, start, length).await?;
-            self.page_cache.wait_for_readers(*number).await;
+        open_file.record_write(offset, actual_offset, &data, mode);
+        if open_file.is_direct() && cached_file.may_use_pages() {
+            cached_file.drop_written_pages(actual_offset.min(offset), length).await?;
+        } else if open_file.is_direct() {
+            cached_file.mark_stale();
         }
         if mode.is_synchronous {
             file.sync().await?;
@@ -306,15 +360,14 @@ impl OpenFiles {
         offset: u64,
         data: Bytes,
     ) -> Result<(), Error> {
-        let OpenFile { file, number, .. } = open_file;
-        // Whole pages are cheaper, and they are right unless another node has written.
-        let write_whole_pages =
-            || Ok::<_, Error>(!file.has_seen_other_writer() && file.try_write_at(offset, &data)?);
+        let (file, cached_file) = (&open_file.file, &open_file.reference.file);
+        // Whole pages are cheaper than their changed ranges.
+        let write_whole_pages = || cached_file.try_write_whole_pages(file, offset, &data);
         if !write_whole_pages()? {
             let write_change = |range: std::ops::Range<usize>| {
                 file.write_at(offset + range.start as u64, &data[range])
             };
-            let mut changes = self.page_cache.find_changes(*number, offset, &data);
+            let mut changes = cached_file.find_changes(offset, &data);
             // This write acquires the lease, and learns of other writers.
             if let Some(range) = changes.pop() {
                 write_change(range).await?;
@@ -324,7 +377,7 @@ impl OpenFiles {
                 changes.try_for_each_concurrent(MAX_CONCURRENT_CHANGE_COUNT, write_change).await?;
             }
         }
-        self.page_cache.record_pages(*number, offset, &data);
+        cached_file.record_pages(offset, &data);
         Ok(())
     }
 
@@ -346,7 +399,9 @@ impl OpenFiles {
         let _running_release = self.running_releases.read().await;
         let open_file = self.handles.remove_handle(handle).and_then(Arc::into_inner);
         // Otherwise a request still uses the file, whose drop does the same in the background.
-        let Some(file) = open_file.map(|open_file| open_file.file) else { return };
+        let Some(file) = open_file.and_then(|open_file| Arc::into_inner(open_file.file)) else {
+            return;
+        };
         let inode = file.get_handle().inode.0;
         if let Err(error) = file.close().await {
             tracing::warn!(inode, %error, "cannot sync or unlock a closed file");

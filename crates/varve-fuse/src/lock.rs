@@ -1,6 +1,6 @@
 //! `flock` and `fcntl` locks, which hold across nodes.
 
-use fuser::{FileHandle as HandleNumber, INodeNo, LockType};
+use fuser::{FileHandle as HandleNumber, LockType};
 use varve_client::Error;
 use varve_proto::{FileLock, LockMode, LockRequest};
 
@@ -27,7 +27,6 @@ impl OpenFiles {
     /// Locks or unlocks. With `interrupt`, waits until the lock is free or a signal arrives.
     pub(crate) async fn set_lock(
         &self,
-        number: INodeNo,
         handle: HandleNumber,
         request: LockRequest,
         interrupt: Option<Interrupt>,
@@ -42,10 +41,7 @@ impl OpenFiles {
             }
             None => open_file.file.set_lock(request).await?,
         }
-        // Unlike reads, mappings would otherwise not show what earlier holders wrote.
-        if self.page_cache.has_handles(number) {
-            self.page_cache.invalidate_pages(number, 0, 0).await?;
-        }
-        Ok(())
+        // Unlike reads, mappings and `splice` would otherwise not show what earlier holders wrote.
+        open_file.reference.file.refresh_pages().await
     }
 }

@@ -32,8 +32,8 @@ pub(crate) async fn read_entry(
         let (node, attributes) = match client.lookup_with_attributes_at(parent, name.clone()).await
         {
             // A file whose inode is on a dead server can still be renamed.
-            Err(Error::NotApplied { shard: server, .. })
-                if !parent.get_entry_shards(name).contains(server) =>
+            Err(Error::NotApplied { shard, .. })
+                if !parent.get_entry_shards(name).contains(shard) =>
             {
                 (client.lookup_at(parent, name.clone()).await?, None)
             }

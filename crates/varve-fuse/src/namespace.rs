@@ -9,17 +9,17 @@ use parking_lot::Mutex;
 use varve_client::engine::Clock;
 use varve_client::{BootClock, Client, Error};
 use varve_proto::{
-    ACCESS_EXECUTE, AttributeChanges, Attributes, DirectoryEntry, DirectoryHandle, Errno,
-    FileHandle, LayoutRequest, MonotonicTime, NewFile, Node,
+    ACCESS_EXECUTE, AttributeChanges, Attributes, ContentState, DirectoryEntry, DirectoryHandle,
+    Errno, FileHandle, LayoutRequest, MonotonicTime, NewFile, Node,
 };
 
 use crate::attributes::{
-    create_partial_attributes, create_placeholder, find_leased_attributes, read_attributes,
-    read_directory_entry, read_directory_permissions,
+    ReplyAttributes, create_partial_attributes, create_placeholder, find_leased_attributes,
+    read_attributes, read_directory_entry, read_directory_permissions,
 };
 use crate::call_stack::{CallClassifier, KernelCall};
 use crate::caller::Caller;
-use crate::convert::{convert_attributes, get_file_type};
+use crate::convert::get_file_type;
 use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
 use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
@@ -145,10 +145,9 @@ impl Namespace {
     }
 
     /// Counts an entry reply. No `await` may follow, or an interrupt would leak the count.
-    fn register_entry(&self, key: DentryKey, contents: EntryContents) -> FileAttr {
-        let attributes = convert_attributes(&contents.attributes);
-        // fuser sends `ino` as the node number.
-        FileAttr { ino: self.inodes.lock().add_lookup(key, contents), ..attributes }
+    fn register_entry(&self, key: DentryKey, contents: EntryContents) -> ReplyAttributes {
+        let attributes = ReplyAttributes::from(contents.attributes);
+        attributes.with_number(self.inodes.lock().add_lookup(key, contents))
     }
 
     /// Counts the reply to a CREATE that started at `link_time`.
@@ -158,7 +157,7 @@ impl Namespace {
         key: DentryKey,
         attributes: Attributes,
         link_time: MonotonicTime,
-    ) -> FileAttr {
+    ) -> ReplyAttributes {
         let awaits_creation_check = self.permission_mode == PermissionMode::KernelAndServers;
         let inode = RecentInode { attributes, link_time, awaits_creation_check };
         self.recent_lookups.lock().record_inode(caller.thread_id, inode);
@@ -190,9 +189,13 @@ impl Namespace {
         }
     }
 
-    pub async fn look_up_entry(&self, caller: Caller, key: DentryKey) -> Result<FileAttr, Error> {
+    pub async fn look_up_entry(
+        &self,
+        caller: Caller,
+        key: DentryKey,
+    ) -> Result<ReplyAttributes, Error> {
         if let Some((ino, attributes)) = self.inodes.lock().answer_move(caller.thread_id, &key) {
-            return Ok(FileAttr { ino, ..convert_attributes(&attributes) });
+            return Ok(ReplyAttributes::from(attributes).with_number(ino));
         }
         let link_time = BootClock.get_time();
         let parent = self.get_directory(key.parent)?;
@@ -209,7 +212,7 @@ impl Namespace {
             // The lookups may belong to an exchange or to two system calls, so the name must exist.
             (Some(RenameShortcut::SameInode), _) => {
                 let ino = self.inodes.lock().add_alias(key, contents);
-                return Ok(FileAttr { ino, ..convert_attributes(&attributes) });
+                return Ok(ReplyAttributes::from(attributes).with_number(ino));
             }
             (Some(RenameShortcut::TypeMismatch { source }), PermissionMode::KernelAndServers)
                 if self.has_rename_source_moved(caller, &source, &entry).await? =>
@@ -282,7 +285,11 @@ impl Namespace {
     }
 
     /// Serves `stat` and the kernel's permission checks.
-    pub async fn get_attributes(&self, caller: Caller, number: INodeNo) -> Result<FileAttr, Error> {
+    pub async fn get_attributes(
+        &self,
+        caller: Caller,
+        number: INodeNo,
+    ) -> Result<ReplyAttributes, Error> {
         let node = self.get_node(number);
         let follows_lookup = self
             .recent_lookups
@@ -294,9 +301,8 @@ impl Namespace {
         let client = caller.create_primary_client(&self.client);
         let result = match (node, recent) {
             // The file exists, so an error from this request would misreport the `open` call.
-            (_, Some(RecentInode { mut attributes, awaits_creation_check: true, .. })) => {
-                client.overlay_attributes(&mut attributes);
-                Ok(attributes)
+            (_, Some(RecentInode { attributes, awaits_creation_check: true, .. })) => {
+                Ok(Attributes { contents: ContentState::Provisional, ..attributes })
             }
             (Node::Directory(directory), _) => {
                 self.read_directory_attributes(&client, caller, number, directory, follows_lookup)
@@ -311,7 +317,7 @@ impl Namespace {
             result => result?,
         };
         self.inodes.lock().update_attributes(number, attributes);
-        Ok(convert_attributes(&attributes))
+        Ok(attributes.into())
     }
 
     /// Ends the caller's adjacent lookups. Its record of `node` stays for the OPEN that may follow.
@@ -386,7 +392,7 @@ impl Namespace {
         caller: Caller,
         number: INodeNo,
         changes: AttributeChanges,
-    ) -> Result<FileAttr, Error> {
+    ) -> Result<ReplyAttributes, Error> {
         let client = caller.create_client(&self.client)?;
         let node = self.get_node(number);
         if changes != AttributeChanges::default() {
@@ -402,7 +408,7 @@ impl Namespace {
         &self,
         caller: Caller,
         number: INodeNo,
-    ) -> Result<FileAttr, Errno> {
+    ) -> Result<ReplyAttributes, Errno> {
         let client = caller.create_primary_client(&self.client);
         let node = self.get_node(number);
         let last_known = self.inodes.lock().find_attributes(number);
@@ -418,7 +424,7 @@ impl Namespace {
             Err(_) => return Err(Errno::EIO),
         };
         self.inodes.lock().update_attributes(number, attributes);
-        Ok(convert_attributes(&attributes))
+        Ok(attributes.into())
     }
 
     /// Serves `access`, `chdir` and `opendir`, unless the kernel has made the check.
@@ -474,7 +480,7 @@ impl Namespace {
             }
             _ => {}
         }
-        Ok(self.register_entry(key, contents))
+        Ok(*self.register_entry(key, contents))
     }
 
     pub(crate) async fn create_directory(
@@ -489,7 +495,7 @@ impl Namespace {
             client.mkdir_at(parent, key.name.clone(), mode, LayoutRequest::Default).await?;
         let attributes =
             create_partial_attributes(Node::Directory(created.handle), created.permissions);
-        Ok(self.register_entry(key, attributes.into()))
+        Ok(*self.register_entry(key, attributes.into()))
     }
 
     pub(crate) async fn link_file(
@@ -497,7 +503,7 @@ impl Namespace {
         caller: Caller,
         number: INodeNo,
         key: DentryKey,
-    ) -> Result<FileAttr, Error> {
+    ) -> Result<ReplyAttributes, Error> {
         let client = caller.create_client(&self.client)?;
         let file = self.get_file(number)?;
         let parent = self.get_directory(key.parent)?;

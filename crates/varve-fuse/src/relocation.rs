@@ -16,6 +16,7 @@ use varve_proto::{DirectoryHandle, Errno, InodeId, Name, Node};
 
 use crate::inode_table::{DentryKey, InodeTable, PendingMove};
 use crate::mount_point::MountPoint;
+use crate::own_thread::run_on_own_thread;
 
 /// Bound on each query, and on a caller's wait. The caller may not need the parent's servers.
 const RELOCATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -105,8 +106,8 @@ impl Relocator {
         if let Some((directory, _)) = self.client.find_cached_directory(parent, &name) {
             return Node::Directory(directory) != node;
         }
-        let unreachable_servers = self.client.get_unreachable_shards();
-        parent.get_entry_shards(&name).iter().any(|server| !unreachable_servers.contains(server))
+        let unreachable_shards = self.client.get_unreachable_shards();
+        parent.get_entry_shards(&name).iter().any(|shard| !unreachable_shards.contains(shard))
     }
 
     /// Moves the dentry of `number` if it is stale. The caller must hold no inode lock.
@@ -251,12 +252,14 @@ impl Relocator {
             _ => name.clone(),
         };
         path.push(kernel_name.clone());
-        let thread_id = rustix::thread::gettid().as_raw_pid().cast_unsigned();
-        let pending_move =
-            PendingMove { thread_id, number, parent, name, kernel_name, parent_number: None };
-        self.inodes.lock().begin_move(pending_move);
-        let result = self.mount_point.walk_path(&path);
-        self.inodes.lock().end_move(result.is_ok());
-        result.map(drop)
+        let walk_path = |thread_id| {
+            let pending_move =
+                PendingMove { thread_id, number, parent, name, kernel_name, parent_number: None };
+            self.inodes.lock().begin_move(pending_move);
+            let result = self.mount_point.walk_path(&path);
+            self.inodes.lock().end_move(result.is_ok());
+            result.map(drop)
+        };
+        run_on_own_thread(walk_path).unwrap_or(Err(rustix::io::Errno::AGAIN))
     }
 }

@@ -46,7 +46,8 @@ impl Session {
         let classifier = Arc::new(StackClassifier::default());
         let files = OpenFiles::new(client.clone());
         let page_cache = files.page_cache.clone();
-        let write_listener = Box::new(move |inode| page_cache.mark_stale(convert_inode(inode)));
+        let write_listener =
+            Box::new(move |inode| page_cache.record_socket_write(convert_inode(inode)));
         let local_server = LocalServer::new(client.clone(), connector, write_listener)
             .context("cannot read the client credentials")?;
         // Requests borrow the file system for the life of the process.
@@ -64,11 +65,12 @@ impl Session {
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let mut session = fuser::Session::new(adapter, mount_point, &config)?;
-        file_system.files.set_notifier(session.notifier());
         readers.set_device(session.as_fd().try_clone_to_owned()?);
         let unmounter = session.unmount_callable();
         let mount_point = MountPoint::new(mount_point)?;
-        file_system.files.page_cache.set_device(mount_point.device);
+        let page_cache = &file_system.files.page_cache;
+        page_cache.notifier.attach_mount(session.notifier(), mount_point.device);
+        tokio::spawn(page_cache.clone().refresh_open_files());
         mount_point.raise_read_ahead();
         file_system.namespace.enable_relocation(mount_point.clone());
         let thread = std::thread::spawn(move || session.run());

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -71,11 +70,7 @@ impl<'a> Caller<'a> {
         }
     }
 
-    /// During a truncation, the kernel gives a `stat` on that mount its cached size, whatever the
-    /// mount replies. The mount's `truncation_lock` keeps only these two calls from overlapping.
-    fn record_call(&mut self, kind: CallKind, truncation_lock: &RwLock<()>) {
-        let _truncation = matches!(kind, Truncate).then(|| truncation_lock.write());
-        let _stat = matches!(kind, Stat).then(|| truncation_lock.read());
+    fn record_call(&mut self, kind: CallKind) {
         let start_time = self.clock.fetch_add(1, Ordering::SeqCst);
         let Some(operation) = self.execute_call(kind).unwrap() else { return };
         let end_time = self.clock.fetch_add(1, Ordering::SeqCst);
@@ -206,7 +201,6 @@ fn describe_call(call: &FileCall) -> String {
 fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileCall> {
     File::create(&paths[0]).unwrap();
     let clock = &AtomicU64::new(0);
-    let truncation_locks: &Vec<_> = &paths.iter().map(|_| RwLock::new(())).collect();
     let mut random = fastrand::Rng::with_seed(seed);
     let window_start = [0, STRIPE_UNIT_BYTES - WINDOW_BYTES / 2][seed as usize % 2];
     let mut calls: Vec<_> = std::thread::scope(|scope| {
@@ -217,7 +211,7 @@ fn record_history(paths: &[PathBuf], seed: u64, kinds: &[CallKind]) -> Vec<FileC
             threads.push(move || {
                 for _ in 0..CALLS_PER_THREAD {
                     let kind = *caller.random.choice(kinds).unwrap();
-                    caller.record_call(kind, &truncation_locks[node]);
+                    caller.record_call(kind);
                 }
                 caller
             });

@@ -60,6 +60,15 @@ impl MountedCluster {
         CommandOutput::capture(&mut self.create_script(script)).expect_success()
     }
 
+    /// Like [`Self::run_script`], for a Python script that follows `prelude.py`.
+    #[track_caller]
+    pub(crate) fn run_python(&self, script: &str) -> String {
+        let mut command = self.create_script(r#"set +x; exec python3 -c "$SCRIPT""#);
+        command.env("SCRIPT", [include_str!("prelude.py"), script].concat());
+        CommandOutput::capture(command.env("CLUSTER", self.cluster.get_directory()))
+            .expect_success()
+    }
+
     #[track_caller]
     pub(crate) fn check_consistency(&self) {
         self.cluster.run_successfully(["fsck"]);

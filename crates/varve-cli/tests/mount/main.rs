@@ -12,6 +12,7 @@ mod fixture;
 mod listings;
 mod local_access;
 mod locks;
+mod mappings;
 mod moved_directories;
 mod parallel_io;
 mod permissions;

@@ -77,6 +77,18 @@ fn a_write_by_another_user_clears_the_setuid_bit() {
 }
 
 #[test]
+fn the_writer_and_not_the_opener_decides_whether_setuid_is_cleared() {
+    let Some(mounts) = start_shared_mounts() else { return };
+    let script = format!(
+        "for writer in env '{NON_MEMBER}' 'setpriv --bounding-set -fsetid'; do
+            install -m 6777 /dev/null file; $writer echo >> file; stat -c %a file
+            chmod 6777 file; $writer perl -e 'truncate STDOUT, 9' >> file; stat -c %a file
+        done"
+    );
+    assert_eq!(mounts.run_script(&script), "6777\n6777\n777\n777\n777\n777\n");
+}
+
+#[test]
 fn fifo_cannot_be_reopened_with_more_access() {
     let Some(mounts) = start_shared_mounts() else { return };
     mounts.run_script("mkfifo -m 644 fifo");

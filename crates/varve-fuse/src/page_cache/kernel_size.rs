@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
+use crate::own_thread::run_on_own_thread;
+
 /// Each attempt fails if a local write overtakes it.
 const MAX_REFRESH_ATTEMPT_COUNT: usize = 32;
 
@@ -65,15 +67,8 @@ impl CallerDescriptor {
                     .contains(&self.read_cached_size()?),
             )
         };
-        let thread = std::thread::Builder::new().spawn(move || {
-            // If the process is killed, the request ends only when `/dev/fuse` is closed. So this
-            // thread must not keep that open.
-            // SAFETY: this closes descriptors only in the thread's own copy of the table, and the
-            // thread uses none.
-            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-            (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false))
-        });
-        if !thread.is_ok_and(|thread| thread.join().unwrap_or(false)) {
+        let refresh = |_| (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false));
+        if !run_on_own_thread(refresh).unwrap_or(false) {
             tracing::debug!(number = self.number.0, size, "cannot refresh the kernel's file size");
         }
     }

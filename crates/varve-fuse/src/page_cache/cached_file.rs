@@ -1,0 +1,464 @@
+//! The steps that correct the kernel's pages and size of one file.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use fuser::{FileAttr, INodeNo, Notifier};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+use varve_client::{Client, Error, File};
+use varve_proto::{Attributes, ContentState, Errno, FileHandle, FileKind, InodeId, Node};
+
+use super::file_state::FileState;
+use super::kernel_size::CallerDescriptor;
+use super::notifier::KernelNotifier;
+use super::readers::Readers;
+use crate::attributes::{ReplyAttributes, read_attributes};
+use crate::convert::convert_attributes;
+use crate::errno::report_stale_inode;
+use crate::own_thread::is_own_thread;
+
+/// Bound on the wait of a `stat` for notifications, which may need a dead data server.
+const STAT_DELAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each attempt fails if a truncation overtakes it.
+const MAX_RAISE_ATTEMPT_COUNT: usize = 32;
+
+/// Exclusive access to `CachedFile::size_order`, which a notification in progress shares.
+type SizeGuard = Arc<OwnedRwLockWriteGuard<()>>;
+
+/// A request whose reply has attributes.
+#[derive(Clone, Copy)]
+pub(crate) struct AttributeRequest {
+    pub(super) thread_id: u32,
+    start_time: Instant,
+    is_change: bool,
+}
+
+impl AttributeRequest {
+    pub(crate) fn from_query(request: &fuser::Request) -> Self {
+        Self { thread_id: request.pid(), start_time: Instant::now(), is_change: false }
+    }
+
+    /// The kernel always applies the attributes of a change, and no program sees them.
+    pub(crate) fn from_change(request: &fuser::Request) -> Self {
+        Self { is_change: true, ..Self::from_query(request) }
+    }
+}
+
+/// The GETATTR that precedes a read or a seek.
+pub(crate) struct ValidationRequest<'a> {
+    pub(crate) thread_id: u32,
+    /// The descriptor that a caller last had for this handle.
+    pub(crate) descriptor_hint: &'a AtomicI32,
+}
+
+/// Counts in `FileState::direct_extension_count` until it is dropped.
+pub(crate) struct DirectExtension<'a>(&'a CachedFile);
+
+impl Drop for DirectExtension<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().direct_extension_count -= 1;
+    }
+}
+
+pub(crate) struct CachedFile {
+    pub(super) number: INodeNo,
+    client: Client,
+    notifier: Arc<KernelNotifier>,
+    pub(super) state: Mutex<FileState>,
+    /// Held exclusively to correct the kernel's size, and shared to invalidate all pages.
+    size_order: Arc<RwLock<()>>,
+    readers: Readers,
+    /// Each READ into the page cache holds this shared.
+    running_reads: RwLock<()>,
+    is_refreshing: AtomicBool,
+}
+
+impl CachedFile {
+    pub(super) fn new(
+        number: INodeNo,
+        client: Client,
+        notifier: Arc<KernelNotifier>,
+        state: FileState,
+    ) -> Self {
+        Self {
+            number,
+            client,
+            notifier,
+            state: Mutex::new(state),
+            size_order: Arc::default(),
+            readers: Readers::default(),
+            running_reads: RwLock::default(),
+            is_refreshing: AtomicBool::new(false),
+        }
+    }
+
+    async fn read_attributes(&self) -> Result<Attributes, Error> {
+        let start_time = Instant::now();
+        let file = FileHandle { inode: InodeId(self.number.0), kind: FileKind::Regular };
+        let result = read_attributes(&self.client, Node::File(file)).await;
+        let attributes = result.map_err(report_stale_inode)?;
+        self.state.lock().record_size(attributes.size, start_time);
+        Ok(attributes)
+    }
+
+    /// Completes an open for reading, which has returned `file`.
+    pub(crate) async fn prepare_open(self: &Arc<Self>, file: &File) -> Result<(), Error> {
+        if self.state.lock().is_storing_placeholder {
+            drop(self.size_order.read().await);
+        }
+        let needs_store = {
+            let state = self.state.lock();
+            state.may_have_dirty_pages() && file.get_size() > state.get_minimum_size()
+        };
+        // A later store of the last byte could replace that of a mapping.
+        if needs_store {
+            return Box::pin(self.refresh_pages()).await;
+        }
+        Ok(self.drop_stale_pages(file.get_content_state()).await?)
+    }
+
+    async fn drop_stale_pages(&self, contents: ContentState) -> Result<(), Errno> {
+        let Some(invalidation) = self.state.lock().begin_invalidation(contents) else {
+            return Ok(());
+        };
+        self.invalidate_all_pages().await?;
+        self.state.lock().end_invalidation(invalidation);
+        Ok(())
+    }
+
+    /// Answers `request`. The kernel's pages and size are then no older than the request.
+    pub(crate) async fn validate_pages(
+        self: &Arc<Self>,
+        request: ValidationRequest<'_>,
+    ) -> Result<FileAttr, Error> {
+        self.readers.remove_reader(request.thread_id);
+        let attributes = self.read_attributes().await?;
+        let mut reply = convert_attributes(&attributes);
+        self.drop_stale_pages(attributes.contents).await?;
+        let is_size_known = {
+            let mut state = self.state.lock();
+            // This time reaches no program, and another would make the kernel drop valid pages.
+            reply.mtime = *state.modify_time.get_or_insert(reply.mtime);
+            state.has_size(attributes.size, attributes.contents)
+        };
+        if !is_size_known {
+            let correction = self.state.lock().begin_correction(attributes.contents);
+            Box::pin(self.correct_size(&request, reply.size)).await?;
+            self.state.lock().end_size_correction(correction);
+        }
+        self.readers.insert_reader(request.thread_id);
+        Ok(reply)
+    }
+
+    async fn correct_size(
+        self: &Arc<Self>,
+        request: &ValidationRequest<'_>,
+        size: u64,
+    ) -> Result<(), Error> {
+        let guard = self.lock_size().await;
+        let ValidationRequest { thread_id, descriptor_hint } = *request;
+        let device = self.notifier.get_device();
+        let descriptor = CallerDescriptor::find(device, self.number, thread_id, descriptor_hint);
+        let Some((descriptor, kernel_size)) =
+            descriptor.and_then(|it| Some((it, it.read_cached_size()?)))
+        else {
+            return self.raise_size(size, &guard).await.map(drop);
+        };
+        self.state.lock().limit_minimum_size(kernel_size);
+        if kernel_size > size || kernel_size < size && !self.raise_size(size, &guard).await? {
+            let refresh = tokio::task::spawn_blocking(move || descriptor.refresh_size(size));
+            refresh.await.map_err(|_| Errno::EIO)?;
+        }
+        self.state.lock().confirm_size(size);
+        Ok(())
+    }
+
+    /// Drops stale pages and raises the kernel's size. A short READ then lowers one that is too high.
+    pub(crate) async fn refresh_pages(self: &Arc<Self>) -> Result<(), Error> {
+        if !self.state.lock().is_readable() {
+            return Ok(());
+        }
+        let attributes = self.read_attributes().await?;
+        self.drop_stale_pages(attributes.contents).await?;
+        if attributes.size > self.state.lock().get_minimum_size() {
+            self.raise_to_current_size(convert_attributes(&attributes)).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_refreshing(&self) -> bool {
+        self.is_refreshing.load(Relaxed)
+    }
+
+    /// Runs [`Self::refresh_pages`] in the background, unless it is running there.
+    pub(super) fn start_refresh(self: Arc<Self>) {
+        if !self.is_refreshing.swap(true, Relaxed) {
+            tokio::spawn(async move {
+                if let Err(error) = self.refresh_pages().await {
+                    tracing::debug!(number = self.number.0, %error, "cannot refresh an open file");
+                }
+                self.is_refreshing.store(false, Relaxed);
+            });
+        }
+    }
+
+    /// Returns the attributes for the reply to `request`, or `None` if they need `prepare_growth`.
+    pub(super) fn try_prepare_reply(
+        &self,
+        request: AttributeRequest,
+        reply: ReplyAttributes,
+    ) -> Option<FileAttr> {
+        let attributes = self.record_reply(request, reply);
+        let state = self.state.lock();
+        let may_grow = reply.size > state.get_minimum_size()
+            || state.direct_extension_count > 0 && state.may_use_pages();
+        (!may_grow || !reply.is_exact).then_some(attributes)
+    }
+
+    /// Returns attributes with which the kernel drops no page that the file still has.
+    pub(crate) fn record_reply(
+        &self,
+        request: AttributeRequest,
+        reply: ReplyAttributes,
+    ) -> FileAttr {
+        let mut state = self.state.lock();
+        let mut attributes = *reply;
+        if reply.is_exact || !state.is_readable() {
+            state.record_size(reply.size, request.start_time);
+            state.modify_time = Some(reply.mtime);
+        }
+        if state.is_readable() && (request.is_change || !reply.is_exact) {
+            attributes.size = state.get_latest_size();
+            attributes.mtime = state.modify_time.unwrap_or(reply.mtime);
+            if !request.is_change
+                && (attributes.size != reply.size || state.modify_time != Some(reply.mtime))
+            {
+                self.notifier.discard_pending_attributes(self.number);
+            }
+        }
+        attributes
+    }
+
+    /// Raises the kernel's size before a reply does. The kernel would drop its pages only afterwards,
+    /// which shows readers the zeros that pad a short read.
+    pub(super) async fn prepare_growth(
+        self: &Arc<Self>,
+        request: AttributeRequest,
+        reply: ReplyAttributes,
+    ) -> FileAttr {
+        self.state.lock().mark_stale();
+        let raise_size = async {
+            // The kernel must apply the reply to `refresh_size`, whose caller holds `size_order`.
+            if is_own_thread(request.thread_id) {
+                drop(self.running_reads.write().await);
+                self.readers.clone().wait_for_readers().await;
+                return Ok(*reply);
+            }
+            self.invalidate_all_pages().await?;
+            self.raise_to_current_size(*reply).await
+        };
+        let attributes = match tokio::time::timeout(STAT_DELAY_TIMEOUT, raise_size).await {
+            Ok(Ok(attributes)) => attributes,
+            _ => *reply,
+        };
+        self.state.lock().mark_stale();
+        self.record_reply(request, ReplyAttributes { attributes, ..reply })
+    }
+
+    async fn lock_size(&self) -> SizeGuard {
+        Arc::new(self.size_order.clone().write_owned().await)
+    }
+
+    /// Returns `attributes` or later ones, whose size the kernel has reached.
+    async fn raise_to_current_size(
+        self: &Arc<Self>,
+        mut attributes: FileAttr,
+    ) -> Result<FileAttr, Error> {
+        let guard = self.lock_size().await;
+        // Without a handle, no read shows whether the file has shrunk during the wait for the lock.
+        let mut is_current = self.state.lock().is_readable();
+        for _ in 0..MAX_RAISE_ATTEMPT_COUNT {
+            if is_current && self.raise_size(attributes.size, &guard).await? {
+                break;
+            }
+            let current = convert_attributes(&self.read_attributes().await?);
+            // A path `stat` must not show that its file has been removed since the lookup.
+            attributes = FileAttr { nlink: attributes.nlink, ..current };
+            is_current = true;
+        }
+        Ok(attributes)
+    }
+
+    /// Raises the kernel's size to at least `size`, by storing the last byte in its page. Returns
+    /// false if the file has been truncated since it had that size.
+    async fn raise_size(self: &Arc<Self>, size: u64, guard: &SizeGuard) -> Result<bool, Error> {
+        let reader = {
+            let mut state = self.state.lock();
+            if size <= state.get_minimum_size() {
+                return Ok(true);
+            }
+            let reader = state.find_readable_file();
+            state.is_storing_placeholder = reader.is_none();
+            reader
+        };
+        let offset = size - 1;
+        // A mapping may have changed that byte.
+        self.invalidate_pages(offset, 1).await?;
+        let last_byte = match reader {
+            Some(reader) => reader.read_at(offset, 1).await?,
+            None => Bytes::from_static(&[0]),
+        };
+        if last_byte.is_empty() {
+            return Ok(false);
+        }
+        self.readers.clone().wait_for_readers().await;
+        let (file, guard) = (self.clone(), guard.clone());
+        let store_byte = move |notifier: Notifier| {
+            let _guard = guard;
+            file.store_last_byte(&notifier, offset, last_byte)
+        };
+        Ok(self.notifier.send_notifications(store_byte).await?)
+    }
+
+    fn store_last_byte(
+        &self,
+        notifier: &Notifier,
+        offset: u64,
+        byte: Bytes,
+    ) -> std::io::Result<bool> {
+        let state = self.state.lock();
+        // After a local write or truncation, `byte` could replace a newer one.
+        if offset < state.get_minimum_size() || offset >= state.get_latest_size() {
+            return Ok(offset < state.get_minimum_size());
+        }
+        drop(state);
+        notifier.store(self.number, offset, &byte)?;
+        if let mut state = self.state.lock()
+            && state.may_have_dirty_pages()
+        {
+            state.clean_pages.apply_store(offset, &byte);
+        }
+        notifier.inval_inode(self.number, offset as i64, 1)?;
+        let mut state = self.state.lock();
+        state.is_storing_placeholder = false;
+        state.confirm_size(offset + 1);
+        Ok(true)
+    }
+
+    pub(super) async fn invalidate_all_pages(&self) -> Result<(), Errno> {
+        if !self.state.lock().may_have_pages() {
+            return Ok(());
+        }
+        let _order = self.size_order.read().await;
+        self.invalidate_pages(0, 0).await
+    }
+
+    /// Drops the kernel's pages of `length` bytes at `offset`. A `length` of 0 means to the end.
+    async fn invalidate_pages(&self, offset: u64, length: usize) -> Result<(), Errno> {
+        let number = self.number;
+        let send = move |it: Notifier| it.inval_inode(number, offset as i64, length as i64);
+        self.notifier.send_notifications(send).await
+    }
+
+    /// Serves a READ of `file` into the page cache.
+    pub(crate) async fn read_pages(
+        &self,
+        file: &File,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes, Error> {
+        self.state.lock().begin_page_read();
+        let _running_read = self.running_reads.read().await;
+        let data = file.read_at(offset, length).await?;
+        self.record_pages(offset, &data);
+        if data.len() < length {
+            self.state.lock().limit_minimum_size(offset + data.len() as u64);
+        }
+        Ok(data)
+    }
+
+    /// Notes that the kernel has read or written back the pages `data` at `offset`.
+    pub(crate) fn record_pages(&self, offset: u64, data: &Bytes) {
+        let mut state = self.state.lock();
+        if state.may_have_dirty_pages() {
+            state.clean_pages.insert_pages(offset, data);
+        }
+    }
+
+    /// Notes a write that the kernel has also copied into its pages.
+    pub(crate) fn record_cached_write(&self, offset: u64, data: &[u8]) {
+        let mut state = self.state.lock();
+        state.record_write(offset..offset + data.len() as u64);
+        state.clean_pages.apply_write(offset, data);
+    }
+
+    /// Returns whether a write that bypasses the pages has to invalidate them.
+    pub(crate) fn may_use_pages(&self) -> bool {
+        self.state.lock().may_use_pages()
+    }
+
+    /// Precedes a write up to `end` that bypasses the pages.
+    pub(crate) fn begin_direct_write(&self, end: u64) -> Option<DirectExtension<'_>> {
+        let mut state = self.state.lock();
+        state.clean_pages.mark_outdated();
+        (end > state.get_minimum_size()).then(|| {
+            state.direct_extension_count += 1;
+            DirectExtension(self)
+        })
+    }
+
+    /// Notes a write of `range` that has bypassed the pages.
+    pub(crate) fn record_direct_write(&self, range: Range<u64>) {
+        let mut state = self.state.lock();
+        state.record_write(range);
+        state.clean_pages.mark_outdated();
+    }
+
+    /// Makes the next open, read or refresh drop the pages.
+    pub(crate) fn mark_stale(&self) {
+        self.state.lock().mark_stale();
+    }
+
+    /// Drops the pages that a direct write has bypassed, which not every kernel does itself.
+    pub(crate) async fn drop_written_pages(&self, offset: u64, length: usize) -> Result<(), Errno> {
+        self.invalidate_pages(offset, length).await?;
+        self.readers.clone().wait_for_readers().await;
+        Ok(())
+    }
+
+    /// Precedes a truncation.
+    pub(crate) fn begin_truncation(&self) {
+        let mut state = self.state.lock();
+        // The kernel may have applied the previous truncation's reply after a store.
+        state.limit_minimum_size(0);
+        // After a truncation, the client may not know of other nodes' earlier writes.
+        state.clean_pages.mark_outdated();
+    }
+
+    pub(crate) fn record_truncation(&self, attributes: &FileAttr) {
+        let mut state = self.state.lock();
+        state.record_truncation(attributes.size);
+        state.modify_time = Some(attributes.mtime);
+    }
+
+    /// Buffers the written-back `data` in `file` and returns true, if that replaces no later write.
+    pub(crate) fn try_write_whole_pages(
+        &self,
+        file: &File,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<bool, Error> {
+        let state = self.state.lock();
+        let is_current = !state.clean_pages.is_outdated() && !file.has_seen_other_writer();
+        Ok(is_current && file.try_write_at(offset, data)?)
+    }
+
+    /// Returns the ranges of the written-back `data` that a mapping may have changed.
+    pub(crate) fn find_changes(&self, offset: u64, data: &[u8]) -> Vec<Range<usize>> {
+        self.state.lock().clean_pages.find_changes(offset, data)
+    }
+}

@@ -1,0 +1,216 @@
+//! What the mount knows of the kernel's pages and size of one file.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::{Instant, SystemTime};
+
+use varve_client::File;
+use varve_proto::{ContentState, FileGeneration};
+
+use super::clean_pages::CleanPages;
+
+/// How a handle can use the page cache. Each variant permits more than the one before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PageAccess {
+    /// The handle cannot read.
+    None,
+    /// Reads and writes bypass the cache, but private mappings use it, and `splice` before Linux 6.5.
+    Direct,
+    Cached,
+    /// Shared mappings may store to the pages.
+    Writable,
+}
+
+/// The start of a correction of the pages or the size.
+#[derive(Clone, Copy)]
+pub(super) struct Correction {
+    version: Option<FileGeneration>,
+    stale_count: u64,
+}
+
+fn get_version(contents: ContentState) -> Option<FileGeneration> {
+    match contents {
+        ContentState::Stable(version) => Some(version),
+        ContentState::Volatile | ContentState::Provisional => None,
+    }
+}
+
+pub(super) struct FileState {
+    /// Indexed by `PageAccess`.
+    handle_counts: [u32; 4],
+    /// The handles from which the last byte can be read. Closed ones are removed lazily.
+    readable_files: Vec<Weak<File>>,
+    may_have_pages: bool,
+    /// The pages are valid in this `ContentState::Stable`.
+    version: Option<FileGeneration>,
+    /// Calls of `mark_stale`.
+    stale_count: u64,
+    /// In this `ContentState::Stable`, the kernel's size is not above the file's.
+    size_version: Option<FileGeneration>,
+    /// A store without the real last byte may be running, so a new handle must wait for it.
+    pub(super) is_storing_placeholder: bool,
+    /// The kernel's size is at least this, whichever replies it has discarded.
+    minimum_size: u64,
+    /// The latest size that the kernel was given, and when.
+    latest_size: u64,
+    size_time: Option<Instant>,
+    /// As in the latest reply.
+    pub(super) modify_time: Option<SystemTime>,
+    /// Running direct writes that extend the file. Replies have the new size before such a write
+    /// has invalidated the pages.
+    pub(super) direct_extension_count: u32,
+    /// Empty without a `PageAccess::Writable` handle.
+    pub(super) clean_pages: CleanPages,
+}
+
+impl FileState {
+    pub(super) fn new(minimum_size: u64, clean_pages: CleanPages) -> Self {
+        Self {
+            handle_counts: [0; 4],
+            readable_files: Vec::new(),
+            may_have_pages: false,
+            version: None,
+            stale_count: 0,
+            size_version: None,
+            is_storing_placeholder: false,
+            minimum_size,
+            latest_size: minimum_size,
+            size_time: None,
+            modify_time: None,
+            direct_extension_count: 0,
+            clean_pages,
+        }
+    }
+
+    pub(super) fn add_handle(&mut self, access: PageAccess, reader: Option<&Arc<File>>) {
+        assert_eq!(access != PageAccess::None, reader.is_some());
+        self.handle_counts[access as usize] += 1;
+        let Some(reader) = reader else { return };
+        if self.readable_files.len() == self.readable_files.capacity() {
+            self.readable_files.retain(|file| file.strong_count() > 0);
+        }
+        self.readable_files.push(Arc::downgrade(reader));
+        if !self.may_have_pages {
+            self.version = get_version(reader.get_content_state());
+            // With no write or notification to overtake it, the open's lookup has set the size.
+            self.size_version = self.version.filter(|_| self.size_time.is_none());
+        }
+        self.may_have_pages |= access >= PageAccess::Cached;
+    }
+
+    pub(super) fn remove_handle(&mut self, access: PageAccess) {
+        self.handle_counts[access as usize] -= 1;
+        if !self.may_have_dirty_pages() {
+            self.clean_pages.clear_pages();
+        }
+        if !self.is_readable() {
+            self.readable_files = Vec::new();
+        }
+    }
+
+    fn has_handle(&self, minimum_access: PageAccess) -> bool {
+        self.handle_counts[minimum_access as usize..].iter().any(|&count| count > 0)
+    }
+
+    pub(super) fn is_readable(&self) -> bool {
+        self.has_handle(PageAccess::Direct)
+    }
+
+    pub(super) fn may_have_pages(&self) -> bool {
+        self.may_have_pages
+    }
+
+    pub(super) fn may_use_pages(&self) -> bool {
+        self.may_have_pages && self.is_readable()
+    }
+
+    pub(super) fn may_have_dirty_pages(&self) -> bool {
+        self.has_handle(PageAccess::Writable)
+    }
+
+    pub(super) fn find_readable_file(&self) -> Option<Arc<File>> {
+        self.readable_files.iter().rev().find_map(Weak::upgrade)
+    }
+
+    pub(super) fn begin_page_read(&mut self) {
+        self.may_have_pages = true;
+    }
+
+    /// Makes the next open, read or refresh drop the pages.
+    pub(super) fn mark_stale(&mut self) {
+        self.version = None;
+        self.size_version = None;
+        self.stale_count += 1;
+    }
+
+    pub(super) fn begin_correction(&self, contents: ContentState) -> Correction {
+        Correction { version: get_version(contents), stale_count: self.stale_count }
+    }
+
+    /// Returns `None` if the pages are valid for `contents`.
+    pub(super) fn begin_invalidation(&mut self, contents: ContentState) -> Option<Correction> {
+        let version = get_version(contents);
+        if version.is_some() && self.version == version && self.direct_extension_count == 0 {
+            return None;
+        }
+        self.version = None;
+        Some(self.begin_correction(contents))
+    }
+
+    pub(super) fn end_invalidation(&mut self, correction: Correction) {
+        self.version = correction.version.filter(|_| correction.stale_count == self.stale_count);
+    }
+
+    /// Returns whether the kernel has `size`, which is that of `contents`.
+    pub(super) fn has_size(&self, size: u64, contents: ContentState) -> bool {
+        let version = get_version(contents);
+        version.is_some() && self.size_version == version && size <= self.minimum_size
+    }
+
+    pub(super) fn end_size_correction(&mut self, correction: Correction) {
+        self.size_version =
+            correction.version.filter(|_| correction.stale_count == self.stale_count);
+    }
+
+    pub(super) fn get_minimum_size(&self) -> u64 {
+        self.minimum_size
+    }
+
+    pub(super) fn get_latest_size(&self) -> u64 {
+        self.latest_size
+    }
+
+    /// Notes a `size` that was read after `start_time`, and that the kernel may apply.
+    pub(super) fn record_size(&mut self, size: u64, start_time: Instant) {
+        self.limit_minimum_size(size);
+        // A slow request may have read its size before the file grew.
+        if size >= self.latest_size || Some(start_time) > self.size_time {
+            self.latest_size = size;
+            self.size_time = Some(Instant::now());
+        }
+    }
+
+    /// Notes that the kernel may lower its size to `size`.
+    pub(super) fn limit_minimum_size(&mut self, size: u64) {
+        self.minimum_size = self.minimum_size.min(size);
+    }
+
+    /// Notes that the kernel has had at least `size` since it was recorded.
+    pub(super) fn confirm_size(&mut self, size: u64) {
+        self.minimum_size = self.minimum_size.max(size.min(self.latest_size));
+    }
+
+    /// Notes a write that the kernel believes to cover `range`.
+    pub(super) fn record_write(&mut self, range: Range<u64>) {
+        self.latest_size = self.latest_size.max(range.end);
+        self.size_time = Some(Instant::now());
+        self.confirm_size(range.end);
+    }
+
+    /// Notes the reply to a truncation, which the kernel always applies.
+    pub(super) fn record_truncation(&mut self, size: u64) {
+        self.minimum_size = size;
+        self.latest_size = size;
+        self.size_time = Some(Instant::now());
+    }
+}
