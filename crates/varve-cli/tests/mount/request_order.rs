@@ -11,7 +11,9 @@ use varve_fuse::{
 };
 use varve_proto::{Credentials, Errno, LayoutRequest, Name, ShardId, ShardSet};
 
-const CALLER: Caller = Caller { uid: 0, gid: 0, thread_id: u32::MAX };
+fn get_caller() -> Caller {
+    Caller { uid: 0, gid: 0, thread_id: std::process::id() }
+}
 
 struct FixedClassifier(Mutex<KernelCall>);
 
@@ -45,13 +47,13 @@ impl Harness {
     }
 
     async fn look_up_name(&self, name: &str) -> Result<INodeNo, Error> {
-        Ok(self.namespace.look_up_entry(CALLER, create_key(name)).await?.ino)
+        Ok(self.namespace.look_up_entry(get_caller(), create_key(name)).await?.ino)
     }
 
     /// Returns the mode and the link count in the reply to a GETATTR that `call` sent.
     async fn get_attributes(&self, number: INodeNo, call: KernelCall) -> Result<(u16, u32), Error> {
         *self.classifier.0.lock() = call;
-        let attributes = self.namespace.get_attributes(CALLER, number).await?;
+        let attributes = self.namespace.get_attributes(get_caller(), number).await?;
         Ok((attributes.perm, attributes.nlink))
     }
 
@@ -60,7 +62,9 @@ impl Harness {
     }
 
     async fn rename_entry(&self, source: &str, target: &str) -> Result<(), Error> {
-        self.namespace.rename_entry(CALLER, create_key(source), create_key(target), false).await
+        self.namespace
+            .rename_entry(get_caller(), create_key(source), create_key(target), false)
+            .await
     }
 }
 
@@ -122,7 +126,7 @@ async fn link_that_is_removed_after_its_lookup_can_be_read() {
     harness.other_client.unlink("/current").await.unwrap();
     assert_eq!(harness.get_attributes(number, KernelCall::PathStat).await, Ok((0o777, 1)));
     assert_eq!(harness.get_attributes(number, KernelCall::PathStat).await, Ok((0o777, 0)));
-    assert_eq!(harness.namespace.read_link(CALLER, number).await.unwrap(), "release-1");
+    assert_eq!(harness.namespace.read_link(get_caller(), number).await.unwrap(), "release-1");
 }
 
 #[tokio::test]
