@@ -293,9 +293,9 @@ pub enum DataChange {
         holder: ClientId,
         generation: FileGeneration,
     },
-    /// Commits acknowledged writes of `epoch`, unless a later change supersedes them, and ends the
-    /// pending append of `holder` if its sequence is at most `append_sequence`. If the file is mirrored,
-    /// there are writes and `epoch` is old, it changes nothing and returns `StaleEpoch`.
+    /// Commits writes that all copies have, and ends the pending append of `holder` if its sequence
+    /// is at most `append_sequence`. If there are writes and their `epoch` is old, it changes nothing
+    /// and returns `StaleEpoch`.
     CommitShared {
         holder: ClientId,
         epoch: DataEpoch,

@@ -25,12 +25,6 @@ pub(crate) enum RequestFailure {
     Refused(DataError),
 }
 
-impl RequestFailure {
-    pub(crate) fn from_unexpected_output(output: &DataOutput) -> Self {
-        Self::Refused(DataError::Failed(format!("unexpected reply {output:?}")))
-    }
-}
-
 /// Returns the caller's error for an `error` that a retry cannot cure.
 pub(crate) fn convert_data_error(server: DataServerId, error: DataError) -> Error {
     match error {
@@ -44,8 +38,6 @@ pub(crate) fn convert_data_error(server: DataServerId, error: DataError) -> Erro
 pub(crate) struct DataConnection<'a> {
     pub(crate) engine: &'a DataEngine,
     id: DataConnectionId,
-    /// A lower bound on the time since the server started.
-    pub(crate) min_uptime: Duration,
 }
 
 impl DataConnection<'_> {
@@ -124,8 +116,7 @@ impl DataEngine {
 
     pub(crate) fn find_connection(&self, server: DataServerId) -> Option<DataConnection<'_>> {
         self.update_link(server, |link| {
-            let min_uptime = link.get_min_uptime(self.get_time());
-            link.get_status().ok().map(|_| DataConnection { engine: self, id: link.id, min_uptime })
+            link.get_status().ok().map(|_| DataConnection { engine: self, id: link.id })
         })
     }
 

@@ -54,9 +54,6 @@ pub(super) struct Link {
     keepalive_time: MonotonicTime,
 
     status: DataServerStatus,
-    /// When the reply to `Attach` arrived, and the server's uptime in it.
-    attach_time: MonotonicTime,
-    attach_uptime: Duration,
 
     last_tag: u64,
     reply_senders: BTreeMap<u64, ReplySender>,
@@ -85,8 +82,6 @@ impl Link {
             silence_deadline: MonotonicTime::NEVER,
             keepalive_time: MonotonicTime::NEVER,
             status: DataServerStatus::default(),
-            attach_time: MonotonicTime::default(),
-            attach_uptime: Duration::ZERO,
             last_tag: HEARTBEAT_TAG,
             reply_senders: BTreeMap::new(),
             silence: None,
@@ -118,11 +113,6 @@ impl Link {
                 Err(Error::Rejected(format!("data server {server}: {reason}").into()))
             }
         }
-    }
-
-    /// Returns a lower bound on the time since the server started, with a margin for its clock rate.
-    pub(super) fn get_min_uptime(&self, now: MonotonicTime) -> Duration {
-        self.attach_uptime / 10 * 9 + (now - self.attach_time)
     }
 
     pub(super) fn get_next_deadline(&self) -> MonotonicTime {
@@ -198,8 +188,6 @@ impl Link {
                 self.phase = Phase::Connected;
                 self.failure = None;
                 self.keepalive_time = now + KEEPALIVE_PERIOD;
-                self.attach_time = now;
-                self.attach_uptime = Duration::from_millis(status.uptime_milliseconds);
                 self.changes.notify_waiters();
             }
         }

@@ -6,8 +6,6 @@
 //! [`Client::attach_data_engine`](crate::Client::attach_data_engine), all file calls run on any
 //! executor, and the same inputs produce the same requests.
 
-#![allow(dead_code)]
-
 mod copy_error;
 mod exchange;
 mod ledger;
@@ -30,13 +28,13 @@ use parking_lot::Mutex;
 use varve_proto::{ClientId, DataReply, DataRequest, DataServerId, MonotonicTime, Timestamp};
 
 pub(crate) use self::copy_error::{CopyError, CopyFailure};
-pub(crate) use self::exchange::{DataConnection, RequestFailure, convert_data_error};
+pub(crate) use self::exchange::convert_data_error;
 use self::link::Link;
 pub(crate) use self::object_write::{ObjectWrite, split_into_units};
 pub(crate) use self::space::SpaceReservation;
-#[allow(unused_imports)]
 pub(crate) use self::stripe::StripeAccess;
 use self::timer::{Sleep, Timers};
+pub(crate) use self::write_slots::PendingWrite;
 use self::write_slots::WriteSlots;
 use crate::ClientOptions;
 use crate::engine::Disconnection;

@@ -10,7 +10,6 @@ use varve_proto::{
 use super::home::{FileHome, get_data};
 use super::sharing::{complete_barrier, query_file_use};
 use super::state::AccessMode;
-use super::stripe::StripeIo;
 use crate::{Changed, Client, Error};
 
 /// Bound on the wait of a lookup for uncommitted writes. It exceeds the wait for a silent holder.
@@ -19,27 +18,22 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Returns the file's state with the size and the times of all writes that have returned.
 pub(super) async fn stat_file(home: FileHome<'_>) -> Result<FileState, Error> {
     let deadline = home.client.compute_deadline();
-    loop {
-        let FileUse { mut state, report, .. } =
-            query_file_use(home, FileIntent::Stat, deadline).await?;
-        let data = get_data(&state)?;
-        // This client's own writes count even if its report was late.
-        let own_file = home.service.find_file(home.inode);
-        let own_report = own_file.and_then(|file| file.state.lock().get_write_report());
-        match (data.sharing, report.or(own_report)) {
-            (Sharing::None, _) => {}
-            (Sharing::Exclusive(_), Some(report)) if report.generation == data.generation => {
-                add_writes(&mut state, report.size, report.time);
-            }
-            // The holder is silent, or has committed its writes since `state` was read.
-            (Sharing::Exclusive(_), _) => state = home.get_state().await?,
-            _ => match StripeIo::new(home, data, deadline).apply_epoch().await? {
-                Some(writes) => add_writes(&mut state, writes.size, writes.time),
-                None => continue,
-            },
+    let FileUse { mut state, report, .. } =
+        query_file_use(home, FileIntent::Stat, false, deadline).await?;
+    let data = get_data(&state)?;
+    // This client's own writes count even if its report was late.
+    let own_file = home.service.find_file(home.inode);
+    let own_report = own_file.and_then(|file| file.state.lock().get_write_report());
+    match (data.sharing, report.or(own_report)) {
+        (Sharing::Exclusive(_), Some(report)) if report.generation == data.generation => {
+            add_writes(&mut state, report.size, report.time);
         }
-        return Ok(state);
+        // The holder is silent, or has committed its writes since `state` was read.
+        (Sharing::Exclusive(_), _) => state = home.get_state().await?,
+        // A shared write is committed before it returns, and before a read returns its bytes.
+        _ => {}
     }
+    Ok(state)
 }
 
 /// Makes the change to `state` that the commit of the writes will make.

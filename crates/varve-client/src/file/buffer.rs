@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use varve_proto::DataLayout;
 
-pub(super) use crate::data_engine::{ObjectWrite, split_into_units};
+pub(super) use crate::data_engine::{ObjectWrite, SpaceReservation, split_into_units};
 
 /// Estimated memory of one extent, beyond its bytes.
 const EXTENT_OVERHEAD_BYTES: usize = 128;
@@ -32,6 +32,8 @@ pub(super) struct WriteBuffer {
     memory_bytes: usize,
     /// Includes `memory_bytes` until the buffer is dropped.
     usage: Option<Arc<BufferUsage>>,
+    /// The space of `extents` on the data servers.
+    pub(super) reservation: SpaceReservation,
 }
 
 impl Drop for WriteBuffer {

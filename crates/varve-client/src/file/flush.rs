@@ -7,17 +7,20 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use varve_proto::{
-    CopyVersions, DataChange, DataState, Errno, MonotonicTime, Sharing, Timestamp, WriteSummary,
+    ChangeOutput, CopyVersions, DataChange, DataEpoch, DataState, Errno, MonotonicTime, Sharing,
+    Timestamp, WriteSummary,
 };
 
 use super::buffer::{ObjectWrite, WriteBuffer};
 use super::open_file::OpenFile;
 use super::placement::{fetch_statuses, plan_segment};
-use super::state::{ExclusiveLease, LeaseEnd, SharedCommit};
+use super::state::{Abandonment, ExclusiveLease, LeaseEnd, SharedCommit};
 use super::stripe::StripeIo;
 use crate::{Cause, Client, Error};
 
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Each attempt sends the whole batch again.
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns whether background work should try again after `error`.
 pub(super) fn is_transient(error: &Error) -> bool {
@@ -35,9 +38,10 @@ pub(super) fn is_transient(error: &Error) -> bool {
 pub(super) async fn flush_batches(file: Arc<OpenFile>) {
     while let Some(mut batch) = Batch::take_next(&file) {
         while let Err(error) = batch.flush_writes().await {
+            let delay = if error == Errno::ENOSPC { FULL_DISK_RETRY_DELAY } else { RETRY_DELAY };
             file.state.lock().flush_queue.stalls.record_error(error);
             file.progress.notify_waiters();
-            file.service.engine.sleep(RETRY_DELAY).await;
+            file.service.engine.sleep(delay).await;
         }
         file.state.lock().flush_queue.finish_writes(batch.last_write);
     }
@@ -50,7 +54,11 @@ struct Batch<'a> {
     writer: Client,
     write_time: Timestamp,
     shared_commit: Option<SharedCommit>,
-    /// The stripes that hold their part of the batch durably.
+    abandonment: Abandonment,
+    /// The buffer is one write without reserved space, whose caller is waiting.
+    is_write_through: bool,
+    epoch: DataEpoch,
+    /// The versions of the stripes that have received their part of the batch in `epoch`.
     copy_versions: CopyVersions,
     /// An `AddSegment` whose outcome must be known before any further write.
     layout_change: Option<DataChange>,
@@ -69,6 +77,9 @@ impl<'a> Batch<'a> {
             writer: file.client.with_credentials(writes.writer),
             write_time: state.get_lease().and_then(|it| it.get_write_time()).unwrap_or_default(),
             shared_commit: writes.shared_commit,
+            abandonment: writes.abandonment,
+            is_write_through: state.get_lease().is_some_and(ExclusiveLease::is_writing_through),
+            epoch: state.get_data().epoch,
             copy_versions: CopyVersions::default(),
             layout_change: None,
             may_have_released: false,
@@ -86,13 +97,21 @@ impl<'a> Batch<'a> {
             Err(error) if is_transient(&error) => Err(error),
             result => Ok(result),
         };
-        if let Some(commit) = &self.shared_commit {
-            // These writes are durable. Without this commit, the end of sharing commits them.
-            let _ = keep_transient(self.commit_shared(commit).await)?;
-            self.shared_commit = None;
+        if let Some(commit) = &self.shared_commit
+            && let Err(error) = keep_transient(self.commit_shared(commit).await)?
+        {
+            commit.result.get_or_init(|| Err(error));
         }
+        self.shared_commit = None;
+        // After a refusal, the reservation expires, and the end of sharing raises the epoch.
+        let _ = keep_transient(self.fence_abandoned_writes().await)?;
+        self.abandonment = Abandonment::default();
         if let Err(error) = keep_transient(self.commit_exclusive().await)? {
-            if self.get_buffer().is_some() {
+            if error == Errno::ENOSPC && !self.is_write_through && self.get_buffer().is_some() {
+                // These writes have returned, so they wait for space. Later ones fail.
+                self.require_write_through();
+                return Err(error);
+            } else if self.get_buffer().is_some() {
                 file.state.lock().discard_writes(error);
             } else {
                 // The home refuses the release. A recall ends the lease, if it still exists.
@@ -111,28 +130,48 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
+    fn require_write_through(&self) {
+        self.file.state.lock().get_lease_mut().map(ExclusiveLease::require_write_through);
+    }
+
     async fn commit_shared(&self, commit: &SharedCommit) -> Result<(), Error> {
+        let SharedCommit { epoch, writes, append_sequence, result } = commit;
+        if self.file.commit_shared(&self.writer, *epoch, writes, *append_sequence).await? {
+            result.get_or_init(|| Ok(()));
+        }
+        Ok(())
+    }
+
+    async fn fence_abandoned_writes(&self) -> Result<(), Error> {
         let Self { file, writer, .. } = self;
-        let SharedCommit { epoch, writes, append_sequence, raises_epoch } = commit.clone();
+        let Abandonment { raises_epoch, append_sequence } = self.abandonment;
         if raises_epoch {
             file.change_data(writer, DataChange::RaiseEpoch).await?;
             file.expire_state();
         }
-        let holder = file.service.holder;
-        let change = DataChange::CommitShared { holder, epoch, writes, append_sequence };
-        file.change_data(writer, change).await?;
-        file.state.lock().cache.record_commit(epoch, &commit.writes);
+        if append_sequence > 0 {
+            file.commit_shared(writer, self.epoch, &WriteSummary::default(), append_sequence)
+                .await?;
+        }
         Ok(())
     }
 
     /// Writes and commits the buffer, and ends the lease if that is due.
     async fn commit_exclusive(&mut self) -> Result<(), Error> {
+        while !self.try_commit_exclusive().await? {
+            self.file.refresh_state(&self.writer).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the file's copies have changed since the buffer was written.
+    async fn try_commit_exclusive(&mut self) -> Result<bool, Error> {
         let file = self.file;
         let writes = self.write_buffer().await?;
         let holder = file.service.holder;
-        let (change, generation, epoch) = {
+        let (change, generation) = {
             let state = file.state.lock();
-            let Some(lease) = state.get_lease() else { return Ok(()) };
+            let Some(lease) = state.get_lease() else { return Ok(true) };
             let generation = lease.get_generation();
             let releases_lease = lease.get_end().is_some() && lease.get_active_bytes() == 0;
             let releases_mapping = state.mapping.is_releasing();
@@ -142,19 +181,23 @@ impl<'a> Batch<'a> {
                 DataChange::CommitExclusive {
                     holder,
                     generation,
-                    epoch: state.get_data().epoch,
+                    epoch: self.epoch,
                     writes,
                     releases_lease,
                     releases_mapping,
                 }
             } else {
-                return Ok(());
+                return Ok(true);
             };
-            (change, generation, state.get_data().epoch)
+            (change, generation)
         };
         let is_release = matches!(change, DataChange::CommitExclusive { releases_lease: true, .. });
         let is_repetition = std::mem::replace(&mut self.may_have_released, is_release);
-        if let Err(error) = file.change_data(&self.writer, change.clone()).await {
+        let result = file.change_data(&self.writer, change.clone()).await;
+        if result == Ok(ChangeOutput::StaleEpoch) {
+            self.may_have_released = false;
+            return Ok(false);
+        } else if let Err(error) = result {
             if error != Errno::ESTALE {
                 return Err(error);
             }
@@ -162,16 +205,16 @@ impl<'a> Batch<'a> {
             let data = file.refresh_state(&self.writer).await?;
             if !is_repetition || data.aborted_generation >= Some(generation) {
                 file.state.lock().lose_lease();
-                return Ok(());
+                return Ok(true);
             }
         }
         let mut state = file.state.lock();
         let DataChange::CommitExclusive { writes, releases_mapping, .. } = change else {
             state.remove_lease();
             state.cache.expire_state();
-            return Ok(());
+            return Ok(true);
         };
-        state.cache.record_commit(epoch, &writes.unwrap_or_default());
+        state.cache.record_commit(self.epoch, &writes.unwrap_or_default());
         state.finish_batch();
         if releases_mapping {
             state.mapping.remove_claim();
@@ -180,7 +223,7 @@ impl<'a> Batch<'a> {
             state.remove_lease();
             state.cache.apply_transition(generation, Sharing::None);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Makes the buffer durable on the data servers. Returns `None` if there is no buffer.
@@ -219,7 +262,8 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Writes `buffer`, or returns false after planning a layout change that avoids full servers.
+    /// Writes `buffer`. Returns false if that must be repeated: in a newer state, or after a layout
+    /// change that avoids full servers.
     async fn place_buffer(
         &mut self,
         buffer: &WriteBuffer,
@@ -228,47 +272,48 @@ impl<'a> Batch<'a> {
     ) -> Result<bool, Error> {
         let engine = &self.file.service.engine;
         let end = buffer.get_end_offset();
-        let mut result = Ok(true);
-        self.layout_change = plan_segment(engine, data, committed_size, end).await;
-        if self.layout_change.is_none() {
-            result = self.write_stripes(buffer, data).await;
+        if let Some(change) = plan_segment(engine, data, committed_size, end).await {
+            if self.is_write_through {
+                self.layout_change = Some(change);
+                return Ok(false);
+            }
+            // The buffered bytes have their space in this layout, so the next write changes it.
+            self.require_write_through();
         }
-        if result == Err(Errno::ENOSPC.into()) {
+        let result = self.write_stripes(buffer, data).await;
+        if result == Ok(false) {
+            self.file.refresh_state(&self.writer).await?;
+        } else if result == Err(Errno::ENOSPC.into()) {
             fetch_statuses(engine).await;
             self.layout_change = plan_segment(engine, data, committed_size, end).await;
         }
-        if self.layout_change.is_some() {
-            return Ok(false);
-        }
-        if result? { Ok(true) } else { Err(self.file.mark_stale()) }
+        if self.layout_change.is_some() { Ok(false) } else { result }
     }
 
-    /// Writes the stripes that earlier attempts have not. Returns false if `data.epoch` is old.
+    /// Writes the stripes that no attempt in `data.epoch` has. Returns false if some remain.
     async fn write_stripes(
         &mut self,
         buffer: &WriteBuffer,
         data: &DataState,
     ) -> Result<bool, Error> {
-        let io = StripeIo::from_open_file(self.file, &self.writer, data, MonotonicTime::NEVER);
+        if std::mem::replace(&mut self.epoch, data.epoch) != data.epoch {
+            self.copy_versions = CopyVersions::default();
+        }
+        let io = StripeIo::new(self.file.get_home(&self.writer), data, MonotonicTime::NEVER);
         let stripes = buffer.plan_writes(&data.layout).into_iter().enumerate();
         let stripes = stripes.filter(|(index, writes)| {
-            !writes.is_empty()
-                && self
-                    .copy_versions
-                    .get_version(data.layout.stripes[*index].get_primary().get_id())
-                    .is_none()
+            let primary = data.layout.stripes[*index].get_primary().get_id();
+            !writes.is_empty() && self.copy_versions.get_version(primary).is_none()
         });
         let write_stripe = |(index, writes): (usize, Vec<ObjectWrite>)| async move {
-            (index, io.write_buffered(index, &writes).await)
+            io.write_buffered(index, &writes, &buffer.reservation).await
         };
         // No write is left running, or it could overwrite a later one.
         let results = join_all(stripes.map(write_stripe).collect::<Vec<_>>()).await;
         let mut outcome = Ok(true);
-        for (index, result) in results {
+        for result in results {
             match result {
-                Ok(Some(version)) => self
-                    .copy_versions
-                    .raise_version(data.layout.stripes[index].get_primary().get_id(), version),
+                Ok(Some(writes)) => self.copy_versions.merge_versions(&writes.copy_versions),
                 Ok(None) => outcome = outcome.map(|_| false),
                 Err(error) if is_transient(&error) => outcome = outcome.and(Err(error)),
                 Err(error) => outcome = Err(error),

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use varve_proto::{DataState, STRIPE_UNIT_BYTES};
+use varve_proto::{DataState, Errno, STRIPE_UNIT_BYTES};
 
 use super::flush::{RETRY_DELAY, flush_batches};
 use super::open_file::OpenFile;
@@ -92,10 +92,19 @@ impl OpenFile {
         self.wait_for_write(client, last_write).await
     }
 
+    /// Requests a flush, and waits until its oldest batch is committed or discarded.
+    pub(super) async fn wait_for_batch(self: &Arc<Self>, client: &Client) -> Result<(), Error> {
+        let number = {
+            let mut state = self.state.lock();
+            self.request_flush(&mut state).min(state.flush_queue.get_finished_write() + 1)
+        };
+        self.wait_for_write(client, number).await
+    }
+
     /// Waits until write `number`, whose flush was requested, is committed or discarded.
     pub(super) async fn wait_for_write(&self, client: &Client, number: u64) -> Result<(), Error> {
         self.wait_for_progress(client, |state| {
-            state.flush_queue.is_write_finished(number) || state.open_lease.is_stale()
+            state.flush_queue.get_finished_write() >= number || state.open_lease.is_stale()
         })
         .await
     }
@@ -133,8 +142,10 @@ impl OpenFile {
                     return Ok(());
                 }
                 // The flush has no timeout, so it stalls when `unreachable_timeout` has passed.
-                if engine.get_config().options.unreachable_timeout.is_some() {
-                    state.flush_queue.stalls.check_since(stall_count)?;
+                let has_timeout = engine.get_config().options.unreachable_timeout.is_some();
+                match state.flush_queue.stalls.check_since(stall_count) {
+                    Err(error) if has_timeout || error == Errno::ENOSPC => return Err(error),
+                    _ => {}
                 }
             }
             tokio::select! {

@@ -6,6 +6,7 @@
 
 mod attributes;
 mod buffer;
+mod copies;
 mod flush;
 mod flush_wait;
 mod hold;
@@ -21,6 +22,7 @@ mod recall;
 mod reclaim;
 mod server_choice;
 mod service;
+mod shared_write;
 mod sharing;
 mod state;
 mod stripe;
@@ -95,6 +97,7 @@ impl File {
         let mut state = shared.state.lock();
         if options.write {
             state.add_writer();
+            shared.service.engine.request_initial_grants(state.get_data());
         }
         let initial_loss_count = state.losses.get_errors().get_count();
         let reported_loss_count = AtomicU64::new(state.losses.get_reported_count());

@@ -5,7 +5,6 @@ use varve_proto::{
     ObjectRange, ObjectSummary,
 };
 
-use super::stripe::locate_object;
 use crate::data_engine::convert_data_error;
 use crate::{Client, Error};
 
@@ -64,7 +63,8 @@ impl<'a> ObjectClient<'a> {
         data: &DataState,
         stripe_index: usize,
     ) -> Result<bool, Error> {
-        let (server, object) = locate_object(inode, data, stripe_index);
+        let primary = data.layout.stripes[stripe_index].get_primary();
+        let (server, object) = (primary.server, data.locate_copy(inode, stripe_index, primary));
         let id = object.id;
         let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
         let engine = &self.client.get_data_service()?.engine;

@@ -96,7 +96,7 @@ async fn open_inode(
     } else {
         send_time
     };
-    Ok(service.register_file(client, inode, (file_state, send_time), link_time))
+    Ok(service.register_file(client, inode, file_state, link_time))
 }
 
 /// See [`Client::create_open_file`].
@@ -133,7 +133,7 @@ pub(crate) async fn create_file(
     let file_state =
         FileState { size: 0, link_count: 1, modify_time: time, change_time: time, data };
     let inode = created.handle.inode;
-    let shared = service.register_file(client, inode, (file_state, send_time), send_time);
+    let shared = service.register_file(client, inode, file_state, send_time);
     let file = File::new(client.clone(), shared, options);
     if options.write {
         // Another task of this client may already have opened the file and replaced the lease.

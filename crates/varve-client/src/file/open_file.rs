@@ -1,13 +1,14 @@
 //! What all of a client's [`super::File`]s of one inode share, and how they gain access to it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
     ChangeOutput, DataChange, DataEpoch, DataState, Errno, FileGeneration, FileIntent, FileState,
-    InodeId, MonotonicTime, Sharing,
+    InodeId, MonotonicTime, Sharing, WriteSummary,
 };
 
 use super::home::FileHome;
@@ -15,7 +16,6 @@ use super::lock::LockOwners;
 use super::service::DataService;
 use super::sharing::use_file;
 use super::state::{AccessMode, QueryStart, State};
-use super::stripe::create_epoch_error;
 use crate::{Client, Error};
 
 /// The kernel reports the last close after `close` has returned, so another mount's claim may be
@@ -38,6 +38,8 @@ pub(super) struct OpenFile {
     pub(super) lock_owners: Mutex<LockOwners>,
     /// A client has one pending append at a time.
     pub(super) append_order: tokio::sync::Mutex<()>,
+    /// The shared writes that are being repeated. The file must be write-shared for them.
+    pub(super) repeated_write_count: AtomicUsize,
 }
 
 impl Drop for OpenFile {
@@ -64,8 +66,12 @@ impl OpenFile {
         self.state.lock().cache.expire_state();
     }
 
+    fn requires_sharing(&self) -> bool {
+        self.repeated_write_count.load(Relaxed) > 0
+    }
+
     fn start_query(&self) -> QueryStart {
-        self.state.lock().cache.start_query(self.get_time())
+        self.state.lock().cache.start_query()
     }
 
     /// Rereads the file's state, and returns the reply's data state. It recalls no lease.
@@ -127,12 +133,9 @@ impl OpenFile {
             self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
             return Ok(None);
         }
-        if intent == FileIntent::Write && self.get_data().sharing == Sharing::SharedAppend {
-            // This client's last append would otherwise be pending, and prevent the end of sharing.
-            self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
-        }
         let start = self.start_query();
-        let reply = use_file(self.get_home(client), intent, deadline).await;
+        let reply =
+            use_file(self.get_home(client), intent, self.requires_sharing(), deadline).await;
         let data = self.merge_reply(reply, start)?;
         if data.sharing.is_shared() {
             self.state.lock().cache.record_usage_report(intent, self.get_time());
@@ -179,8 +182,12 @@ impl OpenFile {
                 _ => return Ok(()),
             }
         };
-        let change =
-            DataChange::AcquireLease { holder, generation, is_append, requires_sharing: false };
+        let change = DataChange::AcquireLease {
+            holder,
+            generation,
+            is_append,
+            requires_sharing: self.requires_sharing(),
+        };
         match self.change_data(client, change).await {
             Ok(ChangeOutput::Leased { generation: granted_generation }) => {
                 let mut state = self.state.lock();
@@ -249,16 +256,22 @@ impl OpenFile {
         Ok(is_granted)
     }
 
-    /// Refreshes the state after a data server refused `epoch`.
-    pub(super) async fn refresh_epoch(
+    /// Sends `DataChange::CommitShared`. Returns false if `epoch` is old.
+    pub(super) async fn commit_shared(
         &self,
         client: &Client,
         epoch: DataEpoch,
-    ) -> Result<(), Error> {
-        if self.get_data().epoch > epoch || self.refresh_state(client).await?.epoch > epoch {
-            return Ok(());
+        writes: &WriteSummary,
+        append_sequence: u64,
+    ) -> Result<bool, Error> {
+        let holder = self.service.holder;
+        let change =
+            DataChange::CommitShared { holder, epoch, writes: writes.clone(), append_sequence };
+        if self.change_data(client, change).await? == ChangeOutput::StaleEpoch {
+            return Ok(false);
         }
-        Err(create_epoch_error(self.inode, epoch))
+        self.state.lock().cache.record_commit(epoch, writes);
+        Ok(true)
     }
 
     pub(super) async fn change_data(

@@ -7,7 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use varve_proto::{DataState, FileIntent, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES, Sharing};
+use varve_proto::{
+    Credentials, DataState, FileIntent, MonotonicTime, ObjectRange, STRIPE_UNIT_BYTES, Sharing,
+    WriteSummary,
+};
 
 use super::buffer::split_into_units;
 use super::open_file::OpenFile;
@@ -80,7 +83,7 @@ impl OpenFile {
                 self.ensure_open_lease(client).await?;
                 return Ok(bytes);
             } else {
-                self.refresh_epoch(client, data.epoch).await?;
+                self.expire_state();
             }
             self.get_home(client).check_deadline(deadline)?;
         }
@@ -113,7 +116,7 @@ impl OpenFile {
         reads
     }
 
-    /// Reads from `units` if they succeed. Returns `None` if the plan's epoch is old.
+    /// Reads from `units` if they succeed. Returns `None` if it must be repeated.
     async fn read_cached(
         &self,
         client: &Client,
@@ -131,7 +134,7 @@ impl OpenFile {
         self.fetch_range(client, plan, deadline).await
     }
 
-    /// Reads `range` of a write-shared file. Returns `None` if the plan's epoch is old.
+    /// Reads `range` of a write-shared file. Returns `None` if it must be repeated.
     ///
     /// The size is determined before the bytes are read. In the other order, a write that extends
     /// the file in between would read as zeros.
@@ -143,17 +146,26 @@ impl OpenFile {
         deadline: MonotonicTime,
     ) -> Result<Option<Bytes>, Error> {
         if plan.range.end < range.end {
-            let io = StripeIo::from_open_file(self, client, &plan.data, deadline);
-            let Some(writes) = io.apply_epoch().await? else {
+            self.refresh_state(client).await?;
+            let state = self.state.lock();
+            if state.get_data().generation != plan.data.generation {
                 return Ok(None);
-            };
-            self.state.lock().cache.raise_size(plan.data.epoch, writes.size);
-            plan.range = limit_range(range, writes.size.max(plan.range.end));
+            }
+            plan = ReadPlan::new(&state, range);
         }
-        if plan.data.sharing == Sharing::SharedAppend && !plan.range.is_empty() {
+        let known_end = plan.range.end;
+        if plan.range.is_empty() {
+            return Ok(Some(Bytes::new()));
+        } else if plan.data.sharing == Sharing::SharedAppend {
             self.wait_for_appends(client, &plan, deadline).await?;
+        } else {
+            // A write that overlaps the end of the file is returned whole or not at all.
+            plan.range.end = range.end.min(known_end.next_multiple_of(STRIPE_UNIT_BYTES));
         }
-        self.fetch_range(client, plan, deadline).await
+        let Some((parts, size)) = self.fetch_units(client, &plan, deadline).await? else {
+            return Ok(None);
+        };
+        Ok(Some(assemble_parts(range.start, size.clamp(known_end, plan.range.end), parts)))
     }
 
     /// Waits until the appends that start before the end of `plan` are written or have expired, or
@@ -178,41 +190,79 @@ impl OpenFile {
         }
     }
 
-    /// Returns `None` if the plan's epoch is old.
+    /// Returns `None` if it must be repeated.
     async fn fetch_range(
         &self,
         client: &Client,
         plan: ReadPlan,
         deadline: MonotonicTime,
     ) -> Result<Option<Bytes>, Error> {
-        let ReadPlan { data, range: Range { start, end }, buffered_parts } = plan;
-        let is_buffered = buffered_parts.iter().any(|(_, part)| part.len() as u64 == end - start);
-        let mut reads = Vec::new();
-        if !is_buffered && !data.layout.is_empty() {
-            for (offset, length) in split_into_units(start, end) {
-                reads.push(self.fetch_unit(client, &data, offset, length, deadline));
-            }
+        let Range { start, end } = plan.range;
+        let mut parts = Vec::new();
+        let is_buffered =
+            plan.buffered_parts.iter().any(|(_, part)| part.len() as u64 == end - start);
+        if !is_buffered && !plan.data.layout.is_empty() {
+            let Some((stored_parts, _)) = self.fetch_units(client, &plan, deadline).await? else {
+                return Ok(None);
+            };
+            parts = stored_parts;
         }
-        let parts: Option<Vec<_>> = try_join_all(reads).await?.into_iter().collect();
-        Ok(parts.map(|mut parts| {
-            parts.extend(buffered_parts);
-            assemble_parts(start, end, parts)
-        }))
+        parts.extend(plan.buffered_parts);
+        Ok(Some(assemble_parts(start, end, parts)))
     }
 
-    /// Returns `offset` with the stored bytes there, or `None` if `data.epoch` is old.
-    async fn fetch_unit(
+    /// Returns the stored bytes of the plan's range with their offsets, and the size that they imply
+    /// for a write-shared file. Returns `None` if the read must be repeated.
+    async fn fetch_units(
+        &self,
+        client: &Client,
+        plan: &ReadPlan,
+        deadline: MonotonicTime,
+    ) -> Result<Option<(Vec<(u64, Bytes)>, u64)>, Error> {
+        let data = &*plan.data;
+        let io = StripeIo::new(self.get_home(client), data, deadline);
+        let read_unit = |(offset, length): (u64, usize)| {
+            let (stripe_index, offset) = data.layout.locate_offset(offset);
+            io.read_range(stripe_index, ObjectRange { offset, length: length as u32 })
+        };
+        let list_units = || split_into_units(plan.range.start, plan.range.end);
+        let results = try_join_all(Vec::from_iter(list_units().map(read_unit))).await?;
+        let mut parts = Vec::with_capacity(results.len());
+        let mut writes = WriteSummary::default();
+        for ((offset, _), result) in list_units().zip(results) {
+            let Some((bytes, unit_writes)) = result else { return Ok(None) };
+            parts.push((offset, bytes));
+            writes.merge_summary(&unit_writes);
+        }
+        if !data.sharing.is_shared() {
+            writes.size = 0;
+        }
+        let is_committed = (writes.size == 0 && writes.copy_versions.is_empty())
+            || Box::pin(self.commit_read_writes(client, data, &writes)).await?;
+        Ok(is_committed.then_some((parts, writes.size)))
+    }
+
+    /// Commits the `writes` that a read has seen, unless their writer has. An old disk or a later
+    /// stat could otherwise contradict the read. Returns false if `data.epoch` is old.
+    async fn commit_read_writes(
         &self,
         client: &Client,
         data: &DataState,
-        offset: u64,
-        length: usize,
-        deadline: MonotonicTime,
-    ) -> Result<Option<(u64, Bytes)>, Error> {
-        let (stripe_index, object_offset) = data.layout.locate_offset(offset);
-        let range = ObjectRange { offset: object_offset, length: length as u32 };
-        let io = StripeIo::from_open_file(self, client, data, deadline);
-        Ok(io.read_range(stripe_index, range).await?.map(|bytes| (offset, bytes)))
+        writes: &WriteSummary,
+    ) -> Result<bool, Error> {
+        let is_committed = || {
+            let state = self.state.lock();
+            state.get_data().epoch == data.epoch && state.cache.includes_writes(writes)
+        };
+        if !is_committed() {
+            self.refresh_state(client).await?;
+        }
+        if is_committed() {
+            return Ok(true);
+        }
+        // With the reader's credentials, the commit would clear setuid.
+        let client = client.with_credentials(Credentials::default());
+        self.commit_shared(&client, data.epoch, writes, 0).await.map_err(Error::into_not_applied)
     }
 }
 

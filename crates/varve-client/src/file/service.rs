@@ -104,13 +104,13 @@ impl DataService {
         self.files.lock().get(&inode)?.upgrade()
     }
 
-    /// Returns the shared state of `inode`, with `file_state` from a query sent at `query_time`.
+    /// Returns the shared state of `inode`.
     /// `link_time` is the send time of a request that saw a link.
     pub(super) fn register_file(
         self: &Arc<Self>,
         client: &Client,
         inode: InodeId,
-        (file_state, query_time): (FileState, MonotonicTime),
+        file_state: FileState,
         link_time: MonotonicTime,
     ) -> Arc<OpenFile> {
         self.maintenance_start.call_once(|| {
@@ -123,10 +123,11 @@ impl DataService {
         if let Some(file) =
             known_file.as_ref().filter(|file| !file.state.lock().open_lease.is_stale())
         {
-            file.state.lock().merge_file_state(file_state, QueryStart::from_time(query_time));
+            file.state.lock().merge_file_state(file_state, QueryStart::default());
             return file.clone();
         }
-        let state = State::new(self.holder, (file_state, query_time), link_time + self.hold_term);
+        let state =
+            State::new(self.holder, file_state, self.engine.get_time(), link_time + self.hold_term);
         let file = Arc::new(OpenFile {
             inode,
             service: self.clone(),
@@ -136,6 +137,7 @@ impl DataService {
             lease_order: tokio::sync::RwLock::default(),
             lock_owners: Mutex::default(),
             append_order: tokio::sync::Mutex::default(),
+            repeated_write_count: 0.into(),
         });
         files.insert(inode, Arc::downgrade(&file));
         file

@@ -1,23 +1,29 @@
 //! The steps that any client takes on a file that has writers, whether or not it has the file open:
 //! recalls, barriers, and the end of write-sharing.
 
-use varve_proto::{DataChange, DataState, Errno, FileIntent, FileState, FileUse, MonotonicTime};
+use varve_proto::{
+    DataChange, DataCopy, DataState, Errno, FileIntent, FileState, FileUse, MonotonicTime, Sharing,
+};
 
 use super::home::{FileHome, get_data};
 use super::placement::is_connected;
 use super::stripe::StripeIo;
 use crate::{Cause, Error};
 
+/// Bound on the time from the start of a data server until waiting appends have been repeated.
+const APPEND_RETRY_MILLISECONDS: u64 = 2000;
+
 /// Returns a current state in which the file has no barrier and no other client's exclusive lease.
 /// For a read, the lease of a silent client may remain.
 pub(super) async fn use_file(
     home: FileHome<'_>,
     intent: FileIntent,
+    keeps_sharing: bool,
     deadline: MonotonicTime,
 ) -> Result<FileState, Error> {
     loop {
         let FileUse { state, is_holder_silent, .. } =
-            query_file_use(home, intent, deadline).await?;
+            query_file_use(home, intent, keeps_sharing, deadline).await?;
         if !home.has_foreign_lease(get_data(&state)?)
             || (is_holder_silent && intent == FileIntent::Read)
         {
@@ -28,19 +34,20 @@ pub(super) async fn use_file(
 }
 
 /// Sends `Query::UseFile` until the file has no barrier, and does the work that the replies name.
+/// With `keeps_sharing`, it does not end write-sharing.
 pub(super) async fn query_file_use(
     home: FileHome<'_>,
     intent: FileIntent,
+    mut keeps_sharing: bool,
     deadline: MonotonicTime,
 ) -> Result<FileUse, Error> {
-    let mut may_end_writing = true;
     loop {
         let file_use = home.query_use(intent, deadline).await?;
         let data = get_data(&file_use.state)?;
         let result = if data.barrier.is_some() {
             confirm_epoch(home, data, deadline).await
-        } else if file_use.can_end_writing && may_end_writing {
-            may_end_writing = !data.sharing.is_shared();
+        } else if file_use.can_end_writing && !(keeps_sharing && data.sharing.is_shared()) {
+            keeps_sharing |= data.sharing.is_shared();
             end_writing(home, data).await
         } else {
             return Ok(file_use);
@@ -53,6 +60,14 @@ pub(super) async fn query_file_use(
 async fn end_writing(home: FileHome<'_>, data: &DataState) -> Result<(), Error> {
     // The barrier would make the file's other stripes wait for a server that is down.
     if data.sharing.is_shared() && !is_connected(home.get_engine(), &data.layout).await {
+        return Ok(());
+    }
+    // An append whose reservation expired during an outage can finish only in the same generation.
+    let has_just_started = |(_, copy): (usize, &DataCopy)| {
+        let status = home.get_engine().get_status(copy.server);
+        status.is_ok_and(|it| it.uptime_milliseconds < APPEND_RETRY_MILLISECONDS)
+    };
+    if data.sharing == Sharing::SharedAppend && data.layout.list_copies().any(has_just_started) {
         return Ok(());
     }
     match home.change_data(DataChange::EndWriting { generation: data.generation }).await {
@@ -76,7 +91,7 @@ pub(super) async fn confirm_epoch(
 
 /// Completes the barrier of a change that was applied. An error leaves its outcome unknown.
 pub(super) async fn complete_barrier(home: FileHome<'_>) -> Result<(), Error> {
-    match query_file_use(home, FileIntent::Stat, home.client.compute_deadline()).await {
+    match query_file_use(home, FileIntent::Stat, false, home.client.compute_deadline()).await {
         Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok(()),
         Err(error @ Error::DataUnavailable { .. }) => Err(error),
         Err(error @ Error::NotApplied { .. }) => Err(error.into_outcome_unknown()),

@@ -8,6 +8,7 @@ mod lease;
 mod mapping;
 mod open_lease;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use varve_proto::{
 pub(super) use self::errors::ErrorSequence;
 use self::errors::LossLog;
 use self::flush_queue::FlushQueue;
-pub(super) use self::flush_queue::{QueuedWrites, SharedCommit};
+pub(super) use self::flush_queue::{Abandonment, QueuedWrites, SharedCommit};
 use self::inode_cache::InodeCache;
 pub(super) use self::inode_cache::QueryStart;
 pub(super) use self::lease::{ExclusiveLease, LeaseEnd};
@@ -29,6 +30,7 @@ use self::open_lease::OpenLease;
 use super::buffer::{BufferUsage, WriteBuffer};
 use super::read_ahead::ReadAheadUnits;
 use crate::Error;
+use crate::data_engine::DataEngine;
 
 /// A client that has not run for longer may have been declared silent.
 pub(super) const MAX_TICK_INTERVAL: Duration = varve_proto::limits::LEASE_TERM;
@@ -66,14 +68,14 @@ pub(super) struct State {
 }
 
 impl State {
-    /// `file_state` is from a query that was sent at `query_time`.
     pub(super) fn new(
         holder: ClientId,
-        (file_state, query_time): (FileState, MonotonicTime),
+        file_state: FileState,
+        now: MonotonicTime,
         open_lease_expiry: MonotonicTime,
     ) -> Self {
         let mut cache = InodeCache::default();
-        cache.merge_file_state(file_state, cache.start_query(query_time));
+        cache.merge_file_state(file_state, QueryStart::default());
         Self {
             open_lease: OpenLease::new(open_lease_expiry, cache.get_data().eviction_count),
             cache,
@@ -85,7 +87,7 @@ impl State {
             lease: None,
             writer_count: 0,
             has_seen_other_writer: false,
-            tick_time: query_time,
+            tick_time: now,
         }
     }
 
@@ -95,6 +97,10 @@ impl State {
 
     pub(super) fn get_lease(&self) -> Option<&ExclusiveLease> {
         self.lease.as_ref()
+    }
+
+    pub(super) fn get_lease_mut(&mut self) -> Option<&mut ExclusiveLease> {
+        self.lease.as_mut()
     }
 
     /// Returns the buffers, oldest first.
@@ -248,6 +254,11 @@ impl State {
         self.remove_lease();
     }
 
+    pub(super) fn try_reserve_space(&mut self, engine: &DataEngine, range: Range<u64>) -> bool {
+        let data = self.cache.get_data();
+        self.lease.as_mut().is_some_and(|lease| lease.try_reserve_space(engine, data, range))
+    }
+
     pub(super) fn buffer_write(
         &mut self,
         (offset, data): (u64, Bytes),
@@ -282,10 +293,21 @@ impl State {
         if byte_count == 0 {
             return;
         }
-        tracing::warn!(byte_count, %error, "discarding writes that were not synced");
-        self.lease.iter_mut().for_each(ExclusiveLease::start_abort);
         self.read_ahead.clear();
-        self.losses.record_loss(error);
+        if let Some(error) = self.lease.as_mut().and_then(|lease| lease.start_abort(error)) {
+            tracing::warn!(byte_count, %error, "discarding writes that were not synced");
+            self.losses.record_loss(error);
+        }
+    }
+
+    /// Drops the buffered writes if a truncation to `size` removes all. Returns whether it does.
+    pub(super) fn drop_truncated_writes(&mut self, size: u64) -> bool {
+        if self.get_buffers().any(|buffer| buffer.find_extents(0, size).next().is_some()) {
+            return false;
+        }
+        self.read_ahead.clear();
+        self.lease.as_mut().and_then(|lease| lease.start_abort(Errno::ENOSPC.into()));
+        true
     }
 
     pub(super) fn mark_stale(&mut self) {

@@ -181,14 +181,13 @@ impl FileUpdate<'_> {
                 self.data.abort_lease(self.inode.size);
             }
             DataChange::CommitShared { holder, epoch, ref writes, append_sequence } => {
-                let has_writes = !writes.copy_versions.is_empty();
-                if has_writes && epoch != self.data.epoch && self.data.layout.is_mirrored() {
+                if *writes != WriteSummary::default() && epoch != self.data.epoch {
                     return Ok(ChangeOutput::StaleEpoch);
                 }
                 let appends = &mut self.data.pending_appends;
                 appends
                     .retain(|append| append.holder != holder || append.sequence > append_sequence);
-                self.commit_shared(epoch, writes)?;
+                self.commit_shared(writes)?;
             }
             DataChange::EndWriting { generation } => self.end_writing(generation)?,
             DataChange::Truncate { holder, generation, eviction_count, size, acquires_lease } => {
@@ -307,22 +306,16 @@ impl FileUpdate<'_> {
         self.data.get_time_floor(self.inode.times.modify, self.inode.times.change)
     }
 
-    fn commit_shared(&mut self, epoch: DataEpoch, writes: &WriteSummary) -> Result<(), Errno> {
+    fn commit_shared(&mut self, writes: &WriteSummary) -> Result<(), Errno> {
         if writes.size > 0 {
             self.clear_privilege_bits();
         }
+        if self.data.sharing.is_shared() {
+            return self.commit_writes(writes);
+        }
         // A reader that has made the copies equal commits their versions without write-sharing.
-        if epoch == self.data.epoch {
-            self.data.commit_versions(&writes.copy_versions);
-        }
-        // The confirmation of a later epoch commits what remains of the writes.
-        let is_superseded = self.data.barrier.is_some()
-            || epoch < self.data.confirmed_epoch
-            || self.data.get_surviving_size(epoch) != Some(u64::MAX);
-        if is_superseded || !self.data.sharing.is_shared() {
-            return Ok(());
-        }
-        self.commit_writes(writes)
+        self.data.commit_versions(&writes.copy_versions);
+        Ok(())
     }
 
     fn end_writing(&mut self, generation: FileGeneration) -> Result<(), Errno> {

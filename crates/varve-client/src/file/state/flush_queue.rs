@@ -1,18 +1,31 @@
 //! Which writes await their commit, and whether a task works on them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use varve_proto::{Credentials, DataEpoch, MonotonicTime, WriteSummary};
 
 use super::ErrorSequence;
+use crate::Error;
 
 /// Acknowledged shared writes that the inode lacks.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct SharedCommit {
     pub(crate) epoch: DataEpoch,
     pub(crate) writes: WriteSummary,
+    /// The append that `writes` complete, or 0.
     pub(crate) append_sequence: u64,
-    /// A write of unknown outcome may still reach a data server.
+    pub(crate) result: CommitResult,
+}
+
+/// Stays unset if the epoch of the commit is old.
+pub(crate) type CommitResult = Arc<OnceLock<Result<(), Error>>>;
+
+/// What shared writes have left behind by failing or being cancelled.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Abandonment {
+    /// The latest append that readers may be waiting for, or 0.
+    pub(crate) append_sequence: u64,
+    /// A request may still reach a data server.
     pub(crate) raises_epoch: bool,
 }
 
@@ -21,6 +34,7 @@ pub(crate) struct QueuedWrites {
     pub(crate) last_write: u64,
     pub(crate) writer: Arc<Credentials>,
     pub(crate) shared_commit: Option<SharedCommit>,
+    pub(crate) abandonment: Abandonment,
 }
 
 /// Writes are numbered from 1, and `finished_write <= requested_write <= last_write`.
@@ -38,14 +52,15 @@ pub(crate) struct FlushQueue {
     /// The next commit uses this identity, which decides whether setuid is cleared.
     writer: Option<Arc<Credentials>>,
     shared_commit: Option<SharedCommit>,
+    abandonment: Abandonment,
     is_task_running: bool,
     /// Errors after which the flush tries again.
     pub(crate) stalls: ErrorSequence,
 }
 
 impl FlushQueue {
-    pub(crate) fn is_write_finished(&self, number: u64) -> bool {
-        self.finished_write >= number
+    pub(crate) fn get_finished_write(&self) -> u64 {
+        self.finished_write
     }
 
     pub(crate) fn get_abandoned_write(&self) -> u64 {
@@ -80,26 +95,37 @@ impl FlushQueue {
         }
     }
 
-    /// Adds `commit` to the next `CommitShared`.
+    /// Adds `commit` to the next `CommitShared`, and returns the result of that.
     pub(crate) fn add_shared_write(
         &mut self,
         commit: SharedCommit,
         caller: &Arc<Credentials>,
         now: MonotonicTime,
+    ) -> CommitResult {
+        self.add_write(caller, now);
+        match &mut self.shared_commit {
+            Some(pending) if pending.epoch > commit.epoch => commit.result,
+            Some(pending) if pending.epoch == commit.epoch => {
+                pending.writes.merge_summary(&commit.writes);
+                pending.append_sequence = pending.append_sequence.max(commit.append_sequence);
+                pending.result.clone()
+            }
+            pending => pending.insert(commit).result.clone(),
+        }
+    }
+
+    pub(crate) fn abandon_write(
+        &mut self,
+        abandonment: Abandonment,
+        caller: &Arc<Credentials>,
+        now: MonotonicTime,
     ) {
         self.add_write(caller, now);
-        if commit.raises_epoch {
+        let pending = &mut self.abandonment;
+        pending.append_sequence = pending.append_sequence.max(abandonment.append_sequence);
+        if abandonment.raises_epoch {
+            pending.raises_epoch = true;
             self.abandoned_write = self.last_write;
-        }
-        let pending = self.shared_commit.get_or_insert_default();
-        pending.append_sequence = pending.append_sequence.max(commit.append_sequence);
-        pending.raises_epoch |= commit.raises_epoch;
-        // The confirmation of the later epoch commits the writes of the earlier one.
-        if commit.epoch > pending.epoch {
-            pending.epoch = commit.epoch;
-            pending.writes = commit.writes;
-        } else if commit.epoch == pending.epoch {
-            pending.writes.merge_summary(&commit.writes);
         }
     }
 
@@ -123,6 +149,7 @@ impl FlushQueue {
             last_write: self.request_writes(),
             writer: self.writer.take().unwrap_or_default(),
             shared_commit: self.shared_commit.take(),
+            abandonment: std::mem::take(&mut self.abandonment),
         }
     }
 

@@ -11,18 +11,10 @@ use varve_proto::{
 /// A client that uses a write-shared file tells its home this often. Safety does not depend on it.
 const USAGE_REPORT_PERIOD: Duration = Duration::from_millis(400);
 
-/// When a query for the file's state was sent.
-#[derive(Clone, Copy)]
+/// Orders a query for the file's state with the calls of `expire_state`. The default precedes all.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct QueryStart {
-    time: MonotonicTime,
     expiration_count: u64,
-}
-
-impl QueryStart {
-    /// Returns the start of a query that may precede every call of `expire_state`.
-    pub(crate) fn from_time(time: MonotonicTime) -> Self {
-        Self { time, expiration_count: 0 }
-    }
 }
 
 #[derive(Default)]
@@ -32,8 +24,6 @@ pub(crate) struct InodeCache {
     size: u64,
     /// The next write gets a later time, whatever this client's clock reads.
     latest_time: Timestamp,
-    /// `data` includes all changes that were committed before this time.
-    query_time: MonotonicTime,
     /// `data` is outdated while these differ: the calls of `expire_state`, and those that preceded
     /// the latest answered query.
     expiration_count: u64,
@@ -52,10 +42,6 @@ impl InodeCache {
         self.size
     }
 
-    pub(crate) fn get_query_time(&self) -> MonotonicTime {
-        self.query_time
-    }
-
     /// Makes the next access read the file's state from its home.
     pub(crate) fn expire_state(&mut self) {
         self.expiration_count += 1;
@@ -69,8 +55,8 @@ impl InodeCache {
         self.refreshed_count < self.expiration_count
     }
 
-    pub(crate) fn start_query(&self, now: MonotonicTime) -> QueryStart {
-        QueryStart { time: now, expiration_count: self.expiration_count }
+    pub(crate) fn start_query(&self) -> QueryStart {
+        QueryStart { expiration_count: self.expiration_count }
     }
 
     pub(super) fn is_usage_report_due(&self, intent: FileIntent, now: MonotonicTime) -> bool {
@@ -87,15 +73,14 @@ impl InodeCache {
         }
     }
 
-    /// Replies may arrive out of order, but the generation only grows, and so do the size and the
-    /// versions within an epoch.
+    /// Replies may arrive out of order, but the generation and the epoch only grow, and so do the
+    /// size and the versions within an epoch.
     pub(super) fn merge_file_state(&mut self, file_state: FileState, start: QueryStart) {
         let Some(mut data) = file_state.data else { return };
-        self.query_time = self.query_time.max(start.time);
         self.refreshed_count = self.refreshed_count.max(start.expiration_count);
         self.raise_latest_time(data.get_time_floor(file_state.modify_time, file_state.change_time));
         let known = &self.data;
-        if data.generation < known.generation {
+        if (data.generation, data.epoch) < (known.generation, known.epoch) {
             return;
         }
         if data.epoch == known.epoch {
@@ -130,16 +115,17 @@ impl InodeCache {
         self.latest_time
     }
 
-    pub(crate) fn raise_size(&mut self, epoch: DataEpoch, size: u64) {
-        if self.data.epoch == epoch {
-            self.size = self.size.max(size);
-        }
+    /// Returns whether the inode is known to have the size and the disk versions of `writes`.
+    pub(crate) fn includes_writes(&self, writes: &WriteSummary) -> bool {
+        let mut versions = writes.copy_versions.list_versions().iter();
+        writes.size <= self.size
+            && versions.all(|&(copy, it)| Some(it) <= self.data.copy_versions.get_version(copy))
     }
 
     /// Records that the home has committed `writes` in `epoch`.
     pub(crate) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
-        self.raise_size(epoch, writes.size);
         if self.data.epoch == epoch {
+            self.size = self.size.max(writes.size);
             Arc::make_mut(&mut self.data).copy_versions.merge_versions(&writes.copy_versions);
         }
     }

@@ -1,10 +1,13 @@
 //! The exclusive lease, and the writes that are buffered under it.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use varve_proto::{FileGeneration, Timestamp};
+use varve_proto::{DataState, FileGeneration, Timestamp};
 
+use crate::Error;
+use crate::data_engine::DataEngine;
 use crate::file::buffer::{BufferUsage, WriteBuffer};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,6 +28,11 @@ pub(crate) struct ExclusiveLease {
     active: WriteBuffer,
     /// Older writes, kept until they are committed.
     batch: Option<Arc<WriteBuffer>>,
+    /// Set while the buffers hold one write without reserved space, and nothing else. Its caller
+    /// waits for the commit, and gets the error that discards it.
+    write_through_error: Option<Arc<OnceLock<Error>>>,
+    /// The next write gets no reservation.
+    requires_write_through: bool,
 }
 
 impl ExclusiveLease {
@@ -35,6 +43,8 @@ impl ExclusiveLease {
             end: None,
             active: WriteBuffer::default(),
             batch: None,
+            write_through_error: None,
+            requires_write_through: false,
         }
     }
 
@@ -65,6 +75,35 @@ impl ExclusiveLease {
         self.batch.as_deref().into_iter().chain([&self.active])
     }
 
+    pub(crate) fn is_writing_through(&self) -> bool {
+        self.write_through_error.is_some()
+    }
+
+    pub(crate) fn require_write_through(&mut self) {
+        self.requires_write_through = true;
+    }
+
+    /// Reserves the space of a write to `range`, which may be buffered only if this succeeds.
+    pub(super) fn try_reserve_space(
+        &mut self,
+        engine: &DataEngine,
+        data: &DataState,
+        range: Range<u64>,
+    ) -> bool {
+        !self.requires_write_through
+            && !self.is_writing_through()
+            && self.active.reservation.try_extend(engine, data, range)
+    }
+
+    /// Admits one write without a reservation, unless other writes are buffered.
+    pub(crate) fn start_write_through(&mut self) -> Option<Arc<OnceLock<Error>>> {
+        if self.batch.is_some() || self.get_active_bytes() > 0 {
+            return None;
+        }
+        self.requires_write_through = false;
+        Some(self.write_through_error.insert(Arc::default()).clone())
+    }
+
     pub(super) fn buffer_write(
         &mut self,
         offset: u64,
@@ -85,6 +124,9 @@ impl ExclusiveLease {
     }
 
     pub(super) fn finish_batch(&mut self) {
+        if self.batch.is_some() {
+            self.write_through_error = None;
+        }
         self.batch = None;
     }
 
@@ -92,10 +134,14 @@ impl ExclusiveLease {
         self.end.get_or_insert(LeaseEnd::Release);
     }
 
-    /// Discards the buffers.
-    pub(super) fn start_abort(&mut self) {
+    /// Discards the buffers. Returns `error` if they held writes that have returned.
+    pub(super) fn start_abort(&mut self, error: Error) -> Option<Error> {
         self.active = WriteBuffer::default();
         self.batch = None;
         self.end = Some(LeaseEnd::Abort);
+        match self.write_through_error.take() {
+            Some(cell) => cell.set(error).err(),
+            None => Some(error),
+        }
     }
 }

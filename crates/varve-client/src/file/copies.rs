@@ -1,0 +1,178 @@
+//! Changes a file's copies after one of them has failed a request.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use varve_proto::{
+    CopyChange, CopyId, DataChange, DataCopy, DataError, DataRequest, DataState, Errno,
+    MonotonicTime, ObjectRange, ObjectReference,
+};
+
+use super::home::FileHome;
+use crate::data_engine::{CopyError, CopyFailure};
+use crate::{Cause, Error};
+
+/// After this time without a survivor's reply, the failed copy is tried again.
+const SURVIVOR_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for the other stripes of a silent server, which the caller does not need yet.
+const OTHER_SURVIVOR_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Records the incarnation of the copy of `error`, or removes that copy. Returns whether the file's
+/// epoch now exceeds that of `data`. If it does not, the stripe has no reachable copy yet. In both
+/// cases the caller rereads the inode and repeats its request, until its deadline.
+pub(super) async fn replace_failed_copy(
+    home: FileHome<'_>,
+    data: &DataState,
+    error: CopyError,
+    deadline: MonotonicTime,
+) -> Result<bool, Error> {
+    let engine = home.get_engine();
+    let server = error.copy.server;
+    let changes = match error.failure {
+        CopyFailure::StaleEpoch => return Ok(true),
+        CopyFailure::Restarted(incarnation) => {
+            let mut changes = list_incarnation_changes(home, data);
+            changes.push(CopyChange::RecordIncarnation { server, incarnation });
+            changes
+        }
+        _ => {
+            let is_silent = matches!(error.failure, CopyFailure::Silent(_));
+            let retry_time = deadline.min(engine.get_time() + SURVIVOR_TIMEOUT);
+            let (survivor, other_removals) =
+                futures::join!(find_survivor(home, data, error.copy, retry_time), async {
+                    if is_silent {
+                        list_other_removals(home, data, error.copy).await
+                    } else {
+                        Vec::new()
+                    }
+                });
+            match survivor {
+                Survivor::Confirmed => {}
+                Survivor::HasLaterEpoch => return Ok(true),
+                Survivor::Absent if !is_silent => return Err(error.into_error()),
+                Survivor::Absent | Survivor::Silent => {
+                    engine.sleep(OTHER_SURVIVOR_TIMEOUT).await;
+                    let has_failed = |copy: &DataCopy| {
+                        engine.find_connection(copy.server).is_none()
+                            && engine.get_time() >= engine.get_failure_time(copy.server)
+                    };
+                    let (stripe_index, _) = get_copy(data, error.copy);
+                    let is_expired = engine.get_time() >= deadline
+                        || data.layout.stripes[stripe_index].list_in_sync_copies().any(has_failed);
+                    return if is_expired {
+                        Err(describe_outage(home, data, error))
+                    } else {
+                        Ok(false)
+                    };
+                }
+            }
+            tracing::debug!(inode = %home.inode, ?error, "removing a copy");
+            [vec![CopyChange::Remove(error.copy)], other_removals].concat()
+        }
+    };
+    let change = DataChange::ChangeCopies { epoch: data.epoch, changes };
+    match home.change_data_until(change, deadline).await {
+        Err(error) if error != Errno::ESTALE => Err(error),
+        _ => Ok(true),
+    }
+}
+
+/// Returns the changes that record the known incarnations of the file's connected servers.
+pub(super) fn list_incarnation_changes(home: FileHome<'_>, data: &DataState) -> Vec<CopyChange> {
+    let mut changes = Vec::new();
+    for (_, &DataCopy { server, incarnation: recorded, .. }) in data.layout.list_copies() {
+        let status = home.get_engine().get_status(server);
+        let incarnation = status.map_or(recorded, |status| status.incarnation);
+        let change = CopyChange::RecordIncarnation { server, incarnation };
+        if incarnation != recorded && !changes.contains(&change) {
+            changes.push(change);
+        }
+    }
+    changes
+}
+
+/// Asks whether the disk of `copy`, in any incarnation, has its version and confirmed truncations.
+pub(super) async fn confirm_copy(
+    home: FileHome<'_>,
+    data: &DataState,
+    (stripe_index, copy): (usize, &DataCopy),
+    deadline: MonotonicTime,
+) -> Result<Result<(), DataError>, Error> {
+    let object = data.locate_copy(home.inode, stripe_index, copy);
+    let request = DataRequest::Read {
+        object: ObjectReference { incarnation: None, ..object },
+        range: ObjectRange { offset: 0, length: 0 },
+    };
+    Ok(home.get_engine().send_request(copy.server, deadline, &request).await?.map(drop))
+}
+
+/// The best answer of a stripe's other in-sync copies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Survivor {
+    Confirmed,
+    HasLaterEpoch,
+    Silent,
+    /// There is none, or each has lost data.
+    Absent,
+}
+
+fn get_copy(data: &DataState, id: CopyId) -> (usize, &DataCopy) {
+    data.layout.find_copy(id).expect("the failed request was for a listed copy")
+}
+
+async fn find_survivor(
+    home: FileHome<'_>,
+    data: &DataState,
+    failed_id: CopyId,
+    deadline: MonotonicTime,
+) -> Survivor {
+    let (stripe_index, failed_copy) = get_copy(data, failed_id);
+    if failed_copy.is_joining {
+        return Survivor::Confirmed;
+    }
+    let copies = data.layout.stripes[stripe_index].list_in_sync_copies();
+    let mut replies = FuturesUnordered::new();
+    for copy in copies.filter(|copy| *copy != failed_copy) {
+        replies.push(confirm_copy(home, data, (stripe_index, copy), deadline));
+    }
+    let mut survivor = Survivor::Absent;
+    while let Some(reply) = replies.next().await {
+        match reply {
+            Ok(Ok(())) => return Survivor::Confirmed,
+            Ok(Err(DataError::StaleEpoch { .. })) => return Survivor::HasLaterEpoch,
+            Ok(Err(_)) => {}
+            Err(_) => survivor = Survivor::Silent,
+        }
+    }
+    survivor
+}
+
+/// Returns the removals of the file's other copies on the server of `silent_id` that have a survivor.
+async fn list_other_removals(
+    home: FileHome<'_>,
+    data: &DataState,
+    silent_id: CopyId,
+) -> Vec<CopyChange> {
+    let deadline = home.get_engine().get_time() + OTHER_SURVIVOR_TIMEOUT;
+    let ids = data.layout.list_copies().map(|(_, copy)| copy.get_id());
+    let ids = Vec::from_iter(ids.filter(|id| id.server == silent_id.server && *id != silent_id));
+    let plan_removal = |id| async move {
+        let survivor = find_survivor(home, data, id, deadline).await;
+        (survivor == Survivor::Confirmed).then_some(CopyChange::Remove(id))
+    };
+    join_all(ids.into_iter().map(plan_removal)).await.into_iter().flatten().collect()
+}
+
+/// Returns a retryable error that names a silent server of the stripe.
+fn describe_outage(home: FileHome<'_>, data: &DataState, error: CopyError) -> Error {
+    let mut copies = data.layout.stripes[get_copy(data, error.copy).0].list_in_sync_copies();
+    match copies.find(|copy| copy.get_id() != error.copy) {
+        Some(&DataCopy { server, .. }) if !matches!(error.failure, CopyFailure::Silent(_)) => {
+            let timeout = Error::DataUnavailable { server, cause: Cause::Timeout };
+            home.get_engine().get_status(server).err().unwrap_or(timeout)
+        }
+        _ => error.into_error(),
+    }
+}

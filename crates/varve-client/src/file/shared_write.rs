@@ -1,0 +1,209 @@
+//! Writes and appends to a write-shared file. Each is durable and committed when it returns.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use varve_proto::{
+    ChangeOutput, DataChange, DataState, Errno, MonotonicTime, ObjectRange, WriteSummary,
+};
+
+use super::open_file::OpenFile;
+use super::state::{Abandonment, AccessMode, SharedCommit};
+use super::stripe::StripeIo;
+use crate::data_engine::{ObjectWrite, PendingWrite, split_into_units};
+use crate::{Cause, Client, Error};
+
+/// One call's write, over all its attempts.
+pub(super) struct SharedWrite<'a> {
+    file: &'a Arc<OpenFile>,
+    client: &'a Client,
+    deadline: MonotonicTime,
+    bytes: Bytes,
+    /// By position among the write's units. Every attempt uses the same IDs.
+    unit_writes: Vec<PendingWrite<'a>>,
+    /// What the flush must do if the call fails or is cancelled now.
+    abandonment: Abandonment,
+    /// The write is counted in `OpenFile::repeated_write_count`.
+    is_repeated: bool,
+}
+
+impl Drop for SharedWrite<'_> {
+    fn drop(&mut self) {
+        self.file.repeated_write_count.fetch_sub(self.is_repeated.into(), Relaxed);
+        if self.abandonment != Abandonment::default() {
+            let mut state = self.file.state.lock();
+            let now = self.file.get_time();
+            state.flush_queue.abandon_write(self.abandonment, &self.client.credentials, now);
+            self.file.request_flush(&mut state);
+        }
+    }
+}
+
+impl<'a> SharedWrite<'a> {
+    pub(super) fn new(file: &'a Arc<OpenFile>, client: &'a Client, bytes: &[u8]) -> Self {
+        Self {
+            file,
+            client,
+            deadline: client.compute_deadline(),
+            bytes: Bytes::copy_from_slice(bytes),
+            unit_writes: Vec::new(),
+            abandonment: Abandonment::default(),
+            is_repeated: false,
+        }
+    }
+
+    pub(super) async fn write_at(
+        mut self,
+        mut data: Arc<DataState>,
+        offset: u64,
+    ) -> Result<(), Error> {
+        while !self.try_write(&data, offset).await? {
+            data = self.regain_sharing().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns a current state in which the file is write-shared. Under an exclusive lease, the
+    /// write would lose its IDs, and could be applied a second time over a later write.
+    async fn regain_sharing(&mut self) -> Result<Arc<DataState>, Error> {
+        loop {
+            match self.reread_state().await? {
+                (AccessMode::Shared, data) => return Ok(data),
+                (AccessMode::Exclusive, _) => self.file.state.lock().release_lease(),
+                (_, data) => self.file.acquire_lease(self.client, &data, false).await?,
+            }
+        }
+    }
+
+    async fn reread_state(&mut self) -> Result<(AccessMode, Arc<DataState>), Error> {
+        if !std::mem::replace(&mut self.is_repeated, true) {
+            self.file.repeated_write_count.fetch_add(1, Relaxed);
+        }
+        self.file.expire_state();
+        self.file.gain_write_access(self.client, self.deadline).await
+    }
+
+    /// Returns the append's offset, or `None` if the file's state has changed and nothing was
+    /// reserved.
+    pub(super) async fn append(
+        file: &'a Arc<OpenFile>,
+        client: &'a Client,
+        bytes: &[u8],
+    ) -> Result<Option<u64>, Error> {
+        // This guard outlives `write`, so that the next append sees its abandonment.
+        let _order = file.append_order.lock().await;
+        let mut write = Self::new(file, client, bytes);
+        let (AccessMode::Shared, data) = file.gain_write_access(client, write.deadline).await?
+        else {
+            return Ok(None);
+        };
+        let sequence = file.service.allocate_sequence();
+        write.abandonment.append_sequence = sequence;
+        let (holder, length) = (file.service.holder, bytes.len() as u64);
+        let change = DataChange::ReserveAppend { holder, epoch: data.epoch, sequence, length };
+        let expiry = file.get_time() + file.service.hold_term;
+        match file.change_data(client, change).await {
+            Ok(ChangeOutput::AppendReserved { offset }) => {
+                write.write_reserved_range(data, offset, expiry).await.map(|()| Some(offset))
+            }
+            Err(error) if error != Errno::ESTALE => Err(error),
+            _ => {
+                write.abandonment = Abandonment::default();
+                file.expire_state();
+                Ok(None)
+            }
+        }
+    }
+
+    /// Writes an append that was reserved at `offset` in the state `data`, until `expiry`.
+    async fn write_reserved_range(
+        &mut self,
+        mut data: Arc<DataState>,
+        offset: u64,
+        expiry: MonotonicTime,
+    ) -> Result<(), Error> {
+        let DataState { epoch, generation, .. } = *data;
+        let reservation = (self.file.service.holder, self.abandonment.append_sequence);
+        // The append is ordered at its reservation, so later truncations apply to it.
+        while let Some(size) = data.get_surviving_size(epoch) {
+            self.bytes.truncate(size.saturating_sub(offset) as usize);
+            // Within one generation, the home gives even an expired range to no other append.
+            let is_reserved = data.generation == generation
+                || data.pending_appends.iter().any(|it| (it.holder, it.sequence) == reservation);
+            // After the expiry, the truncation may be the fence of an aborted lease instead.
+            if !is_reserved && (!self.bytes.is_empty() || self.file.get_time() >= expiry) {
+                break;
+            } else if self.bytes.is_empty() || self.try_write(&data, offset).await? {
+                return Ok(());
+            }
+            data = self.reread_state().await?.1;
+        }
+        // The reservation has expired, so the range stays a hole. The file remains usable.
+        Err(self.client.get_engine().create_error(self.file.inode.get_home(), Cause::Timeout))
+    }
+
+    /// Writes and commits the bytes in `data.epoch`. Returns false if that must be repeated.
+    async fn try_write(&mut self, data: &DataState, start: u64) -> Result<bool, Error> {
+        let mut commit = SharedCommit { epoch: data.epoch, ..SharedCommit::default() };
+        self.abandonment.raises_epoch = true;
+        match self.write_units(data, start, &mut commit.writes).await {
+            Ok(true) => commit.append_sequence = self.abandonment.append_sequence,
+            Err(error) if !error.is_retryable() && !self.is_repeated => {
+                // No request is left running, and the units before the refused one are written.
+                self.abandonment.raises_epoch = false;
+                self.commit_writes(commit).await?;
+                return Err(error);
+            }
+            result => return result,
+        }
+        let is_committed = self.commit_writes(commit).await?;
+        if is_committed {
+            self.abandonment = Abandonment::default();
+        }
+        Ok(is_committed)
+    }
+
+    /// Adds each unit that all copies have to `writes`. Returns false if that must be repeated.
+    async fn write_units(
+        &mut self,
+        data: &DataState,
+        start: u64,
+        writes: &mut WriteSummary,
+    ) -> Result<bool, Error> {
+        let engine = &self.file.service.engine;
+        let io = StripeIo::new(self.file.get_home(self.client), data, self.deadline);
+        let wall_time = engine.get_driver().get_wall_time();
+        let time = self.file.state.lock().cache.assign_write_time(wall_time);
+        // In file order, so that a reader at the end of the file never sees a gap.
+        let units = split_into_units(start, start + self.bytes.len() as u64);
+        for (position, (offset, length)) in units.enumerate() {
+            if position == self.unit_writes.len() {
+                self.unit_writes.push(engine.start_write());
+            }
+            let (stripe_index, object_offset) = data.layout.locate_offset(offset);
+            let range = ObjectRange { offset: object_offset, length: length as u32 };
+            let payload = self.bytes.slice((offset - start) as usize..).slice(..length);
+            let write = ObjectWrite::from_range(range, payload);
+            let id = self.unit_writes[position].id;
+            match io.write_shared(stripe_index, &write, id, time).await? {
+                Some(unit_writes) => writes.merge_summary(&unit_writes),
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Commits together with the client's concurrent writes. Returns false if the epoch is old.
+    async fn commit_writes(&self, commit: SharedCommit) -> Result<bool, Error> {
+        let (result, number) = {
+            let mut state = self.file.state.lock();
+            state.cache.raise_latest_time(commit.writes.time);
+            let now = self.file.get_time();
+            let result = state.flush_queue.add_shared_write(commit, &self.client.credentials, now);
+            (result, self.file.request_flush(&mut state))
+        };
+        self.file.wait_for_write(self.client, number).await?;
+        Ok(result.get().cloned().transpose()?.is_some())
+    }
+}
