@@ -241,9 +241,10 @@ impl Admission {
             let participant = &self.participants[peer.to_index()];
             if participant.queue.is_empty() {
                 None
-            } else if !context.membership.is_reachable(peer)
-                || participant.get_silence(now) >= context.settings.request_timeout
-            {
+            } else if !context.membership.is_reachable(peer) {
+                let is_overdue = now >= context.membership.get_failover_deadline(peer);
+                is_overdue.then_some((peer, Verdict::Refuse(peer)))
+            } else if participant.get_silence(now) >= context.settings.request_timeout {
                 Some((peer, Verdict::Refuse(peer)))
             } else {
                 (!participant.is_full()).then_some((peer, Verdict::Start))

@@ -366,6 +366,15 @@ impl Coordinator {
         true
     }
 
+    /// Refuses `task` if no successor of the unreachable `peer` is expected.
+    fn wait_for_failover(&mut self, context: &mut Context, task: Box<ChangeTask>, peer: ShardId) {
+        if context.now.monotonic < context.membership.get_failover_deadline(peer) {
+            self.wait_for_participant(context, task, peer);
+        } else {
+            self.refuse_change(context, &task, peer);
+        }
+    }
+
     fn wait_for_participant(
         &mut self,
         context: &mut Context,
@@ -424,8 +433,6 @@ impl Coordinator {
                 membership: &context.membership,
                 topology: context.database.engine.get_topology(),
                 window_usage: context.database.engine.get_window_usage(),
-                now: context.now.monotonic,
-                peer_timeout: context.settings.peer_timeout,
                 random: &mut self.random,
             },
         };
@@ -444,7 +451,7 @@ impl Coordinator {
             Err(PlanError::Errno(errno)) => Err(errno),
             Err(PlanError::Miss(key)) => return context.wait_for_load(Task::Change(task), key),
             Err(PlanError::Unavailable(shard)) => {
-                return self.refuse_change(context, &task, shard);
+                return self.wait_for_failover(context, task, shard);
             }
             Err(PlanError::RankTooLow { moved, parent, rank }) => {
                 return RankUpdateTask::start_update(context, self, task, moved, parent, rank);
@@ -454,6 +461,9 @@ impl Coordinator {
             steps.iter().fold(ShardSet::from(context.id), |shards, step| shards | step.shards);
         let header = match context.database.engine.create_header(participants) {
             Ok(header) => header,
+            Err(shard) if !context.membership.is_reachable(shard) => {
+                return self.wait_for_failover(context, task, shard);
+            }
             // A refusal would discard what earlier attempts learned, and they occupy the window too.
             Err(shard) if task.retry_count > 0 => {
                 record_mark("replan_waited_for_window");
@@ -586,7 +596,9 @@ impl Coordinator {
 
     /// Plans again after a randomized exponential backoff, or reports `blocker` at the deadline.
     fn retry_change(&mut self, context: &mut Context, mut task: Box<ChangeTask>, blocker: ShardId) {
-        if context.now.monotonic >= task.deadline || !context.membership.is_reachable(blocker) {
+        if !context.membership.is_reachable(blocker) {
+            return self.wait_for_failover(context, task, blocker);
+        } else if context.now.monotonic >= task.deadline {
             return self.refuse_change(context, &task, blocker);
         }
         let backoff = (FIRST_BACKOFF * (1 << task.retry_count.min(10))).min(MAX_BACKOFF);

@@ -165,14 +165,21 @@ impl DirectoryReads {
     fn start_probe(&mut self, context: &mut Context, mut read: DirectoryRead) {
         let unreachable = (read.shards - context.membership.get_reachable()).get_first();
         let now = context.now.monotonic;
-        for reader in read
-            .waiting_readers
-            .extract_if(.., |reader| unreachable.is_some() || reader.deadline <= now)
+        let deadline = unreachable
+            .map_or(MonotonicTime::NEVER, |peer| context.membership.get_failover_deadline(peer));
+        for reader in
+            read.waiting_readers.extract_if(.., |reader| reader.deadline.min(deadline) <= now)
         {
             let failure = ReadFailure::Unavailable(unreachable.unwrap_or(read.blocker));
             reader.origin.send_response(context, Err(failure), SendPolicy::Immediate);
         }
-        if !read.waiting_readers.is_empty() {
+        if read.waiting_readers.is_empty() {
+            return;
+        }
+        if let Some(peer) = unreachable {
+            let tag = self.begin_round(context, read, Phase::Pause, deadline - now);
+            context.tasks.add_failover_waiter(peer, WaiterId(tag));
+        } else {
             self.start_uniform_round(context, read, Phase::Probe, StripeOperation::Probe);
         }
     }

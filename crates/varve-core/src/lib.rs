@@ -53,6 +53,7 @@ pub use incarnation::LogVersion;
 pub use latency::LatencyHistogram;
 pub use lease::LeaseTimer;
 pub use maintenance::{LostPeerStatus, RepairStatus, Replacement, RootCopy};
+pub use membership::{Reachability, ShardReport};
 pub use message::PeerMessage;
 pub use outbox::{ConnectionId, Destination};
 pub use record::{LogRecord, RequestRecord, TransactionRecord};

@@ -1,4 +1,7 @@
 //! Which peers are reachable, and the check that a shard passes before it serves.
+//!
+//! A shard detects no failure and sends nothing periodically. Its server's heartbeat carries its
+//! [`ShardReport`], and its server tells it the [`Reachability`] of the others.
 
 use std::time::Duration;
 
@@ -16,7 +19,7 @@ use crate::{Config, Destination, FatalError, LogRecord, LogVersion, PeerMessage,
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A shard is slow if a log write is pending, and the latency is at least this, at each of
-/// `SLOW_SAMPLE_COUNT` consecutive heartbeats.
+/// `SLOW_SAMPLE_COUNT` consecutive reports.
 const SLOW_LOG_LATENCY: Duration = Duration::from_millis(50);
 const SLOW_SAMPLE_COUNT: u32 = 6;
 
@@ -32,8 +35,27 @@ pub struct Usage {
     pub is_slow: bool,
 }
 
+/// What a serving shard tells all others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    version: LogVersion,
+    usage: Usage,
+}
+
+/// The result of a server's failure detection.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Reachability {
+    /// These count as down, until a frame arrives from them.
+    pub silent: ShardSet,
+    /// These have been silent for a shorter time. They get no new directory.
+    pub suspect: ShardSet,
+    /// Another server will lead a shard that is down.
+    pub has_replicas: bool,
+}
+
+/// Sent when a link opens, and when one of its ends passes a check or begins to serve.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heartbeat {
+pub struct Handshake {
     /// The latest version of the receiver's log that the sender has seen.
     pub last_seen_version: Option<LogVersion>,
     /// The sender's own version. It is sent only once the sender has checked the receiver's
@@ -45,7 +67,8 @@ pub struct Heartbeat {
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    last_frame_time: MonotonicTime,
+    /// Since when it has been unreachable, if it is.
+    down_time: MonotonicTime,
     usage: Usage,
     /// May be newer than the logged version.
     version: Option<LogVersion>,
@@ -54,8 +77,8 @@ struct Peer {
 
 pub(crate) struct Membership {
     shard: ShardId,
-    heartbeat_interval: Duration,
-    peer_timeout: Duration,
+    report_interval: Duration,
+    request_timeout: Duration,
     start_timeout: Duration,
     incarnations: Incarnations,
     /// Shards 0 to the highest index that is configured or has ever connected. It only grows, and
@@ -63,8 +86,9 @@ pub(crate) struct Membership {
     all_shards: ShardSet,
     /// The shards with which this one exchanges work, itself included. Empty unless it is serving.
     reachable: ShardSet,
+    reachability: Reachability,
     connected: ShardSet,
-    /// Connected peers whose `Heartbeat::last_seen_version` has passed `check_version`.
+    /// Connected peers whose `Handshake::last_seen_version` has passed `check_version`.
     verified: ShardSet,
     /// Verified peers that are serving.
     serving: ShardSet,
@@ -75,7 +99,7 @@ pub(crate) struct Membership {
     start_deadline: MonotonicTime,
     /// Peers for which a starting shard does not wait.
     absent: ShardSet,
-    next_heartbeat: MonotonicTime,
+    next_usage_update: MonotonicTime,
     /// The time and the request count of the last rate sample.
     rate_sample: (MonotonicTime, u64),
     slow_sample_count: u32,
@@ -85,12 +109,13 @@ impl Membership {
     pub(crate) fn new(config: &Config, incarnations: Incarnations) -> Self {
         Self {
             shard: config.shard,
-            heartbeat_interval: config.settings.heartbeat_interval,
-            peer_timeout: config.settings.peer_timeout,
+            report_interval: config.settings.report_interval,
+            request_timeout: config.settings.request_timeout,
             start_timeout: config.settings.start_timeout,
             incarnations,
             all_shards: ShardSet::from_count(config.shard_count.max(config.shard.to_index() + 1)),
             reachable: ShardSet::EMPTY,
+            reachability: Reachability::default(),
             connected: ShardSet::EMPTY,
             verified: ShardSet::EMPTY,
             serving: ShardSet::EMPTY,
@@ -98,7 +123,7 @@ impl Membership {
             total_bytes: 0,
             start_deadline: MonotonicTime::NEVER,
             absent: ShardSet::EMPTY,
-            next_heartbeat: MonotonicTime::default(),
+            next_usage_update: MonotonicTime::default(),
             rate_sample: Default::default(),
             slow_sample_count: 0,
         }
@@ -141,8 +166,22 @@ impl Membership {
         &mut self.incarnations
     }
 
-    pub(crate) fn get_last_frame_time(&self, peer: ShardId) -> MonotonicTime {
-        self.peers[peer.to_index()].last_frame_time
+    pub(crate) fn set_reachability(&mut self, reachability: Reachability) {
+        self.reachability = reachability;
+    }
+
+    pub(crate) fn is_suspect(&self, peer: ShardId) -> bool {
+        self.reachability.suspect.contains(peer)
+    }
+
+    /// Returns until when requests wait for a successor of the unreachable `peer`. Refusing them
+    /// would only make their clients repeat them.
+    pub(crate) fn get_failover_deadline(&self, peer: ShardId) -> MonotonicTime {
+        if self.reachability.has_replicas && self.all_shards.contains(peer) {
+            self.peers[peer.to_index()].down_time + self.request_timeout
+        } else {
+            MonotonicTime::default()
+        }
     }
 
     pub(crate) fn get_usage(&self, shard: ShardId) -> Usage {
@@ -163,7 +202,7 @@ impl Membership {
     }
 
     pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
-        self.next_heartbeat.min(self.start_deadline)
+        self.next_usage_update.min(self.start_deadline)
     }
 
     pub(crate) fn set_disk_space(&mut self, free_bytes: u64, total_bytes: u64, is_full: bool) {
@@ -175,7 +214,7 @@ impl Membership {
 
     pub(crate) fn set_closed(&mut self, is_closed: bool, outbox: &mut Outbox) {
         self.get_own_usage().is_closed = is_closed;
-        self.send_heartbeats(self.connected, outbox);
+        self.send_handshakes(self.connected, outbox);
     }
 
     pub(crate) fn raise_shard_count(&mut self, shard_count: usize) {
@@ -195,7 +234,7 @@ impl Membership {
         self.connected.insert(peer);
         self.absent.remove(peer);
         outbox.set_connected(Destination::Peer(peer), true);
-        self.send_heartbeats(peer.into(), outbox);
+        self.send_handshakes(peer.into(), outbox);
     }
 
     pub(crate) fn disconnect_peer(&mut self, peer: ShardId, outbox: &mut Outbox) {
@@ -206,15 +245,11 @@ impl Membership {
     }
 
     #[inline]
-    pub(crate) fn record_frame(
-        &mut self,
-        peer: ShardId,
-        now: MonotonicTime,
-    ) -> Result<(), ProtocolError> {
+    pub(crate) fn record_frame(&mut self, peer: ShardId) -> Result<(), ProtocolError> {
         if !self.connected.contains(peer) {
             return Err(ProtocolError::Invalid("a frame came from a peer that is not connected"));
         }
-        self.peers[peer.to_index()].last_frame_time = now;
+        self.reachability.silent.remove(peer);
         Ok(())
     }
 
@@ -223,10 +258,11 @@ impl Membership {
         let was_reachable = self.is_reachable(peer);
         let is_reachable = self.is_serving()
             && self.serving.contains(peer)
-            && now - self.get_last_frame_time(peer) < self.peer_timeout;
+            && !self.reachability.silent.contains(peer);
         if is_reachable {
             self.reachable.insert(peer);
-        } else {
+        } else if was_reachable {
+            self.peers[peer.to_index()].down_time = now;
             self.reachable.remove(peer);
         }
         is_reachable != was_reachable
@@ -237,32 +273,26 @@ impl Membership {
             .get_own_version(outbox.get_durable_position(), outbox.get_last_transaction_end())
     }
 
-    fn send_heartbeats(&self, peers: ShardSet, outbox: &mut Outbox) {
+    fn send_handshakes(&self, peers: ShardSet, outbox: &mut Outbox) {
         let own_version = self.get_own_version(outbox);
         for peer in peers.iter() {
             let logged_version = self.incarnations.get_peer_version(peer);
-            let heartbeat = Heartbeat {
+            let handshake = Handshake {
                 last_seen_version: self.peers[peer.to_index()].version.or(logged_version),
                 version: own_version.filter(|_| self.is_serving() && self.verified.contains(peer)),
                 is_serving: self.is_serving(),
                 usage: self.get_usage(self.shard),
             };
-            outbox.send_to_peers(peer, &PeerMessage::Heartbeat(heartbeat), SendPolicy::Immediate);
+            outbox.send_to_peers(peer, &PeerMessage::Handshake(handshake), SendPolicy::Immediate);
         }
     }
 
-    /// Updates the usage and sends heartbeats, once per `heartbeat_interval`. Returns whether it
-    /// did. `request_count` is the total since the start.
-    pub(crate) fn send_due_heartbeats(
-        &mut self,
-        request_count: u64,
-        now: MonotonicTime,
-        outbox: &mut Outbox,
-    ) -> bool {
-        if now < self.next_heartbeat {
-            return false;
+    /// Does nothing more than once per `report_interval`. `request_count` is the total since the start.
+    pub(crate) fn update_usage(&mut self, request_count: u64, now: MonotonicTime, outbox: &Outbox) {
+        if now < self.next_usage_update {
+            return;
         }
-        self.next_heartbeat = now + self.heartbeat_interval;
+        self.next_usage_update = now + self.report_interval;
         let (sample_time, sample_count) = self.rate_sample;
         if now - sample_time >= SAMPLE_INTERVAL {
             self.get_own_usage().request_rate =
@@ -273,39 +303,61 @@ impl Membership {
             && outbox.get_log_latency() >= SLOW_LOG_LATENCY;
         self.slow_sample_count = if is_slow { self.slow_sample_count.saturating_add(1) } else { 0 };
         self.get_own_usage().is_slow = self.slow_sample_count >= SLOW_SAMPLE_COUNT;
-        self.send_heartbeats(self.connected, outbox);
-        true
     }
 
-    /// Fails if `heartbeat` proves that this shard's disk is old.
-    pub(crate) fn handle_heartbeat(
+    pub(crate) fn create_report(&self, outbox: &Outbox) -> Option<ShardReport> {
+        let version = self.get_own_version(outbox).filter(|_| self.is_serving())?;
+        Some(ShardReport { version, usage: self.get_usage(self.shard) })
+    }
+
+    /// Only a handshake introduces an incarnation, so that an old disk cannot overwrite the version
+    /// that exposes it. A report may be older than that handshake.
+    pub(crate) fn handle_report(
         &mut self,
         peer: ShardId,
-        heartbeat: &Heartbeat,
+        report: ShardReport,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+    ) {
+        if self.verified.contains(peer)
+            && let Some(known) = self.peers[peer.to_index()].version
+            && known.incarnation == report.version.incarnation
+            && known.position <= report.version.position
+        {
+            self.peers[peer.to_index()].usage = report.usage;
+            self.record_peer_version(peer, report.version, now, outbox);
+        }
+    }
+
+    /// Fails if `handshake` proves that this shard's disk is old.
+    pub(crate) fn handle_handshake(
+        &mut self,
+        peer: ShardId,
+        handshake: &Handshake,
         now: MonotonicTime,
         outbox: &mut Outbox,
     ) -> Result<(), FatalError> {
-        if let Some(version) = heartbeat.last_seen_version
+        if let Some(version) = handshake.last_seen_version
             && let Err(error) = self.incarnations.check_version(peer, version)
         {
             // A starting peer may itself be on a wrong disk, and must not stop every serving one.
             // If it passes its own check, it sends the version again before any transaction.
-            if self.is_serving() && !heartbeat.is_serving {
+            if self.is_serving() && !handshake.is_serving {
                 record_mark("evidence_of_starting_peer_deferred");
                 return Ok(());
             }
             record_mark("old_disk_refused");
             return Err(error);
         }
-        self.peers[peer.to_index()].usage = heartbeat.usage;
-        if let Some(version) = heartbeat.version {
+        self.peers[peer.to_index()].usage = handshake.usage;
+        if let Some(version) = handshake.version {
             self.record_peer_version(peer, version, now, outbox);
         }
         if !self.verified.contains(peer) {
             self.verified.insert(peer);
-            self.send_heartbeats(peer.into(), outbox);
+            self.send_handshakes(peer.into(), outbox);
         }
-        if heartbeat.is_serving {
+        if handshake.is_serving {
             self.serving.insert(peer);
         }
         Ok(())
@@ -354,7 +406,7 @@ impl Membership {
         true
     }
 
-    /// Logs the start of `incarnation`, and begins to wait for the peers' heartbeats.
+    /// Logs the start of `incarnation`, and begins to wait for the peers' handshakes.
     pub(crate) fn start_incarnation(
         &mut self,
         incarnation: u64,
@@ -368,6 +420,7 @@ impl Membership {
         self.raise_shard_count(self.incarnations.get_seen_shard_count());
         self.start_deadline = now + self.start_timeout;
         self.rate_sample.0 = now;
+        self.peers.iter_mut().for_each(|peer| peer.down_time = now);
     }
 
     /// Starts serving once the `Started` record is durable and every peer is verified, absent or
@@ -385,7 +438,7 @@ impl Membership {
             return false;
         }
         self.reachable.insert(self.shard);
-        self.send_heartbeats(self.connected, outbox);
+        self.send_handshakes(self.connected, outbox);
         true
     }
 

@@ -10,7 +10,7 @@ use varve_txn::EngineMessage;
 
 use crate::TransactionRecord;
 use crate::lease::EncodedLeaseUpdate;
-use crate::membership::Heartbeat;
+use crate::membership::Handshake;
 use crate::stripe_read::{StripeRequest, StripeResponse};
 
 /// Why a participant did not prepare a transaction.
@@ -55,8 +55,8 @@ pub enum PeerMessage {
         sequence: u64,
         cause: AbortReason,
     },
-    /// The first message on a connection, repeated periodically.
-    Heartbeat(Heartbeat),
+    /// The first message on a link.
+    Handshake(Handshake),
     AttributesRequest {
         tag: u64,
         node: Node,

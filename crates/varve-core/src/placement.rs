@@ -1,10 +1,8 @@
 //! The choice of shards for a new directory.
 
-use std::time::Duration;
-
 use varve_namespace::{Placement, PlanError};
 use varve_proto::limits::MAX_AUTOMATIC_STRIPE_COUNT;
-use varve_proto::{Errno, MonotonicTime, ShardId, ShardSet};
+use varve_proto::{Errno, ShardId, ShardSet};
 use varve_txn::Topology;
 
 use crate::membership::Membership;
@@ -20,8 +18,6 @@ pub(crate) struct Placer<'a> {
     pub(crate) topology: &'a Topology,
     /// By shard index: this coordinator's transactions that wait for that shard.
     pub(crate) window_usage: &'a [u32],
-    pub(crate) now: MonotonicTime,
-    pub(crate) peer_timeout: Duration,
     pub(crate) random: &'a mut fastrand::Rng,
 }
 
@@ -40,10 +36,7 @@ impl Placer<'_> {
     /// silent peer counts as slow well before it counts as down, so that fewer jobs wait for it.
     fn exclude_slow_shards(&self, candidates: ShardSet, stripe_count: i16) -> ShardSet {
         let is_slow = |&shard: &ShardId| {
-            self.membership.get_usage(shard).is_slow
-                || shard != self.shard
-                    && self.now - self.membership.get_last_frame_time(shard)
-                        >= self.peer_timeout / 2
+            self.membership.get_usage(shard).is_slow || self.membership.is_suspect(shard)
         };
         let slow_shards: ShardSet = candidates.iter().filter(is_slow).collect();
         let remaining = candidates - slow_shards;

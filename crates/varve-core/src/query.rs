@@ -434,6 +434,11 @@ fn evaluate_stat(
 fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: LockSet) {
     let home = node.get_inode().get_home();
     if !context.membership.is_reachable(home) {
+        let deadline = task.deadline.min(context.membership.get_failover_deadline(home));
+        if context.now.monotonic < deadline {
+            let waiter = context.tasks.suspend_task(Task::Query(Box::new(task)), deadline);
+            return context.tasks.add_failover_waiter(home, waiter);
+        }
         return task.origin.send_response(
             context,
             Err(ReadFailure::Unavailable(home)),
@@ -441,8 +446,7 @@ fn start_remote_stat(context: &mut Context, task: QueryTask, node: Node, locks: 
         );
     }
     // The home times out first, because it knows better which shard blocks the read.
-    let deadline =
-        context.now.monotonic + context.settings.request_timeout + context.settings.peer_timeout;
+    let deadline = context.now.monotonic + context.settings.request_timeout * 5 / 4;
     let lease_client = task.origin.find_lease_client(context);
     let stat = RemoteStat { task, home, watch: context.database.start_watch(locks) };
     let tag = context.tasks.suspend_task(Task::RemoteStat(Box::new(stat)), deadline).0;

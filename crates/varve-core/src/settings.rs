@@ -23,9 +23,10 @@ pub struct Settings {
     pub engine: EngineSettings,
     pub admission: AdmissionSettings,
     pub cache: CacheLimits,
-    pub heartbeat_interval: Duration,
-    /// Silence after which a peer counts as down.
-    pub peer_timeout: Duration,
+    /// The longest term of a client's lease. Unlike the rest, it must be equal on all servers.
+    pub lease_term: Duration,
+    /// The longest time between two iterations, each of which updates the shard's report.
+    pub report_interval: Duration,
     /// How long a starting shard waits for silent peers to report an old disk.
     pub start_timeout: Duration,
     /// How long a request waits for locks, leases and peers before it is refused as retryable.
@@ -67,16 +68,27 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
+        Self::from_lease_term(varve_proto::limits::LEASE_TERM)
+    }
+}
+
+impl Settings {
+    /// Returns the defaults, with every failure timeout in proportion to `lease_term`.
+    pub fn from_lease_term(lease_term: Duration) -> Self {
         Self {
             root_squash: false,
-            engine: EngineSettings::default(),
+            engine: EngineSettings {
+                decision_timeout: lease_term,
+                retry_interval: lease_term / 10,
+                ..EngineSettings::default()
+            },
             admission: AdmissionSettings::default(),
             cache: CacheLimits { frozen_bytes: 512 << 20, frozen_generation_count: 3 },
-            heartbeat_interval: Duration::from_millis(100),
-            peer_timeout: Duration::from_millis(600),
-            start_timeout: Duration::from_millis(250),
-            request_timeout: Duration::from_secs(2),
-            prepare_timeout: Duration::from_millis(500),
+            lease_term,
+            report_interval: lease_term / 10,
+            start_timeout: lease_term / 4,
+            request_timeout: lease_term * 2,
+            prepare_timeout: lease_term / 2,
             freeze_timeout: Duration::from_millis(20),
             lazy_flush_delay: Duration::from_millis(5),
             checkpoint_log_bytes: 48 << 20,

@@ -36,8 +36,8 @@ use crate::stripe_read::grant_stripe;
 use crate::stripe_read::{StripeResponse, send_stripe_response};
 use crate::task::Task;
 use crate::{
-    ConnectionId, Destination, FatalError, Now, PeerMessage, ProtocolError, RequestRecord,
-    StoreRequest, StoreResult,
+    ConnectionId, Destination, FatalError, Now, PeerMessage, ProtocolError, Reachability,
+    RequestRecord, ShardReport, StoreRequest, StoreResult,
 };
 
 /// Period of the sweeps for expired sessions, grants and listings.
@@ -168,7 +168,13 @@ impl ShardStateMachine {
     }
 
     pub fn handle_tick(&mut self) {
-        self.check_peers();
+        self.start_serving_when_ready();
+        let Context { membership, counters, outbox, now, .. } = &mut self.context;
+        membership.update_usage(
+            counters.change_count + counters.query_count,
+            now.monotonic,
+            outbox,
+        );
         if !self.is_serving() {
             return;
         }
@@ -432,7 +438,7 @@ impl ShardStateMachine {
         peer: ShardId,
         mut frame: &[u8],
     ) -> Result<(), ProtocolError> {
-        self.context.membership.record_frame(peer, self.context.now.monotonic)?;
+        self.context.membership.record_frame(peer)?;
         if !self.context.membership.is_reachable(peer) {
             self.update_reachability(peer.into());
         }
@@ -464,10 +470,10 @@ impl ShardStateMachine {
     ) -> Result<(), ProtocolError> {
         let context = &mut self.context;
         match message {
-            PeerMessage::Heartbeat(heartbeat) => {
+            PeerMessage::Handshake(handshake) => {
                 let now = context.now.monotonic;
                 let Context { membership, outbox, .. } = context;
-                match membership.handle_heartbeat(peer, &heartbeat, now, outbox) {
+                match membership.handle_handshake(peer, &handshake, now, outbox) {
                     Ok(()) => {
                         self.start_serving_when_ready();
                         self.update_reachability(peer.into());
@@ -636,14 +642,19 @@ impl ShardStateMachine {
         }
     }
 
-    /// Sends heartbeats when they are due, and detects unresponsive peers.
-    fn check_peers(&mut self) {
-        self.start_serving_when_ready();
-        let Context { membership, counters, outbox, now, .. } = &mut self.context;
-        let request_count = counters.change_count + counters.query_count;
-        if membership.send_due_heartbeats(request_count, now.monotonic, outbox) {
-            self.update_reachability(self.context.membership.get_serving_peers());
-        }
+    /// Returns what the server's heartbeat tells other shards, once this one serves.
+    pub fn create_report(&self) -> Option<ShardReport> {
+        self.context.membership.create_report(&self.context.outbox)
+    }
+
+    pub fn handle_peer_report(&mut self, peer: ShardId, report: ShardReport) {
+        let Context { membership, outbox, now, .. } = &mut self.context;
+        membership.handle_report(peer, report, now.monotonic, outbox);
+    }
+
+    pub fn set_reachability(&mut self, reachability: Reachability) {
+        self.context.membership.set_reachability(reachability);
+        self.update_reachability(self.context.membership.get_serving_peers());
     }
 
     fn start_serving_when_ready(&mut self) {
@@ -662,6 +673,7 @@ impl ShardStateMachine {
             }
             if membership.is_reachable(peer) {
                 database.engine.handle_peer_up(peer, outbox);
+                tasks.wake_failover_waiters(peer);
             } else {
                 database.engine.handle_peer_down(peer, outbox);
                 tasks.wake_callers(peer);

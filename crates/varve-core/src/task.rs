@@ -43,6 +43,8 @@ pub(crate) struct Tasks {
     /// Entries of tasks that have resumed stay until `wake_expired` reaches them.
     timers: BinaryHeap<Reverse<(MonotonicTime, WaiterId)>>,
     loads: FxHashMap<StoreKey, SmallVec<[WaiterId; 2]>>,
+    /// The tasks that wait for each shard to be reachable. Some may have resumed.
+    failover_waiters: FxHashMap<ShardId, Vec<WaiterId>>,
     pub(crate) woken: VecDeque<WaiterId>,
     /// IDs are the tags of calls to peers. They start at a random value, so that a response to
     /// an earlier incarnation matches no task.
@@ -86,6 +88,14 @@ impl Tasks {
         let mut callers: Vec<_> = callers.map(|(&waiter, _)| waiter).collect();
         callers.sort_unstable();
         self.woken.extend(callers);
+    }
+
+    pub(crate) fn add_failover_waiter(&mut self, peer: ShardId, waiter: WaiterId) {
+        self.failover_waiters.entry(peer).or_default().push(waiter);
+    }
+
+    pub(crate) fn wake_failover_waiters(&mut self, peer: ShardId) {
+        self.woken.extend(self.failover_waiters.remove(&peer).into_iter().flatten());
     }
 
     /// Suspends `task` until it is woken or taken, or until `deadline`.

@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::empty_disk::{self, EmptyDisk};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
+use crate::monitor::{ShardMonitor, handle_progress};
 use crate::peer_router::PeerRouter;
 use crate::shard::{Input, Output};
 use crate::shard_logs::{ShardLogs, to_group, to_shard};
@@ -61,6 +62,7 @@ pub struct Host {
     rollbacks: BTreeMap<ShardId, ServerCall>,
     clients: ClientRouter,
     peers: PeerRouter,
+    monitor: ShardMonitor,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
     fatal_error: Option<HostError>,
 }
@@ -89,6 +91,7 @@ impl Host {
             leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
             peers: PeerRouter::new(config.server),
+            monitor: ShardMonitor::default(),
             rollbacks: BTreeMap::new(),
             protocol_errors: Vec::new(),
             fatal_error: None,
@@ -153,6 +156,8 @@ impl Host {
             }
         }
         self.update_replicator(Replicator::handle_tick);
+        self.monitor.check_shards(&self.peers, &mut self.shards, &mut self.context);
+        self.apply_effects();
         self.start_store_work();
         self.apply_effects();
         self.update_leaders();
@@ -194,13 +199,6 @@ impl Host {
         let call =
             move |server: &mut ShardStateMachine| server.log_rollback(replacement, fenced_shards);
         self.rollbacks.insert(shard, Box::new(call));
-    }
-
-    /// Hands a stalled shard over at once, if another replica can take it.
-    pub fn resign_leadership(&mut self, leadership: Leadership) {
-        if self.shards.find_leadership(leadership).is_some() {
-            self.update_replicator(|it| it.resign_leadership(to_group(leadership.shard)));
-        }
     }
 
     /// A driver uses it for an operator's requests and for a shutdown.
@@ -382,6 +380,7 @@ impl Host {
     fn handle_peer_message(&mut self, peer: MetadataServerId, message: HostMessage<'_>) {
         match message {
             HostMessage::ShardFrame { source, destination, epoch, frame } => {
+                self.context.logs.replicator.record_contact(peer);
                 let destination = Leadership { shard: destination, epoch };
                 self.peers.deliver_frame(peer, source, destination, frame, &mut self.shards);
             }
@@ -394,6 +393,17 @@ impl Host {
             }
             HostMessage::ShardStopped { shard } => {
                 self.peers.remove_route(shard, peer, &mut self.shards);
+            }
+            HostMessage::Progress(shards) => {
+                for progress in &shards {
+                    handle_progress(
+                        peer,
+                        progress,
+                        &mut self.peers,
+                        &mut self.shards,
+                        &mut self.context,
+                    );
+                }
             }
             HostMessage::Replication(message) => {
                 self.update_replicator(|replicator| replicator.handle_message(peer, message));
@@ -517,6 +527,11 @@ impl Host {
                 self.apply_effects();
             }
             Output::StoreRequest(request) => self.submit_store_request(leadership, request),
+            Output::Progress { report, queue_delay } => {
+                let led = self.shards.get_shard(shard);
+                (led.report, led.queue_delay, led.missed_heartbeat_count) =
+                    (report, queue_delay, 0);
+            }
             Output::Serving => {
                 self.shards.get_shard(shard).is_serving = true;
                 self.clients.announce_map(&mut self.context);

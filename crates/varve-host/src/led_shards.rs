@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use varve_core::{Reachability, ShardReport};
 use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
 
 use crate::Leadership;
@@ -23,7 +24,11 @@ pub(crate) struct LedShard {
     pub(crate) queue_delay: Duration,
     /// Requests that the host has answered, and that the shard's counters lack.
     pub(crate) uncounted_request_count: u64,
+    /// The shard's latest report, and the count of the server's heartbeats since then.
+    pub(crate) report: Option<ShardReport>,
+    pub(crate) missed_heartbeat_count: u32,
     /// The values last sent to the shard.
+    pub(crate) reachability: Reachability,
     pub(crate) durable_position: LogPosition,
     pub(crate) lease: LeaderLease,
 }
@@ -39,6 +44,9 @@ impl LedShard {
             queued_client_bytes: 0,
             queue_delay: Duration::ZERO,
             uncounted_request_count: 0,
+            report: None,
+            missed_heartbeat_count: 0,
+            reachability: Reachability::default(),
             durable_position: log_end,
             lease: LeaderLease::default(),
         }

@@ -16,6 +16,7 @@ mod host;
 mod job;
 mod led_shards;
 mod log;
+mod monitor;
 mod obsolete_stores;
 mod pacing;
 mod peer_message;

@@ -7,6 +7,7 @@ use varve_proto::{LeaderEpoch, MetadataServerId, PeerTraffic, ShardId};
 use varve_replica::StorageReport;
 
 use crate::frame_queue::FrameQueues;
+use crate::monitor::ShardProgress;
 use crate::{CopyRequest, CopyResponse, Endpoint, StoreId, TableId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -31,6 +32,8 @@ pub enum HostMessage<'a> {
     EmptyDisk,
     Replication(varve_replica::Message),
     Transfer(TransferMessage),
+    /// Follows each heartbeat, for the shards that the sender serves.
+    Progress(Vec<ShardProgress>),
 }
 
 /// Moves the contents of stores.
@@ -75,6 +78,7 @@ impl HostMessage<'_> {
             | Self::ShardStarted { .. }
             | Self::ShardStopped { .. } => PeerTraffic::Commit,
             Self::Replication(message) => message.get_traffic(),
+            Self::Progress(_) => PeerTraffic::Control,
             Self::Transfer(_) => PeerTraffic::Bulk,
         };
         queues.push_frame(Endpoint::Peer(server, traffic), |output| append_encoded(self, output));

@@ -20,6 +20,8 @@ struct Route {
     server: Option<MetadataServerId>,
     epoch: LeaderEpoch,
     link_number: u64,
+    /// Its server reports that it makes no progress.
+    is_stalled: bool,
 }
 
 pub(crate) struct PeerRouter {
@@ -100,7 +102,12 @@ impl PeerRouter {
         let route = self.routes.get_mut(peer.to_index());
         // A deposed leader must not displace its successor.
         let Some(route) = route.filter(|route| epoch >= route.epoch) else { return };
-        *route = Route { server: Some(server), epoch, link_number: route.link_number + 1 };
+        *route = Route {
+            server: Some(server),
+            epoch,
+            link_number: route.link_number + 1,
+            is_stalled: false,
+        };
         for (_, led) in shards.iterate_running().filter(|(shard, _)| *shard != peer) {
             led.input.push_message(Input::ConnectPeer(LinkId { peer, number: route.link_number }));
         }
@@ -118,6 +125,24 @@ impl PeerRouter {
         for (_, led) in shards.iterate_running().filter(|(shard, _)| *shard != peer) {
             led.input.push_message(Input::DisconnectPeer(peer));
         }
+    }
+
+    /// Returns whether `leadership` on `server` is its shard's route.
+    pub(crate) fn set_stalled(
+        &mut self,
+        leadership: Leadership,
+        server: MetadataServerId,
+        is_stalled: bool,
+    ) -> bool {
+        let route = self.routes.get_mut(leadership.shard.to_index());
+        let route = route.filter(|it| it.server == Some(server) && it.epoch == leadership.epoch);
+        route.map(|route| route.is_stalled = is_stalled).is_some()
+    }
+
+    /// Returns each shard that has a route, with its server and whether it is stalled.
+    pub(crate) fn iterate_routes(&self) -> impl Iterator<Item = (ShardId, MetadataServerId, bool)> {
+        let routes = self.routes.iter().enumerate();
+        routes.filter_map(|(index, it)| Some((ShardId(index as u8), it.server?, it.is_stalled)))
     }
 
     /// Returns the server at the other end of `link`, if that is still open.

@@ -4,11 +4,12 @@
 mod message;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use varve_core::{
-    ConnectionId, Destination, KeyRead, LogRecord, Now, ShardStateMachine, StoreRequest,
-    StoreResult,
+    ConnectionId, Destination, KeyRead, LogRecord, Now, ShardReport, ShardStateMachine,
+    StoreRequest, StoreResult,
 };
 use varve_proto::codec::decode_next;
 use varve_proto::limits::MAX_SHARD_COUNT;
@@ -24,6 +25,8 @@ pub use self::message::{ServerCall, ShardInput, ShardOutput};
 const CHANNEL_WINDOW_BYTES: usize = 1 << 20;
 /// A follower gets each batch in one frame, whose size is limited.
 const LOG_BATCH_BYTES: usize = 2 << 20;
+/// The least time between two reports of progress with equal contents.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One period in which this server leads a shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +51,8 @@ pub struct Shard {
     waiting_events: VecDeque<(ChannelId, ClientEvent, Vec<u8>)>,
     handled_client_bytes: usize,
     is_serving: bool,
+    /// The latest `Output::Progress`, and its time.
+    report: (Option<ShardReport>, MonotonicTime),
     destinations: Vec<Destination>,
     reads: Vec<KeyRead>,
     log_batch: Vec<u8>,
@@ -64,6 +69,7 @@ impl Shard {
             waiting_events: VecDeque::new(),
             handled_client_bytes: 0,
             is_serving: false,
+            report: Default::default(),
             destinations: Vec::new(),
             reads: Vec::new(),
             log_batch: Vec::new(),
@@ -158,6 +164,8 @@ impl Shard {
                 }
             }
             Input::DisconnectPeer(peer) => self.disconnect_peer(peer),
+            Input::PeerReport(peer, report) => self.server.handle_peer_report(peer, report),
+            Input::SetReachability(reachability) => self.server.set_reachability(*reachability),
             Input::LogDurable(position) => self.server.handle_log_durable(position),
             Input::SetLease(lease) => {
                 self.lease_end = lease.output_end;
@@ -228,6 +236,14 @@ impl Shard {
         if !self.is_serving && self.server.is_serving() && now < self.lease_end {
             self.is_serving = true;
             output.push_message(Output::Serving);
+        }
+        let report = self.server.create_report();
+        if report != self.report.0 || now - self.report.1 >= PROGRESS_INTERVAL {
+            self.report = (report, now);
+            output.push_message(Output::Progress {
+                report,
+                queue_delay: self.server.get_queue_delay(),
+            });
         }
         if self.server.is_log_flush_due() {
             self.server.take_log_batch(&mut self.log_batch);

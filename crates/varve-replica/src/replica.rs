@@ -287,6 +287,17 @@ impl Replica {
         }
     }
 
+    pub(crate) fn record_leader_progress(
+        &mut self,
+        leader: MetadataServerId,
+        epoch: LeaderEpoch,
+        now: MonotonicTime,
+    ) {
+        if (leader, epoch) == (self.entry.leader, self.entry.epoch) {
+            self.takeover.record_leader_progress(now);
+        }
+    }
+
     fn create_summary(&self) -> Option<LogSummary> {
         let log = self.log.as_ref().filter(|_| !self.is_damaged && !self.is_unreplicated);
         log.map(ReplicaLog::create_summary)

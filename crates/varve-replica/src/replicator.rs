@@ -44,6 +44,7 @@ pub struct Replicator {
     placement: Placement,
     next_tick_time: MonotonicTime,
     is_heartbeat_due: bool,
+    heartbeat_time: MonotonicTime,
 }
 
 impl Replicator {
@@ -88,6 +89,7 @@ impl Replicator {
             placement: Placement::default(),
             next_tick_time: now,
             is_heartbeat_due: true,
+            heartbeat_time: MonotonicTime::default(),
         };
         replicator.add_replicas();
         Ok(replicator)
@@ -133,8 +135,35 @@ impl Replicator {
 
     /// Returns when `handle_tick` is due.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        let has_work = self.is_active() || self.operator_change.is_some();
-        if has_work { self.next_tick_time } else { MonotonicTime::NEVER }
+        self.next_tick_time
+    }
+
+    /// Returns when this server last sent heartbeats.
+    pub fn get_heartbeat_time(&self) -> MonotonicTime {
+        self.heartbeat_time
+    }
+
+    /// Reports a frame from `peer` that is not for the replicator.
+    #[inline]
+    pub fn record_contact(&mut self, peer: MetadataServerId) {
+        self.environment.health.record_message(peer, self.environment.now);
+    }
+
+    /// Reports a heartbeat in which `peer` leads `group`. It counts like a batch, which may lag.
+    pub fn record_leader_progress(
+        &mut self,
+        peer: MetadataServerId,
+        group: GroupId,
+        epoch: LeaderEpoch,
+    ) {
+        self.update_replica(group, |replica, environment| {
+            replica.record_leader_progress(peer, epoch, environment.now)
+        });
+    }
+
+    /// Returns the time since the last frame from `peer`.
+    pub fn get_silence(&self, peer: MetadataServerId) -> std::time::Duration {
+        self.environment.now - self.environment.health.get_receive_time(peer)
     }
 
     /// Does nothing before `get_next_deadline`.
@@ -152,8 +181,12 @@ impl Replicator {
         for replica in &mut self.replicas {
             replica.handle_tick(retained_bytes, &mut self.environment);
         }
+        if self.is_heartbeat_due {
+            self.heartbeat_time = self.environment.now;
+            self.environment.broadcast_message(&self.create_heartbeat());
+        }
         if self.is_heartbeat_due && self.is_active() {
-            self.send_heartbeats();
+            self.send_group_heartbeats();
             self.placement.plan_changes(&self.environment);
         }
         self.is_heartbeat_due = !self.is_heartbeat_due;
@@ -161,10 +194,8 @@ impl Replicator {
         self.handle_loopback();
     }
 
-    fn send_heartbeats(&mut self) {
-        let heartbeat = self.create_heartbeat();
+    fn send_group_heartbeats(&mut self) {
         let environment = &mut self.environment;
-        environment.broadcast_message(&heartbeat);
         for replica in &self.replicas {
             replica.send_heartbeats(environment);
         }

@@ -80,6 +80,11 @@ impl Takeover {
         self.is_successor = false;
     }
 
+    /// The heartbeat may be older than a handover, because it has another connection.
+    pub(crate) fn record_leader_progress(&mut self, now: MonotonicTime) {
+        self.contact_time = now;
+    }
+
     pub(crate) fn accept_handover(&mut self) {
         self.is_successor = true;
     }

@@ -101,6 +101,10 @@ impl ClusterConfig {
                 ..HostSettings::default()
             };
         }
+        if random.draw_one_in(4) {
+            // Shards then often count healthy peers as down.
+            config.host_settings.replication.failure_timeout = config.settings.report_interval * 2;
+        }
         config
     }
 
@@ -110,6 +114,7 @@ impl ClusterConfig {
         self.shards_per_server = random.draw_from(&[1, 1, 2]);
         self.replica_count = random.draw_from(&[2, 3, 3, 3]);
         let settings = &mut self.host_settings;
+        settings.replication.failure_timeout = HostSettings::default().replication.failure_timeout;
         settings.chunk_bytes = random.draw_from(&[200, 1 << 18]);
         settings.copy_write_bytes = random.draw_from(&[1, 1000, 1 << 20]);
         settings.ships_tables = !random.draw_one_in(8);
@@ -140,7 +145,6 @@ fn draw_timeouts(settings: &mut Settings, round_trip: Duration, random: &mut Rng
     if settings.engine.window_size == 4 {
         settings.engine.recovery_message_count = 8;
     }
-    settings.peer_timeout = settings.heartbeat_interval * random.draw_from(&[2, 6]);
     settings.start_timeout = random.draw_duration(round_trip, MILLISECOND * 250);
     settings.request_timeout = random.draw_duration(MILLISECOND * 200, MILLISECOND * 2000);
     settings.prepare_timeout = settings.request_timeout / 4;

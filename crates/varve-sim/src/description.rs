@@ -84,7 +84,7 @@ fn describe_messages(source: Machine, destination: Machine, frame: &[u8]) -> Vec
     match (source, destination) {
         (Machine::Server(_), Machine::Server(_)) => decode_all(frame)
             .filter_map(|message| match message {
-                PeerMessage::Heartbeat(_) => None,
+                PeerMessage::Handshake(_) => None,
                 PeerMessage::Prepare(record) => Some(format!("Prepare {}", record.header.id)),
                 PeerMessage::Engine(message) => Some(describe_value(message)),
                 message => Some(describe_value(message)),

@@ -324,7 +324,7 @@ impl Run {
             .run_task(0, async move |client| client.mkdir("/newer", 0o755, layout).await);
         result.expect("the cluster is healthy");
         let config = self.cluster.get_config().clone();
-        self.cluster.run_for(config.settings.heartbeat_interval * 2);
+        self.cluster.run_for(config.settings.report_interval * 2);
         let disk = if self.random.bool() {
             backup
         } else {

@@ -1,7 +1,10 @@
 //! What a [`Host`](crate::Host) and a [`Shard`](crate::Shard) send each other, in order.
 
+use std::time::Duration;
+
 use varve_core::{
-    FatalError, LeaseTimer, ProtocolError, ShardStateMachine, StoreRequest, StoreResult,
+    FatalError, LeaseTimer, ProtocolError, Reachability, ShardReport, ShardStateMachine,
+    StoreRequest, StoreResult,
 };
 use varve_proto::{LogPosition, MonotonicTime, ShardId};
 
@@ -59,6 +62,8 @@ pub(crate) enum Input {
     ConnectPeer(LinkId),
     PeerFrame(ShardId),
     DisconnectPeer(ShardId),
+    PeerReport(ShardId, ShardReport),
+    SetReachability(Box<Reachability>),
     /// The log is on every in-sync replica up to this position.
     LogDurable(LogPosition),
     SetLease(LeaderLease),
@@ -80,6 +85,11 @@ pub(crate) enum Output {
     LogBatch,
     StoreRequest(StoreRequest),
     Serving,
+    /// Sent when `report` changes, and periodically as proof of progress.
+    Progress {
+        report: Option<ShardReport>,
+        queue_delay: Duration,
+    },
     Failed(FatalError),
 }
 

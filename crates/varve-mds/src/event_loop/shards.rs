@@ -23,8 +23,6 @@ use crate::system::{ThreadGroup, read_clocks, read_monotonic_time};
 const MIN_THREAD_INPUT_BYTES: usize = 1024;
 /// With fewer cores, the event loop, the log and the store use them all.
 const MIN_THREAD_CORE_COUNT: usize = 3;
-/// A shard whose iteration takes this long is handed to another server.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct ShardWork {
     leadership: Leadership,
@@ -68,8 +66,6 @@ impl ShardWork {
 pub(super) struct ShardRunner {
     /// `None` while the shard is on its thread.
     work: Option<Box<ShardWork>>,
-    /// When the iteration on the thread counts as stalled.
-    stall_time: MonotonicTime,
     store: Arc<Store>,
     sender: Sender<Box<ShardWork>>,
     _thread: ThreadGroup,
@@ -131,14 +127,7 @@ impl ShardRunners {
             inbox: self.inbox.clone(),
         };
         let work = Some(Box::new(work));
-        let runner = ShardRunner {
-            work,
-            stall_time: MonotonicTime::NEVER,
-            store,
-            sender,
-            _thread: thread,
-            _task: task,
-        };
+        let runner = ShardRunner { work, store, sender, _thread: thread, _task: task };
         self.runners.insert(leadership, runner);
         Ok(())
     }
@@ -192,10 +181,6 @@ impl ShardRunners {
             if let Some(mut work) = runner.work.take_if(|_| is_large) {
                 host.take_shard_input(leadership, &mut work.input);
                 runner.sender.send(work).expect("the thread outlives the sender");
-                runner.stall_time = now + STALL_TIMEOUT;
-            } else if runner.work.is_none() && now >= runner.stall_time {
-                runner.stall_time = MonotonicTime::NEVER;
-                host.resign_leadership(leadership);
             }
         }
         for work in self.runners.values_mut().filter_map(|runner| runner.work.as_mut()) {

@@ -222,8 +222,8 @@ fn peer_frames_cause_no_panic() {
         for sequence in 1000..2000 {
             match generator.generate_variant() {
                 // Evidence of an old disk stops the receiver on purpose.
-                PeerMessage::Heartbeat(heartbeat) if heartbeat.last_seen_version.is_some() => {}
-                PeerMessage::Prepare(_) | PeerMessage::Heartbeat(_) | PeerMessage::Thaw { .. } => {
+                PeerMessage::Handshake(handshake) if handshake.last_seen_version.is_some() => {}
+                PeerMessage::Prepare(_) | PeerMessage::Handshake(_) | PeerMessage::Thaw { .. } => {
                     let record = generate_record(&mut generator, &records, sequence);
                     run_forged_transaction(&mut cluster, record, generator.random.bool());
                 }
