@@ -43,7 +43,8 @@ async fn read_whole_answer(client: &Client, query: &Query) -> Result<Option<Quer
         Query::OpenListing { directory } => {
             let reader = client.read_directory_of(directory).await?;
             let attributes = *reader.get_attributes();
-            let entries = match reader.collect_entries().await {
+            // `collect_entries` may restart in a newer snapshot than that of `attributes`.
+            let entries = match futures::TryStreamExt::try_collect(reader).await {
                 Err(Error::Errno(Errno::ESTALE)) => return Ok(None),
                 result => result?,
             };
