@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use parking_lot::{Mutex, RwLock};
 use rocksdb::Options;
 use varve_log::server_directory::sync_directory;
-use varve_objects::row::{FIRST_OBJECT_KEY, OBJECT_KEY_BYTES};
+use varve_objects::row::{FIRST_OBJECT_KEY, LOSS_KEY, OBJECT_KEY_BYTES};
 use varve_objects::{IndexRow, IndexWrite};
 
 use crate::index_copy::{IndexCopy, RowChanges, create_options, remove_directory};
@@ -239,14 +239,14 @@ impl IndexStore {
         match result {
             Err(error)
                 if may_drop_rows
-                    && self.list_rows(Vec::new()..FIRST_OBJECT_KEY.into(), 2).is_ok() =>
+                    && self.list_rows(Vec::new()..FIRST_OBJECT_KEY.into(), usize::MAX).is_ok() =>
             {
                 let lost_keys = self.find_unreadable_keys(&next_key.max(FIRST_OBJECT_KEY.into()));
                 tracing::error!(%error, "both copies of the index have lost the same objects");
                 next_key = lost_keys.end.clone();
                 copy.write_rows(&RowChanges {
                     deleted_ranges: vec![lost_keys],
-                    ..Default::default()
+                    values: [(LOSS_KEY.into(), Some(Vec::new()))].into(),
                 })?;
             }
             result => result?,

@@ -10,11 +10,11 @@ use varve_log::{LogHeader, LogReader, Storage, read_log_header, write_log_header
 use varve_proto::codec::decode_next;
 use varve_proto::{LogPosition, ObjectId};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, IndexWrite};
 use crate::index::Index;
 use crate::journal::Journal;
 use crate::record::{FileOperation, IndexUpdate, ObjectUpdate, Record};
-use crate::row::{CheckpointRow, Damage};
+use crate::row::{CheckpointRow, Damage, LOSS_KEY};
 
 /// What [`visit_records`] has found, in journal positions.
 pub struct LogExtent {
@@ -119,6 +119,7 @@ pub(crate) fn replay_journal<D: Disk>(
     // A new ID invalidates all fragments of the old log.
     let log_header = LogHeader { log_id: log_header.log_id.wrapping_add(1), ..log_header };
     disk.sync_all_objects()?;
+    disk.write_index_rows(vec![IndexWrite::Put { key: LOSS_KEY.into(), value: Vec::new() }])?;
     index.write_checkpoint(disk, end_position, Some(log_header.log_id))?;
     write_log_header(&storage, &log_header)?;
     let journal = Journal::open_storage(storage, end_position, end_position, checkpoint_bytes)?;

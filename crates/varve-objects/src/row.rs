@@ -16,6 +16,8 @@ pub use crate::checksum::{Checksum, ChecksumPage, UNIT_BLOCK_COUNT};
 use crate::disk::{Disk, IndexWrite, get_bucket_index};
 use crate::write_ids::WriteIds;
 
+/// Exists, with an empty value, once damage has destroyed records or rows of unknown objects.
+pub const LOSS_KEY: &[u8] = b"A";
 const CHECKPOINT_KEY: &[u8] = b"C";
 /// An empty row for each damaged object.
 pub(crate) const DAMAGE_TABLE: u8 = b'D';

@@ -19,7 +19,7 @@ use crate::mirroring::{LockedUnit, WriteRequest};
 use crate::object::LockedObject;
 use crate::range_lock::{ALL_UNITS, Access};
 use crate::read::read_blocks;
-use crate::row::UnitRow;
+use crate::row::{LOSS_KEY, UnitRow};
 use crate::session::{Session, Sessions};
 use crate::validation::validate_request;
 
@@ -68,6 +68,7 @@ pub struct Response {
 pub struct Store<D: Disk> {
     pub(crate) database: Database<D>,
     sessions: Sessions,
+    has_lost_records: bool,
     read_bytes: AtomicU64,
     written_bytes: AtomicU64,
     sync_count: AtomicU64,
@@ -76,8 +77,10 @@ pub struct Store<D: Disk> {
 impl<D: Disk> Store<D> {
     /// Replays the journal of `disk`.
     pub fn open_disk(disk: D, settings: StoreSettings) -> anyhow::Result<Self> {
+        let database = Database::recover_disk(disk, settings)?;
         Ok(Self {
-            database: Database::recover_disk(disk, settings)?,
+            has_lost_records: database.disk.read_index_row(LOSS_KEY)?.is_some(),
+            database,
             sessions: Sessions::default(),
             read_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
@@ -204,6 +207,7 @@ impl<D: Disk> Store<D> {
             written_bytes: self.written_bytes.load(Relaxed),
             sync_count: self.sync_count.load(Relaxed),
             damaged_object_count,
+            has_lost_records: self.has_lost_records,
             disk_error_count: self.database.disk_error_count.load(Relaxed),
             scrubbed_bytes: scrub.scrubbed_bytes,
             scrub_pass_count: scrub.pass_count,

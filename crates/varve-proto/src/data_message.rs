@@ -263,6 +263,9 @@ pub struct DataServerStatus {
     pub sync_count: u64,
     /// Objects that are known to lack committed bytes. It survives restarts.
     pub damaged_object_count: u64,
+    /// Damage has destroyed journal records or index rows at some time. An object may therefore lack
+    /// a version although another has a later one.
+    pub has_lost_records: bool,
     pub disk_error_count: u64,
     pub scrubbed_bytes: u64,
     pub scrub_pass_count: u64,

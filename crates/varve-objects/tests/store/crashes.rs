@@ -3,73 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use varve_objects::{Scrubber, Session, SimulatedDisk, Store, StoreSettings};
+use varve_objects::{Scrubber, SimulatedDisk};
 use varve_proto::{
-    ClientId, DataEpoch, DataError, DataOutput, DataReply, DataRequest, InodeId, ObjectId,
-    ObjectRange, ObjectReference, Timestamp, Truncation, WriteHeader, WriteId,
-    compute_payload_checksum,
+    ClientId, DataEpoch, DataError, DataRequest, ObjectRange, ObjectReference, Timestamp,
+    Truncation, WriteHeader, WriteId, compute_payload_checksum,
 };
+
+use crate::support::{Server, create_reference};
 
 const MAX_SIZE: usize = 40_000;
-const SETTINGS: StoreSettings = StoreSettings {
-    max_journaled_write_bytes: 4096,
-    checkpoint_bytes: 32 << 10,
-    hold_term: Duration::ZERO,
-    max_reorder_delay: Duration::ZERO,
-};
-
-struct Server {
-    disk: SimulatedDisk,
-    store: Store<SimulatedDisk>,
-    session: Session,
-}
-
-impl Server {
-    fn open_disk(disk: SimulatedDisk) -> Self {
-        let store = Store::open_disk(disk.clone(), SETTINGS).unwrap();
-        Self { session: store.attach_client(ClientId(1), 1), disk, store }
-    }
-
-    fn restart_server(&mut self, loses_power: bool) {
-        self.disk.clear_crash();
-        if loses_power {
-            self.disk.cut_power();
-        }
-        *self = Self::open_disk(self.disk.clone());
-    }
-
-    /// Returns `None` if the server crashed before its reply.
-    fn send_request(&self, request: &DataRequest, payload: &Bytes) -> Option<(DataReply, Bytes)> {
-        let response =
-            self.store.execute_request(&self.session, request, payload, Duration::ZERO)?;
-        self.store.call_when_durable(response.position, || {});
-        let is_answered = self.store.is_durable(response.position) && !self.disk.has_crashed();
-        is_answered.then_some((response.reply, response.payload))
-    }
-
-    fn read_object(&self, object: &ObjectReference) -> Vec<u8> {
-        let range = ObjectRange { offset: 0, length: MAX_SIZE as u32 };
-        let request = DataRequest::Read { object: object.clone(), range };
-        match self.send_request(&request, &Bytes::new()).unwrap() {
-            (Ok(DataOutput::Data { status, .. }), bytes) if status.size == bytes.len() as u64 => {
-                bytes.into()
-            }
-            (reply, bytes) => panic!("unexpected reply {reply:?} with {} bytes", bytes.len()),
-        }
-    }
-}
-
-fn create_reference() -> ObjectReference {
-    ObjectReference {
-        id: ObjectId { inode: InodeId(7), index: 1 },
-        incarnation: None,
-        is_joining: false,
-        epoch: DataEpoch(0),
-        truncations: Vec::new(),
-        confirmed_epoch: DataEpoch(0),
-        version: None,
-    }
-}
 
 /// Returns a write of one or two ranges, and applies it to `contents`.
 fn generate_write(

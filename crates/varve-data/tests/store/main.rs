@@ -1,5 +1,7 @@
 //! The store without a network. Dropping a store and opening it again is a process restart.
 
+mod damage;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;

@@ -1,0 +1,6 @@
+//! The store on simulated disks, without a network.
+
+mod crashes;
+mod journal_damage;
+mod mirroring;
+mod support;
