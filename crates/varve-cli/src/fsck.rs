@@ -253,8 +253,13 @@ async fn check_and_repair(
         output.print_text(|| format!("repair: {repair_count} updates applied\n"))?;
     }
     let deletes_orphans = args.repair && !args.dry_run;
-    let data_counts =
-        cluster.check_data(client, &mut report, deletes_orphans, max_fault_count).await?;
+    let check_data = async |cluster: &mut Cluster| {
+        let mut report = report.clone();
+        let counts =
+            cluster.check_data(client, &mut report, deletes_orphans, max_fault_count).await?;
+        Ok((report, counts))
+    };
+    let (report, data_counts) = cluster.repeat_after_failover(check_data).await?;
     if deletes_orphans {
         output.print_text(|| {
             format!("repair: {} orphaned objects deleted\n", data_counts.deleted_count)

@@ -6,19 +6,19 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use varve_namespace::{Generation, InodeCounts, StoreKey, StoreReader, Stripe, WriteBatch};
 use varve_proto::codec::{append_encoded, decode_next, decode_value};
-use varve_proto::{InodeId, LogPosition, MonotonicTime, SessionId, ShardId, Timestamp};
+use varve_proto::{InodeId, LogPosition, MonotonicTime, ShardId, Timestamp};
 use varve_txn::EngineRecord;
 
 use crate::RootCopy;
 use crate::context::Context;
 use crate::database::Database;
 use crate::incarnation::Incarnations;
-use crate::session::{SessionChanges, Sessions, Slots};
+use crate::session::{SessionChanges, Sessions};
 use crate::store::Completion;
-use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult};
+use crate::{LogRecord, Replacement, StartError, StoreRequest, StoreResult, migration};
 
 /// The version of `ShardState` that this program writes. It reads all earlier ones.
-pub(crate) const STATE_VERSION: u32 = 2;
+pub(crate) const STATE_VERSION: u32 = 3;
 
 /// The part of a checkpoint other than the namespace and the sessions.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -28,9 +28,7 @@ pub struct ShardState {
     /// The checkpoint holds the effects of exactly the records before this position.
     pub position: LogPosition,
     pub counts: InodeCounts,
-    last_session_id: u64,
-    /// Format 1 has all sessions here. The next checkpoint moves each to its `StoreKey::Session`.
-    format1_sessions: Vec<(SessionId, Slots)>,
+    pub(crate) last_session_id: u64,
     pub(crate) incarnations: Incarnations,
     /// Encoded `LogRecord`s that rebuild the unsettled transactions, so that none pins the log.
     #[serde(with = "serde_bytes")]
@@ -44,7 +42,6 @@ impl ShardState {
             position: LogPosition::default(),
             counts: InodeCounts::default(),
             last_session_id: 0,
-            format1_sessions: Vec::new(),
             incarnations: Incarnations::default(),
             records: Vec::new(),
         }
@@ -55,19 +52,15 @@ impl ShardState {
             .get_value(&StoreKey::ShardState.encode())?
             .ok_or(StartError::MissingCheckpoint)?;
         match decode_next(&mut bytes.as_slice())? {
-            1..=STATE_VERSION => Ok(decode_value(&bytes)?),
+            STATE_VERSION => Ok(decode_value(&bytes)?),
+            1..STATE_VERSION => migration::convert_state(&bytes),
             version => Err(StartError::UnknownVersion(version)),
         }
     }
 
-    pub(crate) fn load_sessions(
-        &mut self,
-        store: &dyn StoreReader,
-    ) -> Result<Sessions, StartError> {
+    pub(crate) fn load_sessions(&self, store: &dyn StoreReader) -> Result<Sessions, StartError> {
         let mut sessions = Sessions::read_from_store(store, self.last_session_id)?;
-        for (id, slots) in self.format1_sessions.drain(..) {
-            sessions.insert_unwritten(id, slots, MonotonicTime::default());
-        }
+        migration::add_format1_sessions(store, &mut sessions)?;
         Ok(sessions)
     }
 }
@@ -154,7 +147,6 @@ impl Checkpoint {
             position: context.outbox.get_end_position(),
             counts: namespace.get_counts(),
             last_session_id: sessions.get_last_id(),
-            format1_sessions: Vec::new(),
             incarnations: context.membership.get_incarnations().clone(),
             records,
         });

@@ -27,7 +27,7 @@ pub fn compute_state_digest(store: &dyn StoreReader) -> Result<u64, StartError> 
         })?;
         result?;
     }
-    let mut state = ShardState::read_from_store(store)?;
+    let state = ShardState::read_from_store(store)?;
     let sessions = state.load_sessions(store)?;
     let mut prepared = CheckpointSummary::read_from_store(store)?.prepared;
     prepared.sort_unstable_by_key(|record| record.header.id);

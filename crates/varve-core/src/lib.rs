@@ -25,6 +25,7 @@ mod listing;
 mod maintenance;
 mod membership;
 mod message;
+mod migration;
 mod outbox;
 mod participant;
 mod permission_fetch;

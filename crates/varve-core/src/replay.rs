@@ -30,7 +30,7 @@ pub struct Replay {
 
 impl Replay {
     pub fn load_checkpoint(config: Config, store: &dyn StoreReader) -> Result<Self, StartError> {
-        let mut state = ShardState::read_from_store(store)?;
+        let state = ShardState::read_from_store(store)?;
         let sessions = state.load_sessions(store)?;
         let ShardState { position, counts, incarnations, records, .. } = state;
         let context = Box::new(Context {

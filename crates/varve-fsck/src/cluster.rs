@@ -1,5 +1,7 @@
 //! Administration connections to the metadata servers, and a check through them.
 
+mod epochs;
+
 use std::io::ErrorKind;
 use std::time::Duration;
 
@@ -11,10 +13,12 @@ use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{DirectoryHandle, LeaderEpoch, LeaderHint, MetadataServerId, ShardId, ShardSet};
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
+use self::epochs::LeaderEpochs;
 use crate::driver::{FsckReport, Progress, check_namespace};
 use crate::shards::{ScanConnection, create_response_error};
 
 const SNAPSHOT_ATTEMPT_COUNT: usize = 20;
+const MAX_RECONNECTION_COUNT: usize = 50;
 
 pub(crate) struct ShardConnection {
     pub(crate) shard: ShardId,
@@ -71,10 +75,16 @@ impl ScanConnection for ShardConnection {
     }
 }
 
-/// Connections to metadata servers. They need a shard's credentials and a tokio runtime.
+/// Connections to metadata servers. They need a server's credentials and a tokio runtime.
 pub struct Cluster {
     pub(crate) connections: Vec<ShardConnection>,
     pub(crate) root: DirectoryHandle,
+    config: ClusterConfig,
+    excluded: ShardSet,
+    timeout: Duration,
+    /// The epochs before the connections were made.
+    epochs: LeaderEpochs,
+    reconnection_count: usize,
 }
 
 impl Cluster {
@@ -85,6 +95,7 @@ impl Cluster {
         timeout: Duration,
     ) -> Result<Self> {
         let credentials = config.load_credentials(Role::Server)?;
+        let epochs = LeaderEpochs::fetch_epochs(config, &credentials).await;
         let shard_count = config.get_shard_count();
         let connect_shard = async |shard| {
             let mut leader =
@@ -119,7 +130,54 @@ impl Cluster {
         };
         let shards = ShardSet::from_count(shard_count) - excluded;
         let connections = try_join_all(shards.iter().map(connect_shard)).await?;
-        Ok(Self { connections, root: config.get_root() })
+        Ok(Self {
+            connections,
+            root: config.get_root(),
+            config: config.clone(),
+            excluded,
+            timeout,
+            epochs,
+            reconnection_count: 0,
+        })
+    }
+
+    /// Connects to the current leaders if one has changed, which may have caused `error`. Otherwise
+    /// returns `error`. The new connections have no snapshots.
+    pub(crate) async fn reconnect_after_failover(&mut self, error: anyhow::Error) -> Result<()> {
+        let credentials = self.config.load_credentials(Role::Server)?;
+        let reconnection_count = self.reconnection_count + 1;
+        if reconnection_count > MAX_RECONNECTION_COUNT
+            || !self.epochs.wait_for_change(&self.config, &credentials).await
+        {
+            return Err(error);
+        }
+        // The shards end the snapshots of closed connections.
+        self.connections.clear();
+        let cluster = Self::connect_shards(&self.config, self.excluded, self.timeout).await?;
+        *self = Self { reconnection_count, ..cluster };
+        Ok(())
+    }
+
+    /// Runs `scan_snapshots`, and repeats it on new snapshots if a change of leader makes it fail.
+    pub async fn repeat_after_failover<T>(
+        &mut self,
+        mut scan_snapshots: impl AsyncFnMut(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        loop {
+            match scan_snapshots(self).await {
+                Ok(output) => return Ok(output),
+                Err(error) => self.reconnect_after_failover(error).await?,
+            }
+            self.take_snapshots().await?;
+        }
+    }
+
+    /// Gives each connection a snapshot, so that together they form a consistent cut.
+    async fn take_snapshots(&mut self) -> Result<()> {
+        while let Err(error) = self.request_snapshots().await {
+            self.reconnect_after_failover(error).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn broadcast_request(
@@ -129,8 +187,8 @@ impl Cluster {
         try_join_all(self.connections.iter_mut().map(|it| it.send_maintenance(&request))).await
     }
 
-    /// Gives each connection a snapshot, so that together they form a consistent cut.
-    pub(crate) async fn take_snapshots(&mut self) -> Result<()> {
+    /// Like [`Self::take_snapshots`], but keeps the present connections.
+    pub(crate) async fn request_snapshots(&mut self) -> Result<()> {
         for attempt_index in 0..SNAPSHOT_ATTEMPT_COUNT {
             let id = ClusterId::generate_random().0;
             let is_complete =
@@ -158,6 +216,9 @@ impl Cluster {
         report_progress: &mut dyn FnMut(Progress),
     ) -> Result<FsckReport> {
         self.take_snapshots().await?;
-        check_namespace(&mut self.connections, self.root, max_fault_count, report_progress).await
+        self.repeat_after_failover(async |Self { connections, root, .. }| {
+            check_namespace(connections, *root, max_fault_count, report_progress).await
+        })
+        .await
     }
 }

@@ -102,14 +102,14 @@ pub async fn repair_cluster(
         if let Some(fault @ Fault::InvalidKey { shard, .. }) =
             faults.iter().find(|it| matches!(it, Fault::InvalidKey { .. }))
         {
-            bail!(
-                "the store of metadata server {shard} is corrupt, so replace its disk first: {fault}"
-            );
+            bail!("the store of shard {shard} is corrupt, so replace its disk first: {fault}");
         }
         report_findings(&report.findings)?;
-        repairer.repair_faults(&faults).await?;
-        idle_round_count =
-            if report.fault_count < lowest_fault_count { 0 } else { idle_round_count + 1 };
+        match repairer.repair_faults(&faults).await {
+            Ok(()) if report.fault_count < lowest_fault_count => idle_round_count = 0,
+            Ok(()) => idle_round_count += 1,
+            Err(error) => repairer.cluster.reconnect_after_failover(error).await?,
+        }
         lowest_fault_count = lowest_fault_count.min(report.fault_count);
         report = repairer.cluster.check_namespace(max_fault_count, report_progress).await?;
     }

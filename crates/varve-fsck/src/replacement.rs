@@ -40,7 +40,7 @@ impl Cluster {
     /// Reads the surviving replica of the root, which cannot change while the other is down.
     async fn copy_root(mut self) -> Result<Option<RootCopy>> {
         self.connections.retain(|connection| self.root.shards.contains(connection.shard));
-        self.take_snapshots().await?;
+        self.request_snapshots().await?;
         let Some(connection) = self.connections.first_mut() else { return Ok(None) };
         let mut entries = Vec::<(Name, _)>::new();
         loop {
@@ -77,6 +77,23 @@ pub async fn retire_disk(
         "no metadata server survives, so there is nothing to repair: create a new cluster"
     );
     let mut cluster = Cluster::connect_shards(config, lost, timeout).await?;
+    let replacement = loop {
+        match settle_lost_shard(&mut cluster, shard, lost, timeout).await {
+            Ok(replacement) => break replacement,
+            Err(error) => cluster.reconnect_after_failover(error).await?,
+        }
+    };
+    let has_root = config.get_root().shards.contains(shard);
+    Ok((replacement, if has_root { cluster.copy_root().await? } else { None }))
+}
+
+/// Makes the survivors decide and forget the transactions of `shard`, which is one of the `lost`.
+async fn settle_lost_shard(
+    cluster: &mut Cluster,
+    shard: ShardId,
+    lost: ShardSet,
+    timeout: Duration,
+) -> Result<Replacement> {
     for peer in lost.iter() {
         let is_connected = cluster.get_lost_peer_status(peer).await?.is_connected;
         ensure!(!is_connected, "metadata server {peer} is running, so its disk is not lost");
@@ -110,6 +127,5 @@ pub async fn retire_disk(
     cluster
         .broadcast_request(MaintenanceRequest::ForgetPeerTransactions { peer: shard, replacement })
         .await?;
-    let has_root = config.get_root().shards.contains(shard);
-    Ok((replacement, if has_root { cluster.copy_root().await? } else { None }))
+    Ok(replacement)
 }

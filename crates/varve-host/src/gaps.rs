@@ -111,35 +111,72 @@ pub(crate) fn scan_until_gap(
         next_key.push(0);
         visit(key, value)
     });
-    result.map_err(|cause| {
-        let gap_end = find_gap_end(store, &next_key, end);
-        Gap { keys: next_key.into()..gap_end.into(), cause }
-    })
+    let Some(cause) = result.err().filter(|_| *next_key < *end) else { return Ok(()) };
+    let gap_end = find_gap_end(store, &next_key, end);
+    // A scan fails as soon as it has passed a table's last key before the bad block. The keys up to
+    // the block itself matter to another copy whose bad block is the previous one.
+    let is_unreadable = |prefix| {
+        let bound = create_key(prefix, end);
+        bound > next_key
+            && store.scan_range(&next_key, &bound, &mut |_, _| ControlFlow::Continue(())).is_err()
+    };
+    let bound = bisect_prefixes(get_prefix(&next_key), get_prefix(&gap_end), is_unreadable);
+    let bound = create_key(bound.saturating_sub(1), end);
+    if bound > next_key {
+        let mut flow = ControlFlow::Continue(());
+        let result = store.scan_range(&next_key.clone(), &bound, &mut |key, value| {
+            next_key = [key, &[0]].concat();
+            flow = visit(key, value);
+            flow
+        });
+        if result.is_ok() && flow.is_continue() {
+            next_key = bound;
+            if let Ok(value) = store.get_value(&next_key) {
+                flow = value.map_or(flow, |value| visit(&next_key, &value));
+                next_key.push(0);
+            }
+        }
+        if flow.is_break() {
+            return Ok(());
+        }
+    }
+    Err(Gap { keys: next_key.into()..gap_end.into(), cause })
 }
 
-/// Returns a key above `gap_start` at which a scan can begin, or `end`. A store does not tell the
-/// range of a bad block, so this is an exponential search over the first 16 bytes of the keys.
+/// Returns a key above `gap_start` at which a scan can begin, or `end`.
 fn find_gap_end(store: &dyn StoreReader, gap_start: &[u8], end: &[u8]) -> Vec<u8> {
-    let create_key = |prefix: u128| {
-        let key = &prefix.to_be_bytes()[..16 - prefix.trailing_zeros() as usize / 8];
-        key.min(end).to_vec()
-    };
     let is_readable = |prefix| {
-        let key = create_key(prefix);
+        let key = create_key(prefix, end);
         key == end || store.scan_range(&key, end, &mut |_, _| ControlFlow::Break(())).is_ok()
     };
-    let prefix = std::array::from_fn(|index| gap_start.get(index).copied().unwrap_or(0));
-    let mut unreadable = u128::from_be_bytes(prefix);
+    let mut unreadable = get_prefix(gap_start);
     let mut readable = unreadable + 1;
     while !is_readable(readable) {
         let step = (readable - unreadable).saturating_mul(2);
         (unreadable, readable) = (readable, readable.saturating_add(step));
     }
-    while readable - unreadable > 1 {
-        let middle = unreadable.midpoint(readable);
-        *if is_readable(middle) { &mut readable } else { &mut unreadable } = middle;
+    create_key(bisect_prefixes(unreadable, readable, is_readable), end)
+}
+
+/// A store does not tell the range of a bad block, so its bounds are searched among the numbers
+/// that the first 16 bytes of a key can form.
+fn get_prefix(key: &[u8]) -> u128 {
+    u128::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
+}
+
+/// Returns the least key with `prefix`, but at most `end`.
+fn create_key(prefix: u128, end: &[u8]) -> Vec<u8> {
+    let key = &prefix.to_be_bytes()[..16 - prefix.trailing_zeros() as usize / 8];
+    key.min(end).to_vec()
+}
+
+/// Returns the least prefix above `low` for which `condition` holds, as it does for `high`.
+fn bisect_prefixes(mut low: u128, mut high: u128, condition: impl Fn(u128) -> bool) -> u128 {
+    while high - low > 1 {
+        let middle = low.midpoint(high);
+        if condition(middle) { high = middle } else { low = middle }
     }
-    create_key(readable)
+    high
 }
 
 /// Scans as if the unreadable ranges of the store were empty.

@@ -65,7 +65,7 @@ pub enum Job {
     CompactStore(StoreId),
     /// Do not compact a damaged store, because each attempt would fail.
     StopCompaction(StoreId),
-    /// Delete the store, if it exists. Jobs that still use it may fail.
+    /// Delete the store, if it exists. A driver may wait for the jobs that still use it, or fail them.
     DeleteStore(StoreId),
 }
 
@@ -128,6 +128,11 @@ pub enum JobResult {
         store: StoreId,
         result: Result<Option<Bytes>, String>,
     },
+    /// A scan for fsck has failed.
+    ScanFailed {
+        store: StoreId,
+        cause: String,
+    },
     Compacted,
     /// A compaction of one of the `suspects` has failed, most probably of the first.
     CompactionFailed {
@@ -140,6 +145,12 @@ impl JobResult {
         let is_damage = matches!(error, StartError::Store(error) if is_damage(error));
         let cause = format!("cannot replay the update log on {store}: {error}");
         Self::StartFailed { leadership, store, is_damage, cause }
+    }
+
+    /// Returns `None` unless `error` shows damage.
+    pub fn from_scan_error(store: StoreId, error: &io::Error) -> Option<Self> {
+        (error.kind() != io::ErrorKind::InvalidInput && is_damage(error))
+            .then(|| Self::ScanFailed { store, cause: error.to_string() })
     }
 
     /// `result` is from the request's `create_failure`.

@@ -1,17 +1,18 @@
 //! A server's directory: explicit formatting, its identity file, and exclusive use.
 
+mod migration;
+
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use varve_core::{Replacement, RootCopy, ShardState, WriteBatch};
+use varve_core::{Replacement, RootCopy, WriteBatch};
 use varve_host::StoreId;
 use varve_log::server_directory::{
-    create_empty_directory, create_file, lock_directory, replace_file, sync_directory,
+    create_empty_directory, create_file, lock_directory, sync_directory,
 };
 use varve_log::{DirectoryStorage, LogHeader, LogStart, format_log, read_log_header};
 use varve_net::{ClusterConfig, ClusterId};
@@ -251,23 +252,5 @@ impl ServerDirectory {
             identity,
             _locks: locks,
         })
-    }
-
-    /// Converts a directory of an earlier disk version. Until the identity file is replaced, which
-    /// is atomic, the directory remains a valid one of that version.
-    pub(crate) fn migrate_format(&mut self, database: &Arc<Database>) -> Result<()> {
-        if self.identity.disk_version == DISK_VERSION {
-            return Ok(());
-        }
-        // The log of version 1 has no start file.
-        if self.identity.disk_version == 1 {
-            let store =
-                StoreId { shard: ShardId(self.identity.server), generation: StoreGeneration(0) };
-            let position = ShardState::read_from_store(&database.get_store(store))?.position;
-            LogStart::create_file(&DirectoryStorage::new(&self.log_directory), position)?;
-        }
-        self.identity.disk_version = DISK_VERSION;
-        let contents = toml::to_string(&self.identity)?;
-        Ok(replace_file(&self.directory, IDENTITY_FILE_NAME, contents.as_bytes())?)
     }
 }

@@ -249,7 +249,7 @@ impl EventLoop {
             }
             self.store.submit_job(job);
         }
-        self.store.flush_reads();
+        self.store.start_deferred_jobs();
     }
 
     /// Handles and removes the taken events for which `is_selected` holds.

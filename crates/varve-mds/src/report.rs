@@ -49,7 +49,7 @@ impl Redundancy {
             followed_count: count_role(ReplicaRole::Follower),
             catching_up_count: count_role(ReplicaRole::OutOfSync)
                 + count_role(ReplicaRole::Copying),
-            damaged_count: count_role(ReplicaRole::Damaged),
+            damaged_count: status.storage.conditions.len().max(count_role(ReplicaRole::Damaged)),
             degraded_count: degraded.clone().count(),
             single_copy_count: degraded.filter(|&count| count == 1).count(),
             lag_bytes: status.replicas.iter().map(|it| it.lag_bytes).max().unwrap_or(0),

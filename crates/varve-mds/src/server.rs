@@ -144,7 +144,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     let database = Database::open(&directory.store_directory, host, options.store_cache_bytes)?;
     directory
         .migrate_format(&database)
-        .context("cannot convert the directory of disk version 1")?;
+        .context("cannot convert the directory to the current disk version")?;
     control.set_database(&database);
     let describe_failure = || format!("cannot replay the update log {:?}", directory.log_directory);
     let (restored, log, log_start) =

@@ -7,6 +7,7 @@ use varve_proto::{
 };
 
 use crate::map::MapChange;
+use crate::storage::StorageReport;
 use crate::{ClusterMap, GroupId, LogPoint, ServerState};
 
 /// Each request is answered by a [`ReplicationStatus`] at once. A change has succeeded when a later
@@ -60,6 +61,8 @@ pub struct ReplicationStatus {
     pub has_quorum: bool,
     /// Its disk is much slower than the others, or hangs.
     pub is_disk_slow: bool,
+    /// Its free space, and the condition of its stores.
+    pub storage: StorageReport,
     /// It has lost its link to another running server, and gives up its roles.
     pub is_yielding: bool,
     /// Its disk holds a vote for some map.

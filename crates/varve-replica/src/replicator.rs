@@ -542,6 +542,7 @@ impl Replicator {
             replicas: self.replicas.iter().filter_map(|replica| replica.get_status(*now)).collect(),
             has_quorum: self.environment.map.has_quorum(|voter| health.is_reachable(voter)),
             is_disk_slow: health.is_disk_slow(),
+            storage: self.environment.storage.find_report(*server).cloned().unwrap_or_default(),
             is_yielding: health.is_yielding(),
             has_vote: self.acceptor.get_voted_map().is_some(),
             is_voter_repaired: self.proposer.is_repaired(*now),

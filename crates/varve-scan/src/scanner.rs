@@ -58,8 +58,9 @@ impl Scanner {
                 ScanResponse::Done
             }
             ScanRequest::ContinuePass => {
-                let pass =
-                    self.pass.as_mut().ok_or_else(|| io::Error::other("no pass was started"))?;
+                let pass = self.pass.as_mut().ok_or_else(|| {
+                    io::Error::new(io::ErrorKind::InvalidInput, "no pass was started")
+                })?;
                 ScanResponse::Step(pass.run_step(store)?)
             }
             ScanRequest::ReadWrittenObjects(start) => {

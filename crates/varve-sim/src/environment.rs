@@ -18,7 +18,7 @@ pub(crate) struct Environment {
     pub(crate) scheduler: Scheduler,
     pub(crate) network: Network,
     pub(crate) audit: LogAudit,
-    replica_audit: ReplicaAudit,
+    pub(crate) replica_audit: ReplicaAudit,
     /// Servers whose process has stopped by itself since this set was last taken.
     pub(crate) exited_servers: MetadataServerSet,
     /// The count of log writes started, and the server of the last. Faults follow this activity.

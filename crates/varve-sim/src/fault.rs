@@ -29,6 +29,8 @@ pub enum Fault {
     /// Sets whether the next fsync of the log fails, and loses the pages that it was to write.
     SetSyncFailing(MetadataServerId, bool),
     RequestCheckpoint(MetadataServerId),
+    /// The state machine of the shard panics, if the server runs it.
+    FailShard(MetadataServerId, varve_proto::ShardId),
     ShiftWallClock {
         server: MetadataServerId,
         nanoseconds: i64,
@@ -76,6 +78,9 @@ impl Cluster {
             }
             Fault::SetSyncFailing(id, is_failing) => {
                 servers[id.to_index()].host.is_next_sync_failing = is_failing;
+            }
+            Fault::FailShard(id, shard) => {
+                servers[id.to_index()].handle_event(ServerEvent::FailShard(shard), environment);
             }
             Fault::RequestCheckpoint(id) => {
                 servers[id.to_index()].handle_event(ServerEvent::RequestCheckpoint, environment);

@@ -41,7 +41,7 @@ pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
 pub use files::FIRST_FILE_SEED;
 pub use probe::Probe;
-pub use run::{FIRST_REPLICATED_SEED, RunReport, run_seed};
+pub use run::{FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, RunReport, run_seed};
 pub use scheduler::Machine;
 pub use server::ExitCause;
 pub use time::SimulatedTime;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use varve_core::{Config, Replay, ShardState, StartError, compute_state_digest};
 use varve_host::LogReplay;
-use varve_proto::{LeaderEpoch, LogPosition, ShardId};
+use varve_proto::{LeaderEpoch, LogPosition, ShardId, ShardSet};
 use varve_replica::{GroupId, Replicator};
 use varve_txn::coverage::record_mark;
 
@@ -20,12 +20,17 @@ pub(crate) struct ReplicaAudit {
     digests: BTreeMap<(ShardId, LogPosition), u64>,
     /// The base from which replay must reproduce the next checkpoint.
     latest_checkpoints: BTreeMap<ShardId, (LogPosition, MemoryStore)>,
+    /// The shards that have had only one member.
+    pub(crate) single_copy_shards: ShardSet,
 }
 
 impl ReplicaAudit {
     /// Returns the records of `shard` that `replicator` is the first to count as durable.
     pub(crate) fn take_new_records(&mut self, shard: ShardId, replicator: &Replicator) -> &[u8] {
         let group = GroupId(shard.0.into());
+        if replicator.get_map().get_entry(group).is_some_and(|entry| entry.members.len() == 1) {
+            self.single_copy_shards.insert(shard);
+        }
         let log = self.logs.entry(shard).or_default();
         let start = log.len();
         let end = replicator.get_durable_position(group);

@@ -1,6 +1,7 @@
 //! One seeded run: a workload under random faults, then two phases of recovery, then the checks.
 
 mod replicated;
+mod storage;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
 use varve_proto::{LayoutRequest, MetadataServerId, MetadataServerSet, Name};
 use varve_txn::coverage::record_mark;
 
+pub use self::storage::FIRST_STORAGE_SEED;
 use crate::cache_audit::{AuditedClient, CacheAudit};
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 use crate::config::ClusterConfig;
@@ -67,7 +69,11 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
         return run_file_seed(seed, is_tracing);
     }
     let mut run = Run::start_run(seed, is_tracing);
+    if seed >= FIRST_STORAGE_SEED {
+        return run.run_storage_scenario();
+    }
     let mut injector = Injector::new(run.random.fork(), &mut run.cluster);
+
     let backup_server = run.draw_server();
     let backup = run.cluster.get_disk(backup_server).copy_disk();
 
@@ -104,6 +110,9 @@ impl Run {
         if seed >= FIRST_REPLICATED_SEED {
             config.draw_replication(&mut random);
         }
+        if seed >= FIRST_STORAGE_SEED {
+            storage::draw_storage_settings(&mut config, &mut random);
+        }
         if is_tracing {
             println!("{config:#?}");
         }
@@ -121,7 +130,8 @@ impl Run {
             // Root alone: more operations succeed.
             options.users.truncate(1);
         }
-        let base_name = Name::new("base").ok().filter(|_| !random.draw_one_in(4));
+        let base_name =
+            Name::new("base").ok().filter(|_| seed >= FIRST_STORAGE_SEED || !random.draw_one_in(4));
         let workload_seed = random.u64(..);
         let (recorder, workload, probe) = cluster.run_task(0, async move |client| {
             let initial_state = read_initial_state(&client).await.expect("the cluster is healthy");

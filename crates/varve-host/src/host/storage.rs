@@ -153,6 +153,7 @@ impl Host {
                 }
                 storage_monitor.scrubber.finish_read(result.ok().flatten(), context);
             }
+            JobResult::ScanFailed { store, cause } => stores.record_damage(store, &cause, context),
             JobResult::Compacted => storage_monitor.reclaimer.finish_compaction(context.now),
             JobResult::CompactionFailed { suspects } => {
                 storage_monitor.scrubber.start_urgent_pass(suspects, context.now);

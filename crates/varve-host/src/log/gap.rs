@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use varve_proto::{LogPosition, ShardId};
+use varve_txn::coverage::record_mark;
 
 /// The latest damaged part of the physical log, and what the later entries prove about it.
 pub(super) struct LogGap {
@@ -15,6 +16,7 @@ pub(super) struct LogGap {
 
 impl LogGap {
     pub(super) fn new(position: LogPosition, previous: Option<Self>) -> Self {
+        record_mark("log_gap_skipped");
         let earlier_positions = previous.map(|gap| gap.intact_positions);
         Self { position, intact_positions: BTreeMap::new(), earlier_positions }
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use varve_core::{ClusterSnapshotState, RepairStatus, ShardStateMachine};
+use varve_host::JobResult;
 use varve_namespace::Action;
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, Scanner};
 
@@ -36,7 +37,7 @@ impl Maintenance {
 
     fn end_cluster_snapshot(&mut self) {
         if let Some(id) = self.snapshot_id.take() {
-            self.shard.submit_call(move |server| server.end_cluster_snapshot(id));
+            self.shard.submit_call(move |shard| shard.end_cluster_snapshot(id));
         }
     }
 
@@ -44,21 +45,24 @@ impl Maintenance {
         &mut self,
         request: MaintenanceRequest,
     ) -> Result<MaintenanceResponse> {
-        self.shard.wait_until(|server| server.is_serving()).await?;
+        // A snapshot stays valid after this server has stopped leading the shard.
+        if !matches!(request, MaintenanceRequest::Scan(_)) {
+            self.shard.wait_until(|shard| shard.is_serving()).await?;
+        }
         let is_done = match request {
             MaintenanceRequest::BeginSnapshot { id } => {
                 self.end_cluster_snapshot();
                 self.snapshot_id = Some(id);
                 self.scan = None;
-                self.shard.call_server(move |server| server.begin_cluster_snapshot(id)).await?;
+                self.shard.call_server(move |shard| shard.begin_cluster_snapshot(id)).await?;
                 self.shard
-                    .wait_until(move |server| {
-                        server.get_cluster_snapshot_state(id) != ClusterSnapshotState::Waiting
+                    .wait_until(move |shard| {
+                        shard.get_cluster_snapshot_state(id) != ClusterSnapshotState::Waiting
                     })
                     .await?;
                 self.shard
-                    .call_server(move |server| {
-                        server.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready
+                    .call_server(move |shard| {
+                        shard.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready
                     })
                     .await?
             }
@@ -74,6 +78,12 @@ impl Maintenance {
                     move || (scanner.handle_request(&snapshot, request), (snapshot, scanner));
                 let (response, scan) = tokio::task::spawn_blocking(run_request).await?;
                 self.scan = Some(scan);
+                // The shard then moves to an intact copy, on which fsck starts again.
+                if let Err(error) = &response
+                    && let Some(result) = JobResult::from_scan_error(self.shard.led.store.id, error)
+                {
+                    self.shard.inbox.push_event(result.into());
+                }
                 return Ok(MaintenanceResponse::Scan(response?));
             }
             MaintenanceRequest::Repair(actions) => {
@@ -81,7 +91,7 @@ impl Maintenance {
             }
             MaintenanceRequest::GetLostPeerStatus { peer } => {
                 let status =
-                    self.shard.call_server(move |server| server.get_lost_peer_status(peer)).await?;
+                    self.shard.call_server(move |shard| shard.get_lost_peer_status(peer)).await?;
                 // The outcomes that the status reflects must survive a crash.
                 self.shard.flush_log().await?;
                 return Ok(MaintenanceResponse::LostPeer(status));
@@ -89,13 +99,13 @@ impl Maintenance {
             MaintenanceRequest::FencePeer { peer, replacement } => {
                 let is_fenced =
                     self.shard.call_server(move |it| it.fence_peer(peer, replacement)).await?;
-                ensure!(is_fenced, "metadata server {peer} is connected");
+                ensure!(is_fenced, "shard {peer} is connected");
                 tracing::warn!(%peer, "the peer's disk is declared lost");
                 self.shard.flush_log().await.map(|()| true)?
             }
             MaintenanceRequest::SettleWithoutPeer { peer } => self
                 .shard
-                .call_server(move |server| server.settle_without_peer(peer))
+                .call_server(move |shard| shard.settle_without_peer(peer))
                 .await
                 .map(|()| true)?,
             MaintenanceRequest::ForgetPeerTransactions { peer, replacement } => {
@@ -111,10 +121,10 @@ impl Maintenance {
     /// Returns false if the snapshot was abandoned.
     async fn take_cluster_snapshot(&mut self) -> Result<bool> {
         let Some(id) = self.snapshot_id else { bail!("TakeSnapshot requires BeginSnapshot") };
-        self.shard.call_server(move |server| server.take_cluster_snapshot(id)).await?;
+        self.shard.call_server(move |shard| shard.take_cluster_snapshot(id)).await?;
         self.shard
-            .wait_until(move |server| {
-                server.get_cluster_snapshot_state(id) != ClusterSnapshotState::Writing
+            .wait_until(move |shard| {
+                shard.get_cluster_snapshot_state(id) != ClusterSnapshotState::Writing
             })
             .await?;
         let snapshot = Snapshot::new(self.shard.led.store.clone());
@@ -143,9 +153,9 @@ impl Maintenance {
             }
             for indexes in pending.chunks(REPAIR_BATCH_LENGTH) {
                 let (actions, indexes) = (actions.clone(), indexes.to_vec());
-                let attempt_repairs = move |server: &mut ShardStateMachine| {
+                let attempt_repairs = move |shard: &mut ShardStateMachine| {
                     Vec::from_iter(
-                        indexes.into_iter().map(|it| (it, server.attempt_repair(&actions[it]))),
+                        indexes.into_iter().map(|it| (it, shard.attempt_repair(&actions[it]))),
                     )
                 };
                 for (index, status) in self.shard.call_server(attempt_repairs).await? {

@@ -62,6 +62,8 @@ pub(crate) struct StoreWorkers {
     stores: FxHashMap<StoreId, Arc<Store>>,
     snapshots: FxHashMap<(Leadership, SnapshotId), Arc<Snapshot>>,
     copy_snapshots: FxHashMap<CopyId, Arc<Snapshot>>,
+    /// Each is deleted once no job or snapshot uses it. That of a long fsck may.
+    obsolete_stores: Vec<Arc<Store>>,
     /// Point reads that have not been handed over, with the shard and the store of all of them.
     pending_reads: Option<(Leadership, StoreId, Vec<KeyRead>)>,
     reads: ThreadPool,
@@ -87,6 +89,7 @@ impl StoreWorkers {
             stores: FxHashMap::default(),
             snapshots: FxHashMap::default(),
             copy_snapshots: FxHashMap::default(),
+            obsolete_stores: Vec::new(),
             pending_reads: None,
             reads: ThreadPool::start(&worker, "read", READ_THREAD_COUNT, request_short_time_slice)?,
             pages: ThreadPool::start(&worker, "page", PAGE_THREAD_COUNT, || ())?,
@@ -108,7 +111,7 @@ impl StoreWorkers {
         self.stores.entry(id).or_insert_with(open_store).clone()
     }
 
-    /// Point reads start at the next [`Self::flush_reads`].
+    /// Point reads and deletions of stores start at a later [`Self::start_deferred_jobs`].
     pub(crate) fn submit_job(&mut self, job: Job) {
         match job {
             Job::StartShard { leadership, store, replay } => {
@@ -165,7 +168,7 @@ impl StoreWorkers {
             Job::DeleteStore(id) => {
                 let store = self.open_store(id);
                 self.stores.remove(&id);
-                self.deletions.submit_task(move |worker| worker.delete_store(&store));
+                self.obsolete_stores.push(store);
             }
         }
     }
@@ -200,7 +203,14 @@ impl StoreWorkers {
         self.releases.submit_task(move |_| drop(memory));
     }
 
-    pub(crate) fn flush_reads(&mut self) {
+    pub(crate) fn start_deferred_jobs(&mut self) {
+        self.flush_reads();
+        for store in self.obsolete_stores.extract_if(.., |store| Arc::get_mut(store).is_some()) {
+            self.deletions.submit_task(move |worker| worker.delete_store(&store));
+        }
+    }
+
+    fn flush_reads(&mut self) {
         if let Some((leadership, store, reads)) = self.pending_reads.take() {
             let store = self.open_store(store);
             self.reads.submit_task(move |worker| worker.read_keys(leadership, &store, reads));

@@ -14,7 +14,7 @@ use serde_bytes::Bytes;
 use varve_proto::{DirectoryEntry, DirectoryHandle, Permissions};
 
 use super::data_encoding::{DataField, build_data_state, list_data_fields};
-use super::migration::{Format1Extension, Format2DataState};
+use super::migration::{Format1Extension, Format2DataState, OptionalStripeFields};
 use crate::{InodeExtension, ParentLink, Stripe, Times, Xattrs};
 
 #[derive(Serialize, Deserialize)]
@@ -85,18 +85,10 @@ pub(crate) fn deserialize_extension<'de, D: Deserializer<'de>>(
 }
 
 #[derive(Serialize, Deserialize)]
-enum StripeField<'a> {
+pub(super) enum StripeField<'a> {
     ExplicitModifyTime,
     ParentLink(ParentLink),
     Xattrs(Cow<'a, Xattrs>),
-}
-
-/// In format 1, the tag is `Stripe::is_modify_time_explicit`.
-#[derive(Serialize, Deserialize)]
-enum OptionalStripeFields<'a> {
-    Format1(Option<ParentLink>, Xattrs),
-    Format1WithExplicitTime(Option<ParentLink>, Xattrs),
-    Fields(Vec<StripeField<'a>>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,28 +140,16 @@ impl<'de> Deserialize<'de> for Stripe {
             subdirectory_count: encoded.subdirectory_count,
             version: encoded.version,
             times: encoded.times,
-            is_modify_time_explicit: matches!(
-                encoded.optional_fields,
-                OptionalStripeFields::Format1WithExplicitTime(..)
-            ),
+            is_modify_time_explicit: false,
             position: None,
             xattrs: Xattrs::default(),
             inline_entries: encoded.inline_entries.map(Cow::into_owned),
         };
-        match encoded.optional_fields {
-            OptionalStripeFields::Format1(position, xattrs)
-            | OptionalStripeFields::Format1WithExplicitTime(position, xattrs) => {
-                stripe.position = position;
-                stripe.xattrs = xattrs;
-            }
-            OptionalStripeFields::Fields(fields) => {
-                for field in fields {
-                    match field {
-                        StripeField::ExplicitModifyTime => stripe.is_modify_time_explicit = true,
-                        StripeField::ParentLink(position) => stripe.position = Some(position),
-                        StripeField::Xattrs(xattrs) => stripe.xattrs = xattrs.into_owned(),
-                    }
-                }
+        for field in encoded.optional_fields.into_fields() {
+            match field {
+                StripeField::ExplicitModifyTime => stripe.is_modify_time_explicit = true,
+                StripeField::ParentLink(position) => stripe.position = Some(position),
+                StripeField::Xattrs(xattrs) => stripe.xattrs = xattrs.into_owned(),
             }
         }
         Ok(stripe)

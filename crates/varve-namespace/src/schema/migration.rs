@@ -1,7 +1,9 @@
-//! The parts of disk formats 1 and 2 whose types have changed since. An inode is converted when it
+//! The parts of disk formats 1 and 2 whose types have changed since. A value is converted when it
 //! is decoded, and stored in the current format at its next change.
 
-use serde::Deserialize;
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use varve_proto::{
     Barrier, ClientId, DataCopy, DataEpoch, DataLayout, DataServerId, DataState, DataStripe,
@@ -9,7 +11,8 @@ use varve_proto::{
     Timestamp, Truncation,
 };
 
-use crate::{InodeExtension, Xattrs};
+use super::encoding::StripeField;
+use crate::{InodeExtension, ParentLink, Xattrs};
 
 #[derive(Deserialize)]
 pub(super) struct Format1Extension {
@@ -131,5 +134,30 @@ impl From<Format2DataState> for DataState {
             data.truncations.push(Truncation { epoch: data.epoch, size: MAX_FILE_BYTES });
         }
         data
+    }
+}
+
+/// In format 1, the tag is `Stripe::is_modify_time_explicit`.
+#[derive(Serialize, Deserialize)]
+pub(super) enum OptionalStripeFields<'a> {
+    Format1(Option<ParentLink>, Xattrs),
+    Format1WithExplicitTime(Option<ParentLink>, Xattrs),
+    Fields(Vec<StripeField<'a>>),
+}
+
+impl<'a> OptionalStripeFields<'a> {
+    pub(super) fn into_fields(self) -> Vec<StripeField<'a>> {
+        let (position, xattrs, explicit_time) = match self {
+            Self::Fields(fields) => return fields,
+            Self::Format1(position, xattrs) => (position, xattrs, None),
+            Self::Format1WithExplicitTime(position, xattrs) => {
+                (position, xattrs, Some(StripeField::ExplicitModifyTime))
+            }
+        };
+        let xattrs = Some(StripeField::Xattrs(Cow::Owned(xattrs)));
+        [explicit_time, position.map(StripeField::ParentLink), xattrs]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 }

@@ -42,6 +42,7 @@ pub(crate) enum ServerEvent {
     CompleteJob(Box<Completion>),
     UpdateDiskSpace,
     RequestCheckpoint,
+    FailShard(ShardId),
 }
 
 /// A shard's output may wait for the end of a pacing delay, as if it ran on another thread.
@@ -178,7 +179,11 @@ impl Process {
     }
 
     fn update_disk_space(&mut self, host: &Host) {
-        let free_bytes = if host.disk_space == DiskSpace::Ample { DISK_BYTES / 2 } else { 0 };
+        let free_bytes = match host.disk_space {
+            DiskSpace::Ample => DISK_BYTES / 2,
+            DiskSpace::BelowReserve => varve_core::Settings::default().reserve_bytes / 2,
+            DiskSpace::Exhausted => 0,
+        };
         self.server.update_conditions(|it| it.disk_space = Some((free_bytes, DISK_BYTES)));
     }
 
@@ -217,6 +222,12 @@ impl Process {
             }
             ServerEvent::CompleteJob(completion) => self.complete_job(*completion),
             ServerEvent::UpdateDiskSpace => self.update_disk_space(host),
+            ServerEvent::FailShard(shard) => {
+                for &leadership in self.shards.keys().filter(|it| it.shard == shard) {
+                    let cause = "simulated panic".into();
+                    self.server.handle_job_result(JobResult::ShardFailed { leadership, cause });
+                }
+            }
             ServerEvent::RequestCheckpoint => {
                 for &leadership in self.shards.keys() {
                     self.server

@@ -16,4 +16,5 @@ mod replication;
 mod requests;
 mod seeds;
 mod silent_nodes;
+mod storage;
 mod support;
