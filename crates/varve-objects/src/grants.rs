@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use varve_proto::limits::add_drift_margin;
 use varve_proto::{ClientId, DataError, Space, SpaceGrant};
 
-const MAX_IDLE_GRANT: Space = Space { bytes: 16 << 20, object_count: 256 };
+const MAX_IDLE_GRANT: Space = Space { bytes: 32 << 20, object_count: 256 };
 /// The grants of idle clients share a quarter of the free space, among at least this many.
 const MIN_SHARE_COUNT: u64 = 64;
 const EXPIRY_SCAN_PERIOD: Duration = Duration::from_millis(500);

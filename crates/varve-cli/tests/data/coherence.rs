@@ -300,7 +300,12 @@ async fn files_of_a_dead_data_server_fill_only_their_share_of_the_buffers() {
         }
         buffered_count += 1;
     }
-    assert_eq!(buffered_count, 255, "512 MiB, with each buffer's overhead");
+    assert!((1..=32).contains(&buffered_count), "{buffered_count} MiB in a grant of up to 32 MiB");
     write_file(&client, "/new", &contents).await.unwrap();
     assert_same_bytes(&read_file(&client, "/new").await.unwrap(), &contents, "new file");
+    cluster.start_all().unwrap();
+    let reader = create_client(&cluster);
+    for path in &paths[..buffered_count] {
+        assert_same_bytes(&read_file(&reader, path).await.unwrap(), &contents, path);
+    }
 }

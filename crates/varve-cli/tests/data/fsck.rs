@@ -154,7 +154,9 @@ async fn old_copy_of_a_data_disk_refuses_the_files_that_changed_since() {
     file.truncate(MIB as u64).await.unwrap();
     let get_data = async || client.get_file_state(file.get_handle().inode, 0).await.unwrap().data;
     wait_until("the cuts are confirmed", async || {
-        get_data().await.unwrap().confirmed_epoch == DataEpoch(2)
+        get_data()
+            .await
+            .is_some_and(|it| it.epoch >= DataEpoch(2) && it.confirmed_epoch == it.epoch)
     })
     .await;
 

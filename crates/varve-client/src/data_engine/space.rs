@@ -140,10 +140,10 @@ impl DataEngine {
         });
     }
 
-    /// Asks the servers of `data` for grants without waiting, so that the first write finds them.
-    pub(crate) fn request_initial_grants(&self, data: &DataState) {
-        for (_, copy) in data.layout.list_copies() {
-            self.update_ledger(copy.server, |ledger| ledger.set_active(true));
+    /// Asks `servers` for grants without waiting, so that the first write finds them.
+    pub(crate) fn request_initial_grants(&self, servers: impl Iterator<Item = DataServerId>) {
+        for server in servers {
+            self.update_ledger(server, |ledger| ledger.set_active(true));
         }
     }
 

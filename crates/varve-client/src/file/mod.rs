@@ -97,7 +97,6 @@ impl File {
         let mut state = shared.state.lock();
         if options.write {
             state.add_writer();
-            shared.service.engine.request_initial_grants(state.get_data());
         }
         let initial_loss_count = state.losses.get_errors().get_count();
         let reported_loss_count = AtomicU64::new(state.losses.get_reported_count());

@@ -45,6 +45,11 @@ pub(crate) async fn open_file(
     link_time: Option<MonotonicTime>,
 ) -> Result<File, Error> {
     let shared = open_inode(client, file, options.get_access(), link_time).await?;
+    if options.write {
+        let data = shared.get_data();
+        let servers = data.layout.list_copies().map(|(_, copy)| copy.server);
+        shared.service.engine.request_initial_grants(servers);
+    }
     if options.write && shared.get_home(client).has_foreign_lease(&shared.get_data()) {
         // A mount's caller holds no kernel lock in `open`, but would in its first `write`.
         Box::pin(shared.wait_for_silent_holder(client)).await?;
@@ -115,6 +120,7 @@ pub(crate) async fn create_file(
     let _pending = service.pending_creates.start_create(home, service.allocate_sequence());
     let new_file = match options.write {
         true => {
+            service.engine.request_initial_grants(layout.servers.iter().map(|it| it.server));
             NewFile::LeasedRegular { layout, holder: service.holder, is_mappable: options.read }
         }
         false => NewFile::OpenRegular { layout },

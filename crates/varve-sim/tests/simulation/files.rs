@@ -191,3 +191,31 @@ fn unlock_does_not_hide_that_the_lock_was_taken() {
         assert_eq!(silent_file.write_at(0, b"late").await, Err(Errno::ESTALE.into()));
     });
 }
+
+#[test]
+fn files_of_a_dead_data_server_fill_only_their_share_of_the_buffers() {
+    const MIB: usize = 1 << 20;
+    let config = ClusterConfig { data_server_count: 2, ..ClusterConfig::new(1, 1) };
+    let mut cluster = Cluster::start_cluster(config);
+    let files = cluster.run_task(0, async |client| {
+        let mut files = Vec::new();
+        for index in 0..200 {
+            files.push(client.create_and_open(format!("/{index}"), 0o644).await.unwrap());
+        }
+        // The grants grow to a multiple of this, so that memory is the only limit.
+        files.pop().unwrap().append(&vec![1; 200 * MIB]).await.unwrap();
+        files
+    });
+    let crash = DataFault::Crash { loses_power: false, downtime: 1000 * SECOND };
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
+    cluster.run_for(SECOND / 2);
+    cluster.run_task(0, async move |client| {
+        let contents = vec![2; 2 * MIB];
+        let buffered_files = files.iter().take_while(|it| it.try_write_at(0, &contents).unwrap());
+        assert_eq!(buffered_files.count(), 156, "512 MiB, with each buffer's overhead");
+        let file = client.create_and_open("/new", 0o644).await.unwrap();
+        file.write_at(0, &contents).await.unwrap();
+        file.sync().await.unwrap();
+        assert!(file.read_at(0, 3 * MIB).await.unwrap() == contents);
+    });
+}
