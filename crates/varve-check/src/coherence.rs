@@ -5,8 +5,8 @@
 //! replaced before the call started. Calls are not atomic across offsets.
 //!
 //! There are two exceptions. A change that failed may be applied at any later time, or never. A
-//! write that no sync confirmed may be lost once its node is silent, or if its handle reports an
-//! error. Neither may be applied after another node has taken a lock from its node.
+//! write that no sync confirmed may be lost once its node is silent, and for no other reason.
+//! Neither may be applied after another node has taken a lock from its node.
 
 mod locks;
 mod registers;

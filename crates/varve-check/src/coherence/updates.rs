@@ -56,7 +56,8 @@ pub(super) fn collect_updates<'a>(
     Ok(updates)
 }
 
-/// A loss is reported once, so a sync confirms `write` only if no sync failed in between.
+/// A loss is reported once, so a sync confirms the `write` of a silent node only if no sync failed
+/// in between.
 fn find_confirmation_time(calls: &[FileCall], write: &FileCall) -> Option<u64> {
     let syncs = calls
         .iter()
@@ -67,7 +68,12 @@ fn find_confirmation_time(calls: &[FileCall], write: &FileCall) -> Option<u64> {
     let mut failures = syncs.filter(|sync| !sync.is_successful);
     let has_failure =
         failures.any(|sync| sync.end_time >= write.start_time && sync.start_time <= time);
-    (write.is_successful && !has_failure).then_some(time)
+    let may_be_lost = has_failure && is_silent_after(calls, write);
+    (write.is_successful && !may_be_lost).then_some(time)
+}
+
+fn is_silent_after(calls: &[FileCall], change: &FileCall) -> bool {
+    find_silence_start(calls, change.node, change.start_time).is_some()
 }
 
 fn find_loss_time(calls: &[FileCall], change: &FileCall) -> Option<u64> {
@@ -77,7 +83,7 @@ fn find_loss_time(calls: &[FileCall], change: &FileCall) -> Option<u64> {
             && call.end_time >= change.start_time
             && !matches!(call.operation, FileOperation::Silence | FileOperation::LockConflict(_))
     });
-    if is_error_reported {
+    if is_error_reported && (!change.is_successful || is_silent_after(calls, change)) {
         return Some(change.start_time);
     }
     find_silence_start(calls, change.node, change.start_time)

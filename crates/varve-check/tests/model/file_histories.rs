@@ -120,6 +120,13 @@ fn only_unsynced_writes_of_a_silent_node_may_be_lost() {
 }
 
 #[test]
+fn failed_sync_does_not_permit_the_loss_of_a_write() {
+    let mut calls = create_history(&[(0, create_write(0, "a")), (0, Sync), (1, create_read(""))]);
+    calls[1].is_successful = false;
+    assert_eq!(find_violation(&calls), Some(2));
+}
+
+#[test]
 fn locks_exclude_each_other_and_conflicts_need_a_holder() {
     let check_calls = |operations: &[_]| {
         find_violation(&create_history(&[&[(0, SetLock(LOCK))], operations].concat()))

@@ -253,20 +253,33 @@ async fn one_client_at_a_time_may_map_a_file() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn flush_reports_a_lost_write_and_each_sync_consumes_it_once() {
-    let cluster = start_cluster(0);
-    let client = create_client(&cluster);
-    let writer = client.create_and_open("/file", 0o644).await.unwrap();
+    let cluster = start_cluster(1);
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/file", b"old").await.unwrap();
+    // The only copy of the block that the next write completes is destroyed.
+    std::fs::write(&list_object_paths(&cluster)[0], b"bad").unwrap();
+    let writer = client.open("/file", OpenOptions::WRITE).await.unwrap();
     let reader = client.open("/file", OpenOptions::READ).await.unwrap();
-    writer.write_at(0, b"lost").await.unwrap();
-    for _ in 0..2 {
-        assert_eq!(writer.flush().await.unwrap_err(), Errno::ENOSPC);
-    }
-    assert_eq!(writer.write_at(4, b"next").await.unwrap_err(), Errno::ENOSPC);
+    writer.write_at(3, b"lost").await.unwrap();
+    let error = writer.flush().await.unwrap_err();
+    assert!(error.to_string().contains("wrong checksum"), "{error}");
+    assert_eq!(writer.flush().await.unwrap_err(), error);
+    assert_eq!(writer.write_at(7, b"next").await.unwrap_err(), error);
     let later_reader = client.open("/file", OpenOptions::READ).await.unwrap();
     for file in [&reader, &later_reader, &writer] {
-        assert_eq!(file.sync().await.unwrap_err(), Errno::ENOSPC);
+        assert_eq!(file.sync().await.unwrap_err(), error);
         file.sync().await.unwrap();
     }
+    assert_eq!(client.stat("/file").await.unwrap().size, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_without_a_data_server_fails_at_once_and_loses_nothing() {
+    let cluster = start_cluster(0);
+    let client = create_client(&cluster);
+    let file = client.create_and_open("/file", 0o644).await.unwrap();
+    assert_eq!(file.write_at(0, b"data").await.unwrap_err(), Errno::ENOSPC);
+    file.close().await.unwrap();
     assert_eq!(client.stat("/file").await.unwrap().size, 0);
 }
 

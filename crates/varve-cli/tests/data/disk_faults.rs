@@ -52,11 +52,11 @@ async fn full_disk_gives_enospc_until_a_truncation_frees_space() {
     let file = client.create_and_open("/large", 0o644).await.unwrap();
     let mut synced_size = 0;
     let error = loop {
-        file.write_at(synced_size, &contents).await.unwrap();
-        match file.sync().await {
-            Ok(()) => synced_size += contents.len() as u64,
-            Err(error) => break error,
+        if let Err(error) = file.write_at(synced_size, &contents).await {
+            break error;
         }
+        file.sync().await.unwrap();
+        synced_size += contents.len() as u64;
     };
     assert_eq!(error, Errno::ENOSPC);
     assert_eq!(client.stat("/large").await.unwrap().size, synced_size);

@@ -7,6 +7,7 @@ mod crashes;
 mod damage;
 mod disk_faults;
 mod fsck;
+mod full_disk;
 mod locks;
 mod loop_disk;
 mod reclaim;

@@ -111,7 +111,9 @@ impl Ledger {
         }
         let desired = self.is_active.then(|| self.get_desired_space());
         let target = desired.map_or(self.reserved, |desired| desired.max(idle_grant));
-        let retained = self.get_usable_space(now).min(target);
+        // A server that was down past the expiry still withholds the space of buffered writes.
+        let retained =
+            self.get_usable_space(now).min(target).max(self.reserved.min(self.grant.space));
         self.renewal = Some(Renewal { send_time: now, retained });
         self.is_renewal_due = false;
         Some(DataRequest::RenewGrant { retained, desired })
