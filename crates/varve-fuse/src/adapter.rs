@@ -7,7 +7,6 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
 
 use fuser::{
     AccessFlags, FileAttr, FileHandle as HandleNumber, FileType, Filesystem, INodeNo, InitFlags,
@@ -18,25 +17,23 @@ use fuser::{
 };
 use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
-use varve_client::{BootClock, Client, ConnectionRequest, Error, LocalServer, SOCKET_XATTR_NAME};
+use varve_client::{BootClock, ConnectionRequest, Error, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
 
 use crate::attributes::ReplyAttributes;
-use crate::call_stack::StackClassifier;
+use crate::call_stack::KernelLock;
 use crate::caller::Caller;
 use crate::convert::{convert_changes, convert_name, convert_new_file};
-use crate::directory::OpenDirectories;
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{Dispatcher, wait_until_killed};
 use crate::errno::RequestKind::{DataChange, DataRead, Lock, MetadataChange, MetadataRead};
-use crate::errno::report_stale_inode;
-use crate::file::{OpenFiles, OpenRequest, WriteMode};
+use crate::file::{OpenRequest, WriteMode};
+use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
-use crate::namespace::Namespace;
-use crate::page_cache::{AttributeRequest, PageAccess};
+use crate::page_cache::AttributeRequest;
 use crate::reply::{Reply, XattrReply};
 use crate::socket::connect_caller;
-use crate::usage::read_usage;
+use crate::usage::{read_usage, wait_for_usage};
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
 
 /// Linux 5.11 has all of these. `FUSE_ATOMIC_O_TRUNC` must stay off: the kernel checks for a running
@@ -50,22 +47,14 @@ const REQUIRED_CAPABILITIES: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
 const OPTIONAL_CAPABILITIES: InitFlags = InitFlags::FUSE_HAS_SYNCFS
     // Without it, `name_to_handle_at` returns handles that resolve only while the inode is cached.
     .union(InitFlags::FUSE_NO_EXPORT_SUPPORT);
+/// The lowest protocol version that is known to keep a dentry after any failed revalidation.
+const FIRST_ABI_THAT_KEEPS_DENTRIES: fuser::Version = fuser::Version(7, 46);
 /// High enough that read-ahead for a dead server does not queue other files' requests behind it.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 8192;
-
-/// The parts of a mount. Each owns its state, and none refers to another.
-pub(crate) struct FileSystem {
-    pub(crate) client: Client,
-    pub(crate) local_server: Arc<LocalServer>,
-    pub(crate) namespace: Namespace,
-    pub(crate) directories: OpenDirectories,
-    pub(crate) files: OpenFiles,
-}
 
 pub(crate) struct Adapter {
     pub(crate) file_system: &'static FileSystem,
     pub(crate) dispatcher: Dispatcher,
-    pub(crate) classifier: Arc<StackClassifier>,
 }
 
 fn create_key(parent: INodeNo, name: &OsStr) -> Result<DentryKey, Errno> {
@@ -90,6 +79,37 @@ impl Adapter {
         operation.and_then(move |reply| page_cache.prepare_reply(request, reply).map(Ok))
     }
 
+    /// Runs a change during which the kernel holds the lock of the inode `number`.
+    fn run_change<R: Reply>(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        reply: R,
+        operation: impl Future<Output = Result<R::Value, Error>> + Send + 'static,
+    ) {
+        let call_label = Caller::from(request).call_label;
+        let operation =
+            self.file_system.limit_wait(call_label, number, || KernelLock::Inode, operation);
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+    }
+
+    /// Runs a LOOKUP in the inode `number`, or its GETATTR. Any system call may have sent it.
+    fn run_attribute_query<R: Reply<Value = FileAttr>>(
+        &self,
+        request: &Request,
+        (number, default_lock): (INodeNo, KernelLock),
+        reply: R,
+        operation: impl Future<Output = Result<ReplyAttributes, Error>> + Send + 'static,
+    ) {
+        let Caller { thread_id, call_label, .. } = request.into();
+        let classifier = &self.file_system.classifier;
+        let get_lock = move || classifier.find_kernel_lock(thread_id).unwrap_or(default_lock);
+        let operation =
+            self.file_system.limit_wait(call_label, number, get_lock, Box::pin(operation));
+        let operation = self.prepare_reply(AttributeRequest::from_query(request), operation);
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
+    }
+
     fn run_xattr_change(
         &self,
         request: &Request,
@@ -107,7 +127,7 @@ impl Adapter {
             name.as_bytes().into(),
             change,
         );
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_change(request, number, reply, operation);
     }
 
     fn run_lock_request(
@@ -138,6 +158,9 @@ impl Filesystem for Adapter {
         config.add_capabilities(capabilities).map_err(|missing| {
             io::Error::other(format!("the kernel lacks {missing:?}; Linux 5.11 or later is needed"))
         })?;
+        if config.kernel_abi() < FIRST_ABI_THAT_KEEPS_DENTRIES {
+            self.file_system.namespace.protect_dentries();
+        }
         config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is not 0");
         Ok(())
     }
@@ -152,9 +175,8 @@ impl Filesystem for Adapter {
             Ok(key) => key,
             Err(errno) => return reply.send_errno(errno),
         };
-        let operation = self.file_system.namespace.look_up_entry(request.into(), key);
-        let operation = self.prepare_reply(AttributeRequest::from_query(request), operation);
-        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
+        let operation = self.file_system.look_up_entry(request.into(), key);
+        self.run_attribute_query(request, (parent, KernelLock::Inode), reply, operation);
     }
 
     fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
@@ -171,47 +193,27 @@ impl Filesystem for Adapter {
             let operation = files.get_attributes(handle, request.pid());
             return self.dispatcher.run_operation(request, DataRead, reply, operation);
         }
-        self.classifier.observe_request(request.pid());
+        self.file_system.classifier.observe_request(request.pid());
+        if let Some(monitor) = &self.file_system.outage_monitor {
+            monitor.record_thread(request.pid());
+        }
         let operation = namespace.get_attributes(request.into(), number);
-        let operation = self.prepare_reply(AttributeRequest::from_query(request), operation);
-        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
+        self.run_attribute_query(request, (number, KernelLock::None), reply, operation);
     }
 
     fn setattr(
         &self, request: &Request, number: INodeNo, changes: SetAttr, handle: Option<HandleNumber>,
         is_unprivileged: bool, reply: ReplyAttr,
     ) {
-        let FileSystem { client, namespace, files, .. } = self.file_system;
         let caller = self.end_lookups(request, number);
         // The kernel sends a size with no other change but the time, which truncation sets.
         let Some(size) = changes.size else {
-            let changes = convert_changes(&changes);
-            let operation = async move {
-                if changes.mode.is_some() || changes.modify_time.is_some() {
-                    // A later write-back would clear the new setuid bit or replace the new time.
-                    files.page_cache.write_back_mappings(number).await?;
-                }
-                namespace.set_attributes(caller, number, changes).await
-            };
+            let operation = self.file_system.set_attributes(caller, number, convert_changes(&changes));
             let operation = self.prepare_reply(AttributeRequest::from_change(request), operation);
-            return self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+            return self.run_change(request, number, reply, operation);
         };
-        self.dispatcher.run_operation(request, DataChange, reply, async move {
-            let reference =
-                files.page_cache.add_reference(number, PageAccess::None, None, caller.thread_id);
-            reference.file.begin_truncation();
-            // `O_TRUNC` also comes with a read-only handle.
-            if let Some(handle) = handle && !files.handles.get_handle(handle)?.is_read_only {
-                files.truncate_file(handle, size, is_unprivileged.then_some(caller)).await?;
-            } else {
-                let file = namespace.get_file(number)?;
-                let result = caller.create_client(client)?.truncate_file(file, size).await;
-                result.map_err(report_stale_inode)?;
-            }
-            let attributes = namespace.read_changed_attributes(caller, number).await?;
-            reference.file.record_truncation(&attributes);
-            Ok(*attributes)
-        });
+        let operation = self.file_system.truncate_file(caller, (number, handle), size, is_unprivileged);
+        self.dispatcher.run_operation(request, DataChange, reply, operation);
     }
 
     fn access(&self, request: &Request, number: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
@@ -235,7 +237,7 @@ impl Filesystem for Adapter {
         let key = create_key(parent, name);
         let file = convert_new_file(file_type, device);
         let operation = async move { namespace.create_node(caller, key?, file?, mode.bits()).await };
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_change(request, parent, reply, operation);
     }
 
     fn symlink(
@@ -247,7 +249,7 @@ impl Filesystem for Adapter {
         let key = create_key(parent, name);
         let file = NewFile::Symlink { target: target.as_os_str().as_bytes().into() };
         let operation = async move { namespace.create_node(caller, key?, file, 0o777).await };
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_change(request, parent, reply, operation);
     }
 
     fn mkdir(
@@ -258,7 +260,7 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let operation = async move { namespace.create_directory(caller, key?, mode.bits()).await };
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_change(request, parent, reply, operation);
     }
 
     fn link(
@@ -269,7 +271,7 @@ impl Filesystem for Adapter {
         let key = create_key(parent, name);
         let operation = async move { namespace.link_file(caller, number, key?).await };
         let operation = self.prepare_reply(AttributeRequest::from_change(request), operation);
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_change(request, parent, reply, operation);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -277,7 +279,7 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let operation = async move { namespace.unlink_file(caller, key?).await };
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_change(request, parent, reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -285,7 +287,7 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let operation = async move { namespace.remove_directory(caller, key?).await };
-        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
+        self.run_change(request, parent, reply, operation);
     }
 
     fn rename(
@@ -300,16 +302,22 @@ impl Filesystem for Adapter {
         }
         let source = create_key(parent, name);
         let target = create_key(target_parent, target_name);
-        self.dispatcher.run_operation(request, MetadataChange, reply, async move {
+        let lock = if parent == target_parent { KernelLock::Inode } else { KernelLock::Rename };
+        let operation = self.file_system.limit_wait(caller.call_label, parent, move || lock, async move {
             if is_exchange {
                 return namespace.exchange_entries(caller, source?, target?).await;
             }
             namespace.rename_entry(caller, source?, target?, !flags.is_empty()).await
         });
+        self.dispatcher.run_operation(request, MetadataChange, reply, operation);
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
-        let operation = read_usage(&self.file_system.client);
+        let FileSystem { client, outage_monitor, .. } = self.file_system;
+        let operation = match outage_monitor {
+            Some(_) => wait_for_usage(client).left_future(),
+            None => read_usage(client).right_future(),
+        };
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
@@ -368,7 +376,8 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, number);
         self.dispatcher.run_operation(request, MetadataRead, reply, async move {
             let directory = namespace.get_directory(number)?;
-            let open_directory = |client| directories.open_directory(client, directory);
+            let open_directory =
+                |client| directories.open_directory(client, caller.call_label, directory);
             namespace.run_checked_read(caller, open_directory).await
         });
     }
@@ -380,12 +389,14 @@ impl Filesystem for Adapter {
         let FileSystem { namespace, directories, .. } = self.file_system;
         let parent = namespace.get_parent(number);
         let buffer_size = reply.remaining_capacity();
-        self.dispatcher.run_operation(request, MetadataRead, reply, async move {
+        let call_label = directories.get_call_label(handle);
+        let operation = self.file_system.limit_wait(call_label, number, || KernelLock::Inode, async move {
             let entries = directories.read_directory(handle, parent, offset, buffer_size).await?;
             let named_entries = entries.iter().filter_map(|listed| listed.entry.as_ref());
             namespace.record_listing(number, offset == 0, named_entries);
             Ok(entries)
         });
+        self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: HandleNumber, _: bool, reply: ReplyEmpty) {
@@ -427,7 +438,7 @@ impl Filesystem for Adapter {
         let key = create_key(parent, name);
         let open_request = OpenRequest { flags, thread_id: caller.thread_id };
         let attribute_request = AttributeRequest::from_change(request);
-        self.dispatcher.run_operation(request, MetadataChange, reply, async move {
+        self.run_change(request, parent, reply, async move {
             let key = key?;
             let start_time = BootClock.get_time();
             let client = caller.create_client(client)?;
@@ -482,8 +493,16 @@ impl Filesystem for Adapter {
         &self, request: &Request, _: INodeNo, handle: HandleNumber, owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let operation = self.file_system.files.flush_file(handle, owner.0);
-        self.dispatcher.run_operation(request, DataChange, reply, operation);
+        let flush = self.file_system.files.flush_file(handle, owner.0);
+        let kill = wait_until_killed(request.into());
+        self.dispatcher.run_operation(request, DataChange, reply, async move {
+            tokio::select! {
+                biased;
+                result = flush => result,
+                // The writes stay buffered, and the release waits for them.
+                () = kill => Err(Errno::EIO.into()),
+            }
+        });
     }
 
     fn release(

@@ -50,6 +50,16 @@ impl KernelCall {
     }
 }
 
+/// The lock that the kernel holds during a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum KernelLock {
+    None,
+    /// That of the request's inode, or of the parent of its name.
+    Inode,
+    /// The mount's lock for renames between directories.
+    Rename,
+}
+
 /// A source of [`KernelCall`] hints.
 pub trait CallClassifier: Send + Sync {
     /// Classifies the request that `thread_id` waits for. Returns `None` if the thread still runs.
@@ -111,6 +121,13 @@ impl StackClassifier {
         run_on_own_thread(run_call).unwrap_or(KernelCall::Unknown)
     }
 
+    /// Returns the lock that `thread_id` holds during its LOOKUP or GETATTR, if its stack shows that.
+    pub(crate) fn find_kernel_lock(&self, thread_id: u32) -> Option<KernelLock> {
+        let stack =
+            self.is_verified.load(Ordering::Relaxed).then(|| read_stack(thread_id, classify_lock));
+        stack?.ok()?
+    }
+
     /// Call this for each GETATTR. A lease could answer the probe's without any classification.
     pub(crate) fn observe_request(&self, thread_id: u32) {
         if !self.is_verified.load(Ordering::Relaxed)
@@ -119,7 +136,7 @@ impl StackClassifier {
         {
             let call = (0..MAX_READ_COUNT).find_map(|_| {
                 std::thread::sleep(RETRY_DELAY);
-                read_stack(thread_id)
+                read_call(thread_id)
             });
             probe.latest_call = call.unwrap_or(KernelCall::Unknown);
         }
@@ -129,19 +146,22 @@ impl StackClassifier {
 impl CallClassifier for StackClassifier {
     fn classify_call(&self, thread_id: u32) -> Option<KernelCall> {
         if self.is_verified.load(Ordering::Relaxed) {
-            read_stack(thread_id)
+            read_call(thread_id)
         } else {
             Some(KernelCall::Unknown)
         }
     }
 }
 
-fn read_stack(thread_id: u32) -> Option<KernelCall> {
+fn read_call(thread_id: u32) -> Option<KernelCall> {
+    read_stack(thread_id, classify_stack).unwrap_or(Some(KernelCall::Unknown))
+}
+
+fn read_stack<T>(thread_id: u32, classify: fn(&str) -> T) -> std::io::Result<T> {
     let mut buffer = [0; STACK_BUFFER_BYTES];
-    match STACK_FILES.with_borrow_mut(|files| read_stack_file(files, thread_id, &mut buffer)) {
-        Ok(byte_count) => classify_stack(&String::from_utf8_lossy(&buffer[..byte_count])),
-        Err(_) => Some(KernelCall::Unknown),
-    }
+    let byte_count =
+        STACK_FILES.with_borrow_mut(|files| read_stack_file(files, thread_id, &mut buffer))?;
+    Ok(classify(&String::from_utf8_lossy(&buffer[..byte_count])))
 }
 
 /// A file belongs to one thread, not to its ID, so it fails after that thread's exit.
@@ -159,11 +179,36 @@ fn read_stack_file(
     files.entry(thread_id).insert_entry(file).get().read_at(buffer, 0)
 }
 
-/// Each line of `stack` is `[<0>] function.suffix+0x1/0x2 [module]`, the innermost first. The
-/// kernel truncates the stack of a thread that runs, which gives `None`.
+/// Each line of `stack` is `[<0>] function.suffix+0x1/0x2 [module]`, the innermost first.
+fn list_functions(stack: &str) -> Vec<&str> {
+    stack.lines().filter_map(|line| line.split([' ', '+', '.']).nth(1)).collect()
+}
+
+/// A rename within one directory has the same stack as one between two.
+fn classify_lock(stack: &str) -> Option<KernelLock> {
+    let functions = list_functions(stack);
+    if functions.contains(&"fuse_dentry_revalidate") && functions.contains(&"lookup_fast") {
+        return Some(KernelLock::None);
+    }
+    let has_substring = |text| functions.iter().any(|function| function.contains(text));
+    let locks = [("renameat2", KernelLock::Rename), ("unlinkat", KernelLock::Inode)];
+    let (_, lock) = locks.into_iter().find(|(call, _)| has_substring(*call))?;
+    (!functions.contains(&"link_path_walk")).then_some(lock)
+}
+
+/// Returns whether `thread_id` waits for a lock in a function that runs under another lock.
+pub(crate) fn waits_for_nested_lock(thread_id: u32) -> bool {
+    let is_nested_wait = |stack: &str| {
+        let callers =
+            ["lock_rename", "lock_two_", "vfs_rename", "vfs_rmdir", "vfs_unlink", "vfs_link"];
+        !stack.contains("fuse_") && callers.into_iter().any(|name| stack.contains(name))
+    };
+    read_stack(thread_id, is_nested_wait).unwrap_or(false)
+}
+
+/// The kernel truncates the stack of a thread that runs, which gives `None`.
 fn classify_stack(stack: &str) -> Option<KernelCall> {
-    let functions: Vec<_> =
-        stack.lines().filter_map(|line| line.split([' ', '+', '.']).nth(1)).collect();
+    let functions = list_functions(stack);
     let has_function = |name| functions.contains(&name);
     let has_substring = |text| functions.iter().any(|function| function.contains(text));
     // An unwinder that guesses also lists stale frames.

@@ -2,8 +2,9 @@
 
 use std::io::Read;
 
+use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
 use procfs::FromBufRead;
-use procfs::process::Status;
+use procfs::process::{Process, StatFlags, Status};
 use rustix::process::Pid;
 use varve_client::Client;
 use varve_proto::limits::MAX_GROUP_COUNT;
@@ -13,6 +14,18 @@ use crate::job_id::get_job_id;
 
 /// Holds `/proc/TID/status` in one read, unless the thread has hundreds of groups.
 const STATUS_BUFFER_BYTES: usize = 4096;
+/// The signals whose default action does not end the process.
+const NONFATAL_SIGNALS: [i32; 8] =
+    [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PendingSignal {
+    Fatal,
+    /// A handler waits for the call to end.
+    Handled,
+    /// `/proc` does not show the caller.
+    Unknown,
+}
 
 /// What the kernel says about a caller. Supplementary groups and capabilities are not part of it.
 #[derive(Debug, Clone, Copy)]
@@ -21,13 +34,17 @@ pub struct Caller {
     pub gid: u32,
     /// The calling thread, or 0 if it is outside the mount's PID namespace.
     pub thread_id: u32,
+    /// Identifies the request in the client's calls.
+    pub call_label: u32,
 }
 
 impl From<&fuser::Request> for Caller {
     fn from(request: &fuser::Request) -> Self {
         // The kernel omits the IDs on ID-mapped mounts only, which Varve does not enable.
         let uid = request.uid().unwrap_or(u32::MAX);
-        Self { uid, gid: request.gid().unwrap_or(u32::MAX), thread_id: request.pid() }
+        // The kernel's IDs are even, and 0 is no label.
+        let call_label = request.request_id().0 as u32 | 1;
+        Self { uid, gid: request.gid().unwrap_or(u32::MAX), thread_id: request.pid(), call_label }
     }
 }
 
@@ -35,18 +52,25 @@ impl Caller {
     /// Returns a handle of `client` without supplementary groups and with the default capabilities,
     /// for requests that check neither or that the kernel has permitted.
     pub(crate) fn create_primary_client(self, client: &Client) -> Client {
-        client.with_credentials(self.create_credentials(Vec::new()))
+        self.bind_client(client, self.create_credentials(Vec::new()))
     }
 
     /// Like [`Self::create_primary_client`], for a request whose need of `set` the kernel has checked.
     pub(crate) fn create_capable_client(self, client: &Client, set: CapabilitySet) -> Client {
         let capabilities = Capabilities { set, namespace: None };
-        client.with_credentials(self.create_credentials(Vec::new()).with_capabilities(capabilities))
+        self.bind_client(
+            client,
+            self.create_credentials(Vec::new()).with_capabilities(capabilities),
+        )
     }
 
     /// Returns a handle of `client` that acts as this caller.
     pub(crate) fn create_client(self, client: &Client) -> Result<Client, Errno> {
-        Ok(client.with_credentials(self.read_credentials()?))
+        Ok(self.bind_client(client, self.read_credentials()?))
+    }
+
+    fn bind_client(self, client: &Client, credentials: Credentials) -> Client {
+        client.with_credentials(credentials).with_call_label(self.call_label)
     }
 
     /// The result is never cached, because nothing reports a `setgroups` or `capset` call. The thread
@@ -135,18 +159,21 @@ impl Caller {
         Some(namespace == std::fs::read_link(format!("/proc/self/ns/{kind}")).ok()?)
     }
 
-    /// Returns whether a signal is terminating the caller, which the kernel records as a pending
-    /// `SIGKILL` on each of its threads.
-    pub(crate) fn has_fatal_signal(self) -> bool {
-        self.read_status().is_ok_and(|status| status.sigpnd & (1 << (libc::SIGKILL - 1)) != 0)
+    /// The kernel also interrupts a call to stop, freeze or trace the caller, which gives `None`.
+    pub(crate) fn find_pending_signal(self) -> Option<PendingSignal> {
+        let Ok(status) = self.read_status() else { return Some(PendingSignal::Unknown) };
+        let pending_mask = (status.sigpnd | status.shdpnd) & !status.sigblk & !status.sigign;
+        let nonfatal_mask: u64 = NONFATAL_SIGNALS.iter().map(|signal| 1 << (signal - 1)).sum();
+        if pending_mask & !status.sigcgt & !nonfatal_mask != 0 {
+            return Some(PendingSignal::Fatal);
+        }
+        (pending_mask & status.sigcgt != 0).then_some(PendingSignal::Handled)
     }
 
-    /// Returns whether a signal handler waits for the call to end, or `/proc` does not tell. The
-    /// kernel also interrupts a call to stop, freeze or trace the caller, which must not fail it.
-    pub(crate) fn has_handled_signal(self) -> bool {
-        self.read_status().ok().is_none_or(|status| {
-            (status.sigpnd | status.shdpnd) & status.sigcgt & !status.sigblk != 0
-        })
+    /// Returns whether a signal has ended the caller's main thread. It blocks during an `execve`.
+    pub(crate) fn is_killed(self) -> bool {
+        let status = self.read_status().and_then(|status| Process::new(status.tgid)?.stat());
+        status.is_ok_and(|status| status.flags & StatFlags::PF_SIGNALED.bits() != 0)
     }
 
     fn read_status(self) -> procfs::ProcResult<Status> {
@@ -168,14 +195,14 @@ mod tests {
         let expected_groups: Vec<_> = groups.iter().map(|group| group.as_raw()).collect();
         for name in [c"\xff\nGroups:\t77", c""] {
             rustix::thread::set_name(name).unwrap();
-            let caller = Caller { uid: 1000, gid: 1000, thread_id };
+            let caller = Caller { uid: 1000, gid: 1000, thread_id, call_label: 0 };
             assert_eq!(caller.read_groups().as_ref(), Ok(&expected_groups));
         }
     }
 
     #[test]
     fn unreadable_groups_give_a_temporary_error() {
-        let caller = Caller { uid: 1000, gid: 1000, thread_id: u32::MAX };
+        let caller = Caller { uid: 1000, gid: 1000, thread_id: u32::MAX, call_label: 0 };
         assert_eq!(caller.read_groups(), Err(Errno::EAGAIN));
     }
 }

@@ -15,8 +15,7 @@ use varve_proto::Node;
 
 use crate::session::Session;
 
-/// Bound on the wait for the cluster at the start, and for unsynced data at the end, when
-/// `--timeout` is `never`.
+/// Bound on the wait for the cluster at the start, and for unsynced data at the end.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Threads for the requests that wait, and for the connections to metadata servers.
@@ -37,9 +36,10 @@ pub struct MountArgs {
     /// The cluster file
     #[arg(long, env = "VARVE_CONFIG", value_name = "FILE")]
     config: PathBuf,
-    /// How long calls wait for a server, from when it became unreachable, or `never`
-    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_timeout)]
-    timeout: Timeout,
+    /// Fail calls once their server has been unreachable for this long, or `never` [default: wait,
+    /// except in calls that would block the use of other servers]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
+    timeout: Option<Timeout>,
     /// Stay in the foreground until the file system is unmounted
     #[arg(long)]
     foreground: bool,
@@ -126,6 +126,7 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         &args.config,
         &args.mount_point.canonicalize()?,
         is_shared,
+        args.timeout.is_some(),
         flags.into_iter().flatten().collect(),
     )?;
     if !args.foreground {
@@ -151,7 +152,7 @@ fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<&'s
 
 /// Returns a client that has reached the root directory.
 async fn connect_client(args: &MountArgs) -> anyhow::Result<(Client, Connector)> {
-    let Timeout(unreachable_timeout) = args.timeout;
+    let unreachable_timeout = args.timeout.and_then(|Timeout(duration)| duration);
     let options = ClientOptions {
         timeout: None,
         unreachable_timeout,

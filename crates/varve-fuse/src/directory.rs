@@ -110,7 +110,8 @@ impl OpenDirectory {
 
 /// The open directories of a mount.
 pub(crate) struct OpenDirectories {
-    handles: HandleTable<tokio::sync::Mutex<OpenDirectory>>,
+    /// Each with the call label of its client.
+    handles: HandleTable<(tokio::sync::Mutex<OpenDirectory>, u32)>,
 }
 
 impl OpenDirectories {
@@ -122,6 +123,7 @@ impl OpenDirectories {
     pub(crate) async fn open_directory(
         &self,
         client: Client,
+        call_label: u32,
         directory: DirectoryHandle,
     ) -> Result<Opened, Error> {
         match client.get_permissions_of(Node::Directory(directory)).await {
@@ -137,8 +139,12 @@ impl OpenDirectories {
             start_offset: 0,
             end_offset: 0,
         };
-        let handle = self.handles.insert_handle(directory.into());
+        let handle = self.handles.insert_handle((directory.into(), call_label));
         Ok(Opened { handle, flags: FopenFlags::empty() })
+    }
+
+    pub(crate) fn get_call_label(&self, handle: HandleNumber) -> u32 {
+        self.handles.get_handle(handle).map_or(0, |directory| directory.1)
     }
 
     /// Returns the entries at `offset`: enough to fill `buffer_size` bytes, or all.
@@ -150,7 +156,7 @@ impl OpenDirectories {
         buffer_size: usize,
     ) -> Result<Vec<ListedEntry>, Error> {
         let directory = self.handles.get_handle(handle)?;
-        let mut directory = directory.lock().await;
+        let mut directory = directory.0.lock().await;
         directory.seek_to_offset(offset, parent).await?;
         directory.fill_window(buffer_size).await?;
         Ok(directory.window.iter().cloned().collect())

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use varve_client::Error;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, PendingSignal};
 use crate::errno::RequestKind;
 use crate::reader_pool::ReaderPool;
 use crate::reply::Reply;
@@ -25,10 +25,13 @@ use crate::reply::Reply;
 const HANDLED_SIGNAL_DELAY: Duration = Duration::from_secs(3);
 /// The kernel reports only the first signal, so a fatal one has to be polled for.
 const FATAL_SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Dispatcher {
     runtime: Handle,
     readers: Arc<ReaderPool>,
+    /// False if only a fatal signal ends a call.
+    honors_handled_signals: bool,
     /// The requests that wait, by the kernel's ID.
     interrupt_senders: Arc<Mutex<FxHashMap<u64, oneshot::Sender<()>>>>,
 }
@@ -42,23 +45,38 @@ impl Interrupt {
         _ = self.0.await;
     }
 
-    async fn wait_for_abandonment(self, caller: Caller) {
+    async fn wait_for_abandonment(self, caller: Caller, honors_handled_signals: bool) {
         self.wait_for_signal().await;
         let deadline = Instant::now() + HANDLED_SIGNAL_DELAY;
         loop {
             tokio::time::sleep(FATAL_SIGNAL_POLL_INTERVAL).await;
-            if caller.has_fatal_signal()
-                || (Instant::now() >= deadline && caller.has_handled_signal())
-            {
-                return;
+            match caller.find_pending_signal() {
+                Some(PendingSignal::Fatal) => return,
+                Some(PendingSignal::Handled) if !honors_handled_signals => {}
+                Some(_) if Instant::now() >= deadline => return,
+                _ => {}
             }
         }
     }
 }
 
+/// Polls for a fatal signal. The kernel sends no interrupt for the closes of an exiting process.
+pub(crate) async fn wait_until_killed(caller: Caller) {
+    loop {
+        tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        if tokio::task::spawn_blocking(move || caller.is_killed()).await.unwrap_or(false) {
+            return;
+        }
+    }
+}
+
 impl Dispatcher {
-    pub(crate) fn new(runtime: Handle, readers: Arc<ReaderPool>) -> Self {
-        Self { runtime, readers, interrupt_senders: Arc::default() }
+    pub(crate) fn new(
+        runtime: Handle,
+        readers: Arc<ReaderPool>,
+        honors_handled_signals: bool,
+    ) -> Self {
+        Self { runtime, readers, honors_handled_signals, interrupt_senders: Arc::default() }
     }
 
     pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -81,12 +99,13 @@ impl Dispatcher {
         }
         // fuser delivers an early interrupt only when this handler has returned.
         self.readers.end_request(false);
-        let caller = Caller::from(request);
+        let (caller, honors_handled_signals) = (Caller::from(request), self.honors_handled_signals);
         self.run_interruptible(request, kind, reply, |interrupt| async move {
+            let abandonment = interrupt.wait_for_abandonment(caller, honors_handled_signals);
             tokio::select! {
                 biased;
                 result = operation => result,
-                () = interrupt.wait_for_abandonment(caller) => Err(kind.get_interrupt_errno().into()),
+                () = abandonment => Err(kind.get_interrupt_errno().into()),
             }
         });
     }

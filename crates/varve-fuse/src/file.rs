@@ -334,6 +334,7 @@ impl OpenFiles {
         }
         let (file, cached_file) = (&open_file.file, &open_file.reference.file);
         let end = if mode.is_append { u64::MAX } else { offset + data.len() as u64 };
+        let _change = cached_file.begin_change();
         let _extension = open_file.is_direct().then(|| cached_file.begin_direct_write(end));
         open_file.record_unprivileged_write(mode.unprivileged_writer);
         let (actual_offset, length) = match mode.is_append {
@@ -382,7 +383,9 @@ impl OpenFiles {
     }
 
     pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {
-        self.handles.get_handle(handle)?.file.sync().await
+        let open_file = self.handles.get_handle(handle)?;
+        let _change = open_file.reference.file.begin_change();
+        open_file.file.sync().await
     }
 
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.

@@ -1,5 +1,6 @@
 //! Requests on entries and attributes, and the kernel's references that result from them.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use varve_client::engine::Clock;
 use varve_client::{BootClock, Client, Error};
 use varve_proto::{
     ACCESS_EXECUTE, AttributeChanges, Attributes, ContentState, DirectoryEntry, DirectoryHandle,
-    Errno, FileHandle, LayoutRequest, MonotonicTime, NewFile, Node,
+    Errno, FileHandle, LayoutRequest, MonotonicTime, NewFile, Node, Permissions,
 };
 
 use crate::attributes::{
@@ -53,6 +54,7 @@ pub struct Namespace {
     prefetcher: Arc<Mutex<Prefetcher>>,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
+    protects_dentries: AtomicBool,
 }
 
 impl Namespace {
@@ -70,6 +72,7 @@ impl Namespace {
             recent_lookups: Mutex::default(),
             prefetcher: Arc::default(),
             relocator: OnceLock::new(),
+            protects_dentries: AtomicBool::new(false),
         }
     }
 
@@ -77,6 +80,12 @@ impl Namespace {
         let relocator = Relocator::new(&self.client, self.inodes.clone(), mount_point);
         tokio::spawn(relocator.clone().follow_revocations());
         self.relocator.get_or_init(|| relocator);
+    }
+
+    /// For a kernel that drops a dentry after any error but `ENOMEM` and `EINTR`. That detaches the
+    /// mounts and working directories below it, for all processes.
+    pub(crate) fn protect_dentries(&self) {
+        self.protects_dentries.store(true, Relaxed);
     }
 
     pub(crate) fn get_node(&self, number: INodeNo) -> Node {
@@ -148,6 +157,13 @@ impl Namespace {
     fn register_entry(&self, key: DentryKey, contents: EntryContents) -> ReplyAttributes {
         let attributes = ReplyAttributes::from(contents.attributes);
         attributes.with_number(self.inodes.lock().add_lookup(key, contents))
+    }
+
+    /// Replaces the `reply` to a lookup of a regular file with one that has a new node number.
+    pub(crate) fn register_alias(&self, key: DentryKey, reply: ReplyAttributes) -> ReplyAttributes {
+        let permissions = Permissions { mode: reply.perm, uid: reply.uid, gid: reply.gid };
+        let attributes = create_partial_attributes(self.get_node(reply.ino), permissions);
+        reply.with_number(self.inodes.lock().add_alias(key, attributes.into()))
     }
 
     /// Counts the reply to a CREATE that started at `link_time`.
@@ -248,7 +264,21 @@ impl Namespace {
                 relocator.reattach_directory(number).await;
             }
         }
-        result
+        let is_unexpected = |error: &Error| match error {
+            Error::Errno(Errno::EACCES) => self.permission_mode == PermissionMode::KernelAndServers,
+            Error::Errno(errno) => [Errno::EAGAIN, Errno::EIO, Errno::EINVAL].contains(errno),
+            _ => true,
+        };
+        match result {
+            Err(error)
+                if cached.is_some()
+                    && self.protects_dentries.load(Relaxed)
+                    && is_unexpected(&error) =>
+            {
+                Err(Errno(libc::ENOMEM as u8).into())
+            }
+            result => result,
+        }
     }
 
     /// Runs a read that the kernel has permitted in `KernelAndServers` mode. Most such reads succeed
@@ -317,6 +347,18 @@ impl Namespace {
             result => result?,
         };
         self.inodes.lock().update_attributes(number, attributes);
+        // The kernel does not know of root squash. A refusal of the next lookup could cost its dentry.
+        if caller.uid == 0
+            && node.is_directory()
+            && attributes
+                .permissions
+                .check_access(&client.get_effective_credentials(), ACCESS_EXECUTE)
+                .is_err()
+            && self.classifier.wait_for_call(caller.thread_id).await
+                == KernelCall::WalkPermissionCheck
+        {
+            return Err(Errno::EACCES.into());
+        }
         Ok(attributes.into())
     }
 

@@ -26,7 +26,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
 use varve_client::{Client, File};
-use varve_proto::Errno;
 
 pub(crate) use self::cached_file::{AttributeRequest, CachedFile, ValidationRequest};
 use self::clean_pages::{CleanPages, PAGE_BYTES};
@@ -177,13 +176,8 @@ impl PageCache {
         }
     }
 
-    /// Makes the kernel send the stores to mappings of the file `number`.
-    pub(crate) async fn write_back_mappings(&self, number: INodeNo) -> Result<(), Errno> {
-        let file = self.table.lock().find_file(number);
-        match file.filter(|file| file.state.lock().may_have_dirty_pages()) {
-            Some(file) => file.invalidate_all_pages().await,
-            None => Ok(()),
-        }
+    pub(crate) fn find_open_file(&self, number: INodeNo) -> Option<Arc<CachedFile>> {
+        Some(self.table.lock().open_files.get(&number)?.0.clone())
     }
 
     /// Precedes an open for writing. `copy_file_range` limits a copy to the kernel's size of its

@@ -11,14 +11,16 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use varve_client::{Client, Connector, LocalServer};
 
-use crate::adapter::{Adapter, FileSystem};
+use crate::adapter::Adapter;
 use crate::call_stack::StackClassifier;
 use crate::convert::convert_inode;
 use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::file::OpenFiles;
+use crate::file_system::FileSystem;
 use crate::mount_point::MountPoint;
 use crate::namespace::{Namespace, PermissionMode};
+use crate::outage::OutageMonitor;
 use crate::reader_pool::{ReaderPool, SESSION_THREAD_COUNT};
 
 /// A file system that is mounted and served.
@@ -36,6 +38,7 @@ impl Session {
         config_path: &Path,
         mount_point: &Path,
         is_shared: bool,
+        has_explicit_timeout: bool,
         flags: Vec<MountOption>,
     ) -> anyhow::Result<Self> {
         let permission_mode = if is_shared || StackClassifier::is_available() {
@@ -53,14 +56,16 @@ impl Session {
         // Requests borrow the file system for the life of the process.
         let file_system = &*Box::leak(Box::new(FileSystem {
             namespace: Namespace::new(client.clone(), permission_mode, classifier.clone()),
+            classifier: classifier.clone(),
             directories: OpenDirectories::new(),
             files,
+            outage_monitor: (!has_explicit_timeout).then(|| OutageMonitor::new(client.clone())),
             client,
             local_server,
         }));
         let readers = Arc::new(ReaderPool::default());
-        let dispatcher = Dispatcher::new(Handle::current(), readers.clone());
-        let adapter = Adapter { file_system, dispatcher, classifier: classifier.clone() };
+        let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);
+        let adapter = Adapter { file_system, dispatcher };
         let mut config = create_config(config_path, is_shared, permission_mode)?;
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];

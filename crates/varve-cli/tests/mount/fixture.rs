@@ -23,18 +23,24 @@ impl MountedCluster {
     }
 
     pub(crate) fn start_with_timeout(timeout: &str) -> Option<Self> {
-        if !require_fuse() {
-            return None;
-        }
+        Self::start_with_options(&["--timeout", timeout])
+    }
+
+    pub(crate) fn start_with_options(options: &[&str]) -> Option<Self> {
         let program = env!("CARGO_BIN_EXE_varve");
-        let cluster = TestCluster::start(program, METADATA_SERVER_COUNT, DATA_SERVER_COUNT);
+        let start_cluster =
+            || TestCluster::start(program, METADATA_SERVER_COUNT, DATA_SERVER_COUNT);
+        require_fuse().then(|| Self::mount_cluster(start_cluster(), options))
+    }
+
+    pub(crate) fn mount_cluster(cluster: TestCluster, options: &[&str]) -> Self {
         let [first, second] = ["first", "second"].map(|name| {
             let path = cluster.get_scratch_path(name);
             std::fs::create_dir(&path).unwrap();
-            cluster.run_successfully(["mount", "--timeout", timeout, path.to_str().unwrap()]);
+            cluster.run_successfully([&["mount", path.to_str().unwrap()], options].concat());
             path
         });
-        Some(Self { cluster, first, second })
+        Self { cluster, first, second }
     }
 
     /// Returns the path of `name` on each mount.

@@ -19,4 +19,5 @@ mod permissions;
 mod real_clients;
 mod replaced_names;
 mod request_order;
+mod waiting;
 mod watches;

@@ -1,13 +1,13 @@
 """Precedes each script of `MountedCluster::run_python`."""
-import contextlib, errno, fcntl, mmap, os, signal, time
+import contextlib, ctypes, errno, fcntl, mmap, os, signal, time
 
 FIRST, SECOND = os.environ["FIRST"], os.environ["SECOND"]
 
 
-def wait_until(condition):
+def wait_until(condition, describe_state=str):
     deadline = time.monotonic() + 30
     while not condition():
-        assert time.monotonic() < deadline, "the condition is still false after 30 s"
+        assert time.monotonic() < deadline, f"the condition is still false after 30 s\n{describe_state()}"
         time.sleep(0.02)
 
 
@@ -21,3 +21,23 @@ def pause_servers(*names):
     finally:
         for process_id in process_ids:
             os.kill(process_id, signal.SIGCONT)
+
+
+class Call:
+    """Runs `function` in a child process, whose exit status is the errno."""
+
+    def __init__(self, function, *arguments):
+        self.process_id = os.fork()
+        if self.process_id == 0:
+            try:
+                function(*arguments)
+            except OSError as error:
+                os._exit(error.errno)
+            os._exit(0)
+
+    def wait_for_result(self):
+        """Returns `ok`, or the name of the errno or of the fatal signal."""
+        wait_until(lambda: os.waitid(os.P_PID, self.process_id, os.WEXITED | os.WNOHANG | os.WNOWAIT),
+                   lambda: open(f"/proc/{self.process_id}/stack").read() + open(f"/proc/{self.process_id}/status").read())
+        code = os.waitstatus_to_exitcode(os.waitpid(self.process_id, 0)[1])
+        return signal.Signals(-code).name if code < 0 else errno.errorcode.get(code, "ok")

@@ -12,7 +12,7 @@ use varve_fuse::{
 use varve_proto::{Credentials, Errno, LayoutRequest, Name, ShardId, ShardSet};
 
 fn get_caller() -> Caller {
-    Caller { uid: 0, gid: 0, thread_id: std::process::id() }
+    Caller { uid: 0, gid: 0, thread_id: std::process::id(), call_label: 0 }
 }
 
 struct FixedClassifier(Mutex<KernelCall>);

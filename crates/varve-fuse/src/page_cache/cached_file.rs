@@ -64,6 +64,15 @@ impl Drop for DirectExtension<'_> {
     }
 }
 
+/// Sets `FileState::change_start_time` until it is dropped.
+pub(crate) struct RunningChange<'a>(&'a CachedFile);
+
+impl Drop for RunningChange<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().change_start_time = None;
+    }
+}
+
 pub(crate) struct CachedFile {
     pub(super) number: INodeNo,
     client: Client,
@@ -349,7 +358,7 @@ impl CachedFile {
         Ok(true)
     }
 
-    pub(super) async fn invalidate_all_pages(&self) -> Result<(), Errno> {
+    async fn invalidate_all_pages(&self) -> Result<(), Errno> {
         if !self.state.lock().may_have_pages() {
             return Ok(());
         }
@@ -430,13 +439,32 @@ impl CachedFile {
         Ok(())
     }
 
-    /// Precedes a truncation.
-    pub(crate) fn begin_truncation(&self) {
+    /// Makes the kernel send the stores to mappings.
+    pub(crate) async fn write_back_mappings(&self) -> Result<(), Errno> {
+        if !self.state.lock().may_have_dirty_pages() {
+            return Ok(());
+        }
+        self.invalidate_all_pages().await
+    }
+
+    pub(crate) fn get_change_start_time(&self) -> Option<Instant> {
+        self.state.lock().change_start_time
+    }
+
+    /// Precedes a request that may wait while the kernel holds the file's lock.
+    pub(crate) fn begin_change(&self) -> RunningChange<'_> {
+        self.state.lock().change_start_time = Some(Instant::now());
+        RunningChange(self)
+    }
+
+    pub(crate) fn begin_truncation(&self) -> RunningChange<'_> {
+        let change = self.begin_change();
         let mut state = self.state.lock();
         // The kernel may have applied the previous truncation's reply after a store.
         state.limit_minimum_size(0);
         // After a truncation, the client may not know of other nodes' earlier writes.
         state.clean_pages.mark_outdated();
+        change
     }
 
     pub(crate) fn record_truncation(&self, attributes: &FileAttr) {

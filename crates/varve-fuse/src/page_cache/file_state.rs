@@ -59,6 +59,8 @@ pub(super) struct FileState {
     /// Running direct writes that extend the file. Replies have the new size before such a write
     /// has invalidated the pages.
     pub(super) direct_extension_count: u32,
+    /// Of the request for which the kernel holds the file's lock.
+    pub(super) change_start_time: Option<Instant>,
     /// Empty without a `PageAccess::Writable` handle.
     pub(super) clean_pages: CleanPages,
 }
@@ -78,6 +80,7 @@ impl FileState {
             size_time: None,
             modify_time: None,
             direct_extension_count: 0,
+            change_start_time: None,
             clean_pages,
         }
     }
