@@ -18,6 +18,7 @@ tests:
       - {series: 'varve_data_capacity_bytes{server="0"}', values: 100x20}
       - {series: 'varve_mds_store_unmerged_files{server="0"}', values: 20x20}
       - {series: 'varve_mds_log_latency_seconds{server="0"}', values: 0.001x20}
+      - {series: 'varve_mds_queue_delay_seconds{server="0"}', values: 0x16 0.3 0x3}
       - {series: 'varve_mds_refused_connections_total{server="0"}', values: 0 1x19}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -43,6 +44,7 @@ tests:
       - {series: 'varve_data_disk_errors_total{server="0"}', values: 0 1x19}
       - {series: 'varve_mds_store_unmerged_files{server="0"}', values: 21x20}
       - {series: 'varve_mds_log_latency_seconds{server="0"}', values: 0+60x20}
+      - {series: 'varve_mds_queue_delay_seconds{server="0"}', values: 0.3x20}
       - {series: 'varve_mds_refused_connections_total{server="0"}', values: 0+1x20}
       - {series: 'varve_mds_unreachable_peer{server="0",peer="1"}', values: 1x20}
     promql_expr_test:
@@ -55,6 +57,7 @@ tests:
           - {labels: '{alertname="VarveSlowDisk"}', value: 1}
           - {labels: '{alertname="VarveHungDisk"}', value: 1}
           - {labels: '{alertname="VarveSlowOperations"}', value: 1}
+          - {labels: '{alertname="VarveOverloaded"}', value: 1}
           - {labels: '{alertname="VarveLowSpace"}', value: 1}
           - {labels: '{alertname="VarveLowDataSpace"}', value: 1}
           - {labels: '{alertname="VarveDataServerNearlyFull"}', value: 1}

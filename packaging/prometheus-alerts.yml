@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 latency of server {{ $labels.server }} is {{ $value | humanizeDuration }}"
+      - alert: VarveOverloaded
+        expr: avg_over_time(varve_mds_queue_delay_seconds[5m]) > 0.1 or rate(varve_mds_queue_refusals_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests queue on server {{ $labels.server }}; `varve top` names the busiest users and jobs"
       - alert: VarveLowSpace
         expr: varve_mds_free_bytes / varve_mds_capacity_bytes < 0.1
         for: 5m

@@ -17,6 +17,8 @@ use crate::watch::IntervalArgs;
 
 /// A write of the update log that takes this long makes a server slow. A healthy one takes 1 ms.
 const SLOW_LOG_MICROSECONDS: u64 = 100_000;
+/// A wait of this length for admission makes a server overloaded.
+const OVERLOAD_MICROSECONDS: u64 = 100_000;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -177,6 +179,11 @@ fn list_conditions(status: &ShardStatus, is_up: &[bool]) -> Vec<(&'static str, S
         let milliseconds = status.log_latency_microseconds / 1000;
         conditions.push(("slow", format!("a write of its update log takes {milliseconds} ms")));
     }
+    if status.queue_delay_microseconds >= OVERLOAD_MICROSECONDS {
+        let count = HumanCount(status.queued_request_count);
+        let milliseconds = status.queue_delay_microseconds / 1000;
+        conditions.push(("overloaded", format!("{count} requests wait, for {milliseconds} ms")));
+    }
     if status.is_full {
         let free_space = BinaryBytes(status.free_bytes);
         conditions.push(("full", format!("it refuses new files, with {free_space} free")));
@@ -256,9 +263,9 @@ fn format_space(free_bytes: u64, total_bytes: u64) -> String {
 
 fn format_report(report: &Report) -> String {
     let mut table = String::from(
-        "METADATA\tADDRESS\tSTATE\tFREE\tFILES\tDIRECTORIES\tREQUESTS/S\tLOG WRITE\tIN DOUBT\n",
+        "METADATA\tADDRESS\tSTATE\tFREE\tFILES\tDIRECTORIES\tREQUESTS/S\tQUEUED\tLOG WRITE\tIN DOUBT\n",
     );
-    table.extend(report.servers.iter().map(|row| row.format_line(6, format_metadata_status)));
+    table.extend(report.servers.iter().map(|row| row.format_line(7, format_metadata_status)));
     if !report.data_servers.is_empty() {
         table += "\nDATA\tADDRESS\tSTATE\tFREE\tREAD\tWRITTEN\n";
         table.extend(report.data_servers.iter().map(|row| row.format_line(3, format_data_status)));
@@ -278,11 +285,12 @@ fn format_metadata_status(status: &ShardStatus) -> String {
         count => format!("{count} (for {})", join_servers(&status.awaited_peers)),
     };
     format!(
-        "{}\t{}\t{}\t{}\t{:.1} ms\t{in_doubt}",
+        "{}\t{}\t{}\t{}\t{}\t{:.1} ms\t{in_doubt}",
         format_space(status.free_bytes, status.total_bytes),
         HumanCount(status.file_count),
         HumanCount(status.directory_count),
         HumanCount(status.request_rate),
+        HumanCount(status.queued_request_count),
         status.log_latency_microseconds as f64 / 1e3,
     )
 }

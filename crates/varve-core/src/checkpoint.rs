@@ -174,6 +174,14 @@ impl Checkpoint {
     }
 }
 
+/// Counts checkpoint intervals. Multiples of the golden ratio give the shards evenly spread phases,
+/// so that their checkpoints do not coincide.
+fn compute_period_index(context: &Context, time: MonotonicTime) -> u64 {
+    let interval = context.settings.checkpoint_interval;
+    let phase = (f64::from(context.id.0) * std::f64::consts::GOLDEN_RATIO).fract();
+    ((time - MonotonicTime::default()).div_duration_f64(interval) + phase) as u64
+}
+
 /// Decides when to start a checkpoint, and hands it to the store.
 pub(crate) struct Checkpointer {
     /// The log position, the time and two counters at the start of the latest checkpoint.
@@ -230,7 +238,11 @@ impl Checkpointer {
         let has_changes = context.outbox.get_last_transaction_end() > self.position
             || context.database.get_update_count() > self.update_count;
         let is_interval_over = has_changes
-            && context.now.monotonic - self.start_time >= context.settings.checkpoint_interval;
+            && compute_period_index(context, context.now.monotonic)
+                > compute_period_index(
+                    context,
+                    self.start_time + context.settings.checkpoint_interval / 2,
+                );
         // Without new records or store reads, a checkpoint would free no memory.
         let has_grown = context.outbox.get_end_position() > self.position
             || context.counters.store_read_count > self.store_read_count;

@@ -297,7 +297,14 @@ impl Coordinator {
     ) {
         if let Some((request, reply)) = record.get_reply() {
             self.sessions.store_reply(request.id, Some((request.digest, reply)));
-            self.complete_request(context, request.id, Ok(reply), policy);
+            let topology = context.database.engine.get_topology();
+            let participant_count = topology.count_servers(record.header.participants);
+            self.complete_request(
+                context,
+                request.id,
+                Ok(ChangeReply { participant_count, ..reply }),
+                policy,
+            );
         }
     }
 

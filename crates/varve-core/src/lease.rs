@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use varve_namespace::Action;
-use varve_proto::limits::{LEASE_TERM, add_drift_margin};
+use varve_proto::limits::add_drift_margin;
 use varve_proto::{
     Attachment, ClientId, ConnectionGeneration, Grant, GrantId, LeaseKey, LeaseUpdate,
     MonotonicTime, Revocation, ShardId, ShardIncarnation, ShardMessage, TimerRenewal,
@@ -100,7 +100,7 @@ impl Holder {
 
 impl Leases {
     /// `capacity` is the count of granted keys above which some are evicted.
-    pub(crate) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize, term: Duration) -> Self {
         Self {
             shard: ShardId::default(),
             incarnation: ShardIncarnation(0),
@@ -111,7 +111,7 @@ impl Leases {
             contention: Contention::default(),
             eviction_batch_size: 0,
             registry: HolderRegistry::default(),
-            grant_limit: GrantLimit::new(),
+            grant_limit: GrantLimit::new(term),
             revocation_count: 0,
         }
     }
@@ -124,7 +124,7 @@ impl Leases {
 
     /// Makes changes wait for the timers that an earlier incarnation may have renewed until `now`.
     pub(crate) fn wait_for_earlier_leases(&mut self, now: MonotonicTime) {
-        self.registry.set_earlier_leases_end(now + add_drift_margin(LEASE_TERM));
+        self.registry.set_earlier_leases_end(now + add_drift_margin(self.grant_limit.term));
     }
 
     pub(crate) fn set_leader_lease(&mut self, deadline: MonotonicTime) {
@@ -378,7 +378,7 @@ impl Leases {
     fn revoke_evicted_keys(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
         record_mark("leases_evicted");
         let sequence = self.allocate_sequence();
-        let mut removal_time = now + add_drift_margin(LEASE_TERM);
+        let mut removal_time = now + add_drift_margin(self.grant_limit.term);
         for holder in self.holders.iterate_mut().filter(|holder| !holder.evicted_keys.is_empty()) {
             let keys = std::mem::take(&mut holder.evicted_keys);
             let revocation = Revocation {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_proto::limits::{LEASE_TERM, add_drift_margin};
+use varve_proto::limits::add_drift_margin;
 use varve_proto::{
     ClientId, FileGeneration, FileIntent, FileUse, InodeId, MonotonicTime, Notice, Query,
     QueryOutput, ShardMessage, Sharing, WriteReport,
@@ -68,7 +68,7 @@ fn get_serving_time(context: &Context) -> Duration {
 }
 
 fn compute_report_deadline(context: &Context) -> Duration {
-    get_serving_time(context) + add_drift_margin(LEASE_TERM)
+    get_serving_time(context) + add_drift_margin(context.settings.lease_term)
 }
 
 impl Recalls {

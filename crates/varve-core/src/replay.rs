@@ -38,7 +38,7 @@ impl Replay {
             now: Now::default(),
             database: Database::new(config.shard, counts, config.settings.engine.clone()),
             membership: Membership::new(&config, incarnations),
-            leases: Leases::new(config.settings.grant_count),
+            leases: Leases::new(config.settings.grant_count, config.settings.lease_term),
             tasks: Default::default(),
             outbox: Outbox::new(config.shard, position, &config.settings),
             store_requests: Default::default(),

@@ -43,7 +43,7 @@ pub struct Settings {
     pub checkpoint_update_count: u64,
     /// Estimated bytes of the active cache generation at which a checkpoint starts.
     pub checkpoint_cache_bytes: usize,
-    /// Longest time between checkpoints while the log grows. Below peak load, it trades spare
+    /// Usual time between checkpoints while the log grows. Below peak load, it trades spare
     /// CPU time for a shorter replay.
     pub checkpoint_interval: Duration,
     /// A frame ends at the first message boundary after this many bytes.

@@ -19,6 +19,25 @@ pub struct HostConfig {
     pub shard_settings: Settings,
 }
 
+impl HostConfig {
+    /// Panics unless each reaction to a failure has time to work before a costlier one starts.
+    pub(crate) fn assert_timeout_order(&self) {
+        let (server, shard) = (&self.settings.replication, &self.shard_settings);
+        assert_eq!(server.lease_term, shard.lease_term, "leaders and clients have one lease term");
+        for (lower, higher, rule) in [
+            (server.tick_interval * 2, server.failure_timeout, "heartbeats prevent a failover"),
+            (shard.report_interval, server.failure_timeout, "an idle shard is not stuck"),
+            (server.slow_disk_latency, server.hung_disk_latency, "a disk is slow before it hangs"),
+            (server.failure_timeout, server.lease_term, "a dead follower costs no leader lease"),
+            (server.get_lease_wait(), server.last_follower_timeout, "a second copy goes last"),
+            (server.last_follower_timeout, server.stalled_follower_timeout, "lag is no failure"),
+            (server.get_lease_wait(), server.stabilization_delay, "a failover precedes a return"),
+        ] {
+            assert!(lower < higher, "{lower:?} must be below {higher:?}, so that {rule}");
+        }
+    }
+}
+
 /// Bounds that affect speed and progress, never correctness.
 #[derive(Debug, Clone)]
 pub struct HostSettings {
@@ -45,6 +64,12 @@ pub struct HostSettings {
 
 impl Default for HostSettings {
     fn default() -> Self {
+        Self::from_lease_term(varve_proto::limits::LEASE_TERM)
+    }
+}
+
+impl HostSettings {
+    pub fn from_lease_term(lease_term: std::time::Duration) -> Self {
         Self {
             client_queue_bytes: 16 << 20,
             pinned_log_bytes: 64 << 20,
@@ -55,7 +80,7 @@ impl Default for HostSettings {
             min_scrub_pause: Duration::from_secs(30),
             backlog_bytes: 256 << 20,
             ships_tables: true,
-            replication: varve_replica::Settings::default(),
+            replication: varve_replica::Settings::from_lease_term(lease_term),
         }
     }
 }

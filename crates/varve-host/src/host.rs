@@ -73,6 +73,7 @@ impl Host {
         restored: RestoredLog,
         now: MonotonicTime,
     ) -> Result<Self, RestoreError> {
+        config.assert_timeout_order();
         let replication = varve_replica::Config {
             server: config.server,
             incarnation: config.incarnation,

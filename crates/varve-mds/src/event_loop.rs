@@ -32,7 +32,8 @@ use crate::server::ServerOptions;
 use crate::store::StoreWorkers;
 use crate::system::read_monotonic_time;
 
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many lease terms a stopping server waits for the handover of its shards.
+const HANDOVER_TERM_COUNT: u32 = 3;
 /// How long a stopping server lets its transactions in flight finish.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -60,6 +61,7 @@ pub(crate) struct EventLoop {
     /// Free and total bytes.
     disk_space: (u64, u64),
     /// A stopping server first hands over its shards, and then drains those that remain.
+    handover_timeout: Duration,
     handover_deadline: Option<MonotonicTime>,
     drain_deadline: Option<MonotonicTime>,
 }
@@ -91,6 +93,7 @@ impl EventLoop {
             metrics,
             faults: Faults::default(),
             disk_space: (0, 0),
+            handover_timeout: options.settings.lease_term * HANDOVER_TERM_COUNT,
             handover_deadline: None,
             drain_deadline: None,
         })
@@ -312,7 +315,7 @@ impl EventLoop {
                 if is_replicated {
                     self.host.update_replicator(|replicator| replicator.begin_shutdown());
                 }
-                let timeout = if is_replicated { HANDOVER_TIMEOUT } else { Duration::ZERO };
+                let timeout = if is_replicated { self.handover_timeout } else { Duration::ZERO };
                 self.handover_deadline.get_or_insert(read_monotonic_time() + timeout);
             }
         }

@@ -23,6 +23,7 @@ mod control;
 mod directory;
 mod event_loop;
 mod inbox;
+mod lease_term;
 mod log_thread;
 mod metrics;
 mod panics;

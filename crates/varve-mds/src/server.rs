@@ -14,6 +14,7 @@ use crate::control::ControlThreads;
 use crate::directory::{ServerDirectory, get_server_address};
 use crate::event_loop::EventLoop;
 use crate::inbox::{Event, Inbox};
+use crate::lease_term::adopt_lease_term;
 use crate::log_thread::LogThread;
 use crate::metrics::Metrics;
 use crate::recovery::open_log;
@@ -59,7 +60,8 @@ impl ServerOptions {
         server: MetadataServerId,
         directory: impl Into<PathBuf>,
     ) -> Self {
-        let (hold_term, defaults) = (config.get_hold_term(), Settings::default());
+        let (hold_term, lease_term) = (config.get_hold_term(), config.get_lease_term());
+        let defaults = Settings::from_lease_term(lease_term);
         // The reclaim worker sees an unlinked file only after a checkpoint.
         let checkpoint_interval = defaults.checkpoint_interval.min(hold_term / 3);
         Self {
@@ -67,7 +69,7 @@ impl ServerOptions {
             server,
             directory: directory.into(),
             settings: Settings { hold_term, checkpoint_interval, ..defaults },
-            host_settings: HostSettings::default(),
+            host_settings: HostSettings::from_lease_term(lease_term),
             store_cache_bytes: (DEFAULT_STORE_CACHE_MIB as usize) << 20,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             pins_event_loop: false,
@@ -129,6 +131,7 @@ fn join_thread(thread: JoinHandle<Result<()>>) -> Result<()> {
 fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> Result<()> {
     get_server_address(&options.config, options.server)?;
     let mut directory = ServerDirectory::open(&options.config, options.server, &options.directory)?;
+    adopt_lease_term(&options.directory, options.settings.lease_term)?;
     let poll = mio::Poll::new()?;
     let inbox = Arc::new(Inbox::new(&poll)?);
     let metrics = Arc::new(Metrics::new(options.server));

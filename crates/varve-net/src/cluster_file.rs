@@ -22,6 +22,9 @@ pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 pub const MAX_CLUSTER_FILE_BYTES: u64 = 1 << 20;
 /// Data servers in one cluster.
 pub const MAX_DATA_SERVER_COUNT: usize = 4096;
+/// Clients renew up to a third of a second early.
+const MIN_LEASE_TERM_MILLISECONDS: u64 = 500;
+const MAX_LEASE_TERM_MILLISECONDS: u64 = 5000;
 /// Bytes in the name of a failure domain.
 const MAX_FAILURE_DOMAIN_BYTES: usize = 64;
 
@@ -114,6 +117,10 @@ pub struct ClusterConfig {
     /// it only while no client is running.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold_term_seconds: Option<std::num::NonZeroU16>,
+    /// The term of leases, from which the metadata servers derive their failure timeouts. The default
+    /// is 1,000. Metadata servers with different values refuse each other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease_term_milliseconds: Option<u64>,
     /// Relative to `base_directory`. Only servers and administrators need this file.
     pub server_credentials: PathBuf,
     /// Relative to `base_directory`.
@@ -159,6 +166,7 @@ impl ClusterConfig {
             data_replica_count: 1,
             root_squash: false,
             hold_term_seconds: None,
+            lease_term_milliseconds: None,
             server_credentials: "server.pem".into(),
             client_credentials: "client.pem".into(),
             metadata_servers,
@@ -226,6 +234,11 @@ impl ClusterConfig {
         let to_duration =
             |seconds: std::num::NonZeroU16| std::time::Duration::from_secs(seconds.get().into());
         self.hold_term_seconds.map_or(varve_proto::limits::DEFAULT_HOLD_TERM, to_duration)
+    }
+
+    pub fn get_lease_term(&self) -> std::time::Duration {
+        self.lease_term_milliseconds
+            .map_or(varve_proto::limits::LEASE_TERM, std::time::Duration::from_millis)
     }
 
     pub fn get_root(&self) -> DirectoryHandle {
@@ -325,6 +338,15 @@ impl ClusterConfig {
             ));
         }
         self.validate_replication()?;
+        let max_milliseconds =
+            MAX_LEASE_TERM_MILLISECONDS.min(self.get_hold_term().as_secs() * 1000);
+        if let Some(term) = self.lease_term_milliseconds
+            && !(MIN_LEASE_TERM_MILLISECONDS..=max_milliseconds).contains(&term)
+        {
+            return Err(format!(
+                "lease_term_milliseconds is {term}; expected {MIN_LEASE_TERM_MILLISECONDS} to {max_milliseconds}"
+            ));
+        }
         let max_copy_count = self.data_servers.len().clamp(1, MAX_DATA_COPY_COUNT.into());
         if !(1..=max_copy_count).contains(&self.data_replica_count) {
             return Err(format!(

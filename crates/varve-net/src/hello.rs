@@ -4,6 +4,7 @@
 //! same in every version, so both ends can name a mismatch.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,8 @@ pub struct ServerIdentity {
     pub cluster_id: ClusterId,
     pub initial_server_count: usize,
     pub server: ServerAddress,
+    /// Checked only between metadata servers.
+    pub lease_term: Duration,
 }
 
 /// The first frame from the connecting side.
@@ -93,6 +96,8 @@ pub enum HandshakeError {
     ServerCredentialsRequired(Purpose),
     #[error("{server} does not accept purpose {purpose:?}")]
     UnsupportedPurpose { server: ServerAddress, purpose: Purpose },
+    #[error("the server has the lease term {actual:?}, but the connecting side has {expected:?}")]
+    LeaseTerm { actual: Duration, expected: Duration },
 }
 
 impl Hello {
@@ -113,7 +118,12 @@ pub fn parse_hello_reply(payload: &[u8]) -> Result<(), HandshakeError> {
 impl ServerIdentity {
     pub fn new(config: &ClusterConfig, server: impl Into<ServerAddress>) -> Self {
         let ClusterConfig { cluster_id, initial_server_count, .. } = *config;
-        Self { cluster_id, initial_server_count, server: server.into() }
+        Self {
+            cluster_id,
+            initial_server_count,
+            server: server.into(),
+            lease_term: config.get_lease_term(),
+        }
     }
 
     /// Checks the `payload` of a connection's first frame, and appends the reply frame, with its
@@ -149,6 +159,13 @@ impl ServerIdentity {
         let is_supported = match purpose {
             Purpose::Peer(..) | Purpose::Admin if role != Role::Server => {
                 return Err(HandshakeError::ServerCredentialsRequired(purpose));
+            }
+            Purpose::Peer(..)
+                if server.kind == ServerKind::Metadata
+                    && expected.lease_term != self.lease_term =>
+            {
+                let (actual, expected) = (self.lease_term, expected.lease_term);
+                return Err(HandshakeError::LeaseTerm { actual, expected });
             }
             Purpose::Peer(peer, _) => {
                 peer.to_index() < varve_proto::limits::MAX_METADATA_SERVER_COUNT

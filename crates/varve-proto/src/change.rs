@@ -236,6 +236,6 @@ pub enum ChangeOutput {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeReply {
     pub result: Result<ChangeOutput, Errno>,
-    /// Participants of the committed transaction.
+    /// Servers that took part in the committed transaction. A stored reply counts their shards.
     pub participant_count: u8,
 }

@@ -27,7 +27,8 @@ pub const MAX_SLOT_COUNT: u32 = 1 << 16;
 /// Bytes in one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 
-/// How long a renewal lets a client use a shard's leases, from the send time of its request.
+/// How long a renewal lets a client use a shard's leases, from the send time of its request,
+/// unless the cluster file sets another term.
 pub const LEASE_TERM: Duration = Duration::from_secs(1);
 /// How long an open file outlives its last link or its client, unless the cluster file sets it.
 pub const DEFAULT_HOLD_TERM: Duration = Duration::from_secs(60);

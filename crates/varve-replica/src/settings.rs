@@ -49,6 +49,11 @@ pub struct Settings {
     pub rebuild_delay: Duration,
     /// How long a failed server remains a voter.
     pub voter_replacement_delay: Duration,
+    pub forwarding_interval: Duration,
+    /// Age at which the map proposer drops forwarded changes that were not repeated.
+    pub forwarded_lifetime: Duration,
+    /// How long the map may stay unchanged before a server stops relying on the map proposer.
+    pub map_proposer_timeout: Duration,
     /// Unacknowledged log bytes per group and follower.
     pub window_bytes: u64,
     /// Log bytes below checkpoints that a server keeps in memory for absent replicas, in total.
@@ -87,6 +92,9 @@ impl Settings {
             stabilization_delay: lease_term * 3,
             rebuild_delay: Duration::from_secs(600),
             voter_replacement_delay: lease_term * 5,
+            forwarding_interval: lease_term / 10,
+            forwarded_lifetime: lease_term * 3 / 10,
+            map_proposer_timeout: lease_term * 4 / 5,
             window_bytes: 8 << 20,
             retained_bytes: 1 << 30,
             copy_count: 4,

@@ -17,6 +17,17 @@ impl Topology {
         Self(leaders.iter().map(collect_shards).collect())
     }
 
+    /// Returns how many servers lead `shards`.
+    #[inline]
+    pub fn count_servers(&self, mut shards: ShardSet) -> u8 {
+        let mut server_count = 0;
+        while let Some(shard) = shards.get_first() {
+            shards = shards - self.get_colocated(shard);
+            server_count += 1;
+        }
+        server_count
+    }
+
     /// Returns `shard` and the other shards of its server.
     #[inline]
     pub fn get_colocated(&self, shard: ShardId) -> ShardSet {

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use varve_namespace::{Action, Inode, Stripe, get_entry_lock, get_inode_lock};
-use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
     ClientId, Credentials, DirectoryHandle, FileHandle, FileKind, Grant, GrantId, InodeId,
     LeaseKey, LeaseScope, LeaseUpdate, LeasedFile, Name, Node, Query, ShardMessage, Sharing,
@@ -173,14 +172,14 @@ impl<'a> GrantBuilder<'a> {
 
     /// Returns the grants with a renewal, and when they may be sent.
     pub(crate) fn into_update(mut self) -> (LeaseUpdate, SendPolicy) {
-        self.create_update(LEASE_TERM)
+        self.create_update(self.context.settings.lease_term)
     }
 
     /// Returns the grants with a renewal, or a renewal alone if one is due. The caller sends it
     /// only when the log is durable.
     #[inline]
     pub(crate) fn take_update(&mut self) -> Option<LeaseUpdate> {
-        self.is_update_due().then(|| self.create_update(LEASE_TERM).0)
+        self.is_update_due().then(|| self.create_update(self.context.settings.lease_term).0)
     }
 
     /// Like `take_update`, but sends the update. The caller then sends the reply to `tag` with
@@ -188,7 +187,7 @@ impl<'a> GrantBuilder<'a> {
     #[inline]
     pub(crate) fn send_with_reply(mut self, tag: u64, reply_policy: SendPolicy) {
         if self.is_update_due() {
-            let (update, mut policy) = self.create_update(LEASE_TERM);
+            let (update, mut policy) = self.create_update(self.context.settings.lease_term);
             if reply_policy != SendPolicy::Immediate {
                 policy = reply_policy;
             }
@@ -205,7 +204,7 @@ impl<'a> GrantBuilder<'a> {
         if !self.is_update_due() {
             return SendPolicy::Immediate;
         }
-        let (update, policy) = self.create_update(LEASE_TERM);
+        let (update, policy) = self.create_update(self.context.settings.lease_term);
         let message = ShardMessage::Leased { tag: Some(tag), update };
         self.context.outbox.send_to_client(self.connection, &message, policy);
         policy

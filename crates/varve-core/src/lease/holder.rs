@@ -191,7 +191,7 @@ mod tests {
         let mut holders = Holders::default();
         let timer = LeaseTimer::new(
             Attachment { incarnation: Default::default(), connection: 1 },
-            GrantLimit::new(),
+            GrantLimit::new(varve_proto::limits::LEASE_TERM),
         );
         holders.add_holder(ConnectionId(1), ClientId(7), ConnectionGeneration(2), 0, timer.clone());
         holders.add_holder(ConnectionId(2), ClientId(7), ConnectionGeneration(1), 0, timer);

@@ -8,28 +8,31 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use varve_proto::limits::{LEASE_TERM, add_drift_margin};
+use varve_proto::limits::add_drift_margin;
 use varve_proto::{Attachment, LogPosition, MonotonicTime, TimerRenewal};
 
 #[derive(Clone)]
 pub struct LeaseTimer(Arc<Mutex<TimerState>>);
 
-/// The time beyond which no timer of a shard may run. All its timers share it.
+/// The time beyond which no timer of a shard may run, and the longest term. All its timers share it.
 #[derive(Clone)]
-pub(super) struct GrantLimit(Arc<AtomicU64>);
+pub(super) struct GrantLimit {
+    time: Arc<AtomicU64>,
+    pub(super) term: Duration,
+}
 
 impl GrantLimit {
-    pub(super) fn new() -> Self {
-        Self(Arc::new(MonotonicTime::NEVER.0.into()))
+    pub(super) fn new(term: Duration) -> Self {
+        Self { time: Arc::new(MonotonicTime::NEVER.0.into()), term }
     }
 
     pub(super) fn set_time(&self, time: MonotonicTime) {
-        self.0.store(time.0, Ordering::Release);
+        self.time.store(time.0, Ordering::Release);
     }
 
     #[inline]
     pub(super) fn get_time(&self) -> MonotonicTime {
-        MonotonicTime(self.0.load(Ordering::Acquire))
+        MonotonicTime(self.time.load(Ordering::Acquire))
     }
 }
 
@@ -81,8 +84,9 @@ impl LeaseTimer {
         durable_position: LogPosition,
     ) -> Option<TimerRenewal> {
         let mut state = self.lock_state();
+        let term = state.grant_limit.term;
         (state.required_position? <= durable_position)
-            .then(|| state.record_renewal(receive_time, LEASE_TERM))
+            .then(|| state.record_renewal(receive_time, term))
     }
 
     #[inline]

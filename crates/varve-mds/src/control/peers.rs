@@ -24,9 +24,9 @@ use super::Control;
 use crate::event_loop::TlsSocket;
 use crate::inbox::Event;
 
-/// A peer that acknowledges no packet for this long is disconnected. Otherwise TCP's exponential
-/// backoff would prolong a partition after it has healed.
-const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that acknowledges no packet for this many lease terms is disconnected. Otherwise TCP's
+/// exponential backoff would prolong a partition after it has healed.
+const TIMEOUT_TERM_COUNT: u32 = 3;
 const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
@@ -107,6 +107,10 @@ impl Control {
         Ok(())
     }
 
+    fn get_peer_timeout(&self) -> Duration {
+        self.servers.get_file_config().get_lease_term() * TIMEOUT_TERM_COUNT
+    }
+
     /// Passes `connection` to the event loop. The result completes when the connection ends.
     fn transfer_connection(
         &self,
@@ -114,7 +118,7 @@ impl Control {
         traffic: PeerTraffic,
         connection: Connection,
     ) -> io::Result<oneshot::Receiver<()>> {
-        set_connection_timeout(connection.stream.get_ref().0, PEER_TIMEOUT)?;
+        set_connection_timeout(connection.stream.get_ref().0, self.get_peer_timeout())?;
         let socket = TlsSocket::from_connection(connection)?;
         let (lifetime, receiver) = oneshot::channel();
         self.inbox.push_event(Event::PeerConnected { peer, traffic, socket, lifetime });
@@ -179,7 +183,7 @@ impl Control {
         link.first_attempt_time.get_or_init(Instant::now);
         let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
         link.has_answered.store(true, Relaxed);
-        set_connection_timeout(&socket, PEER_TIMEOUT)?;
+        set_connection_timeout(&socket, self.get_peer_timeout())?;
         Ok(socket)
     }
 

@@ -4,7 +4,6 @@
 //! they forward their changes to one map proposer, and run a ballot only if it makes no progress.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use varve_proto::{MetadataServerId, MonotonicTime};
 
@@ -12,12 +11,6 @@ use crate::ClusterMap;
 use crate::environment::Environment;
 use crate::map::MapChange;
 use crate::message::Body;
-
-const FORWARDING_INTERVAL: Duration = Duration::from_millis(100);
-/// Age at which the map proposer drops forwarded changes that were not repeated.
-const FORWARDED_LIFETIME: Duration = Duration::from_millis(300);
-/// How long the map may stay unchanged before a server stops relying on the map proposer.
-const MAP_PROPOSER_TIMEOUT: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
 pub(crate) struct Proposals {
@@ -46,10 +39,11 @@ impl Proposals {
             && map_proposer != environment.server
         {
             environment.send_message(map_proposer, Body::Propose(changes.clone()));
-            self.next_forwarding_time = now + FORWARDING_INTERVAL;
+            self.next_forwarding_time = now + environment.settings.forwarding_interval;
         }
         self.own_changes = changes;
-        self.forwarded_changes.retain(|_, (time, _)| now - *time < FORWARDED_LIFETIME);
+        self.forwarded_changes
+            .retain(|_, (time, _)| now - *time < environment.settings.forwarded_lifetime);
     }
 
     pub(crate) fn set_forwarded_changes(
@@ -77,7 +71,7 @@ impl Proposals {
     pub(crate) fn needs_ballot(&self, map: &ClusterMap, environment: &Environment) -> bool {
         let map_proposer = environment.health.get_map_proposer();
         let is_forwarding = map_proposer.is_some_and(|server| server != environment.server)
-            && environment.now - self.progress_time < MAP_PROPOSER_TIMEOUT;
+            && environment.now - self.progress_time < environment.settings.map_proposer_timeout;
         let own_changes = self.own_changes.iter().filter(|_| !is_forwarding);
         self.iterate_forwarded_changes().chain(own_changes).any(|change| map.accepts_change(change))
     }
