@@ -9,10 +9,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 
 use crate::arguments::{
-    create_count_parser, parse_count, parse_duration, parse_rate, parse_ratio, parse_seconds,
+    create_count_parser, parse_count, parse_duration, parse_ratio, parse_seconds,
 };
 use crate::backend::{ClusterArgs, Target};
-use crate::load::{LoadPlan, LoadRun};
+use crate::load::{LoadPlan, LoadRun, Schedule};
 use crate::measurements::Measurements;
 use crate::names::{generate_random_key, generate_seed};
 use crate::operation::Layout;
@@ -21,7 +21,7 @@ use crate::server_counts::ServerCounts;
 use crate::threads::choose_thread_count;
 use crate::workloads::{
     Climate, Insertion, InsertionKind, JobStart, Populate, Population, Readdir, Removal,
-    RemovalKind, SHARED_JOB_CLIENT_COUNT, STAT_STORM_NAME, Stat, find_populations,
+    RemovalKind, SHARED_JOB_CLIENT_COUNT, STAT_STORM_NAME, SetUpClient, Stat, find_populations,
     get_files_per_process,
 };
 
@@ -111,9 +111,11 @@ struct LoadOptions {
     #[arg(value_parser = parse_seconds)]
     warm_up: Duration,
     /// Offer R cross-server operations per second (all operations, if none is cross-server), and
-    /// count latency from the scheduled time [default: closed loop]
-    #[arg(long, global = true, value_name = "R", value_parser = parse_rate)]
-    rate: Option<f64>,
+    /// count latency from the scheduled time. R:SECONDS,R:SECONDS:drop,... gives phases instead of
+    /// --duration; "drop" discards the operations that are overdue at a phase's end [default: closed
+    /// loop]
+    #[arg(long, global = true, value_name = "R", value_parser = Schedule::parse_text)]
+    rate: Option<Schedule>,
     /// Seed of the processes' choices, and of the names in populate [default: random]
     #[arg(long, global = true, value_name = "N")]
     seed: Option<u64>,
@@ -146,22 +148,33 @@ struct LoadOptions {
     cluster: ClusterArgs,
 }
 
+impl LoadOptions {
+    fn get_duration(&self) -> Duration {
+        self.rate.as_ref().and_then(Schedule::get_duration).unwrap_or(self.duration)
+    }
+}
+
 /// Runs a workload and prints the report. Fails on a wrong answer.
 pub fn run_bench(BenchArgs { command, options }: BenchArgs) -> anyhow::Result<()> {
-    let measurements = match &command {
+    let (measurements, call_error) = match &command {
         BenchCommand::Merge { reports } => {
             let runs: anyhow::Result<Vec<_>> =
                 reports.iter().map(|path| load_report(path)).collect();
-            Measurements::merge_runs(&runs?)?
+            (Measurements::merge_runs(&runs?)?, None)
         }
         _ => run_workload(&command, &options)?,
     };
     print_report(&BenchReport::new(&measurements), options.json)?;
     measurements.mismatches.check_empty()?;
+    if let Some(error) = call_error {
+        return Err(
+            error.context(format!("{} calls failed; the first", measurements.counts.failed_count))
+        );
+    }
     if matches!(command, BenchCommand::RenameTree | BenchCommand::Unlink) {
         let seconds = measurements.duration_seconds;
         ensure!(seconds > 0.0, "the warm-up consumed all prepared entries: raise --files");
-        if seconds + 0.001 < options.duration.as_secs_f64() {
+        if seconds + 0.001 < options.get_duration().as_secs_f64() {
             eprintln!("varve: the prepared entries lasted {seconds:.1} s; --files prepares more");
         }
     }
@@ -180,17 +193,23 @@ fn load_report(path: &Path) -> anyhow::Result<Measurements> {
     Ok(report.measurements)
 }
 
-fn run_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<Measurements> {
+/// Also returns the error of the first failed call, if the run has continued after it.
+fn run_workload(
+    command: &BenchCommand,
+    options: &LoadOptions,
+) -> anyhow::Result<(Measurements, Option<anyhow::Error>)> {
     let cluster = &options.cluster;
     let connector = cluster.has_cluster_file().then(|| cluster.load_connector()).transpose()?;
     let mut run = start_workload(command, options)?;
-    let server_counts = match connector {
+    let (server_counts, phase_server_counts) = match connector {
         Some(connector) if options.faulty_servers.is_empty() => {
             ServerCounts::measure_run(&mut run, &connector)?
         }
-        _ => None,
+        _ => Default::default(),
     };
-    Ok(Measurements { server_counts, ..run.collect_measurements()? })
+    let measurements =
+        Measurements { server_counts, phase_server_counts, ..run.collect_measurements()? };
+    Ok((measurements, run.take_call_error()))
 }
 
 fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<LoadRun> {
@@ -209,8 +228,14 @@ fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Resu
             let populations = if has_old_reads { find_populations(&plan.target)? } else { vec![] };
             let mut climate =
                 Climate::new(options.reads_per_update, old_reads_per_update, populations);
-            // Set-up ends with its longest job; 1,000 results take a minute on a slow network.
-            climate.max_set_up_result_count = 100;
+            // Set-up ends with its longest job, and one job of lead-in already evens out the mix.
+            climate.max_set_up_result_count = 64;
+            climate.max_lead_in_count /= 2;
+            let is_varve =
+                matches!(plan.target, Target::Cluster { .. }) || plan.target.has_mount_counters();
+            if is_varve && options.cluster.has_cluster_file() && !shared_jobs {
+                climate.set_up_client = Some(SetUpClient::new(&options.cluster, process_count)?);
+            }
             climate.has_shared_jobs = shared_jobs;
             if let Some(stripe_count) = project_stripe_count {
                 let server_count = plan.target.get_server_count();
@@ -293,10 +318,12 @@ fn create_plan(command: &BenchCommand, options: &LoadOptions) -> anyhow::Result<
             choose_thread_count(options.threads, client_count / job_client_count)
         },
         warm_up: if is_finite { Duration::ZERO } else { options.warm_up },
-        duration: (!is_finite).then_some(options.duration),
+        duration: (!is_finite).then_some(options.get_duration()),
         start_time: options.start_at.map(check_start_time).transpose()?,
-        rate: options.rate,
-        is_rate_cross_server: target.get_server_count() > 1
+        schedule: options.rate.clone(),
+        continues_after_failed_call: matches!(command, Climate { .. })
+            && options.rate.as_ref().is_some_and(|schedule| !schedule.phases.is_empty()),
+        is_rate_cross_server: (target.get_server_count() > 1 || target.has_mount_counters())
             && matches!(command, Climate { .. } | StripedMkdir | RenameTree | Link | JobStart),
         faulty_servers: target.select_servers(&options.faulty_servers)?,
         seed: options.seed.unwrap_or_else(generate_seed),

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Nanoseconds, to_seconds};
 use crate::latency::Latencies;
+use crate::load::Phase;
 use crate::operation::OperationKind;
 use crate::server_counts::ServerCounts;
 
@@ -27,7 +28,14 @@ pub(crate) struct Measurements {
     pub(crate) start_unix_seconds: f64,
     pub(crate) duration_seconds: f64,
     pub(crate) offered_rate: Option<f64>,
+    #[serde(default)]
+    pub(crate) phases: Vec<Phase>,
+    /// One for each phase, or none.
+    #[serde(default)]
+    pub(crate) phase_server_counts: Vec<Option<ServerCounts>>,
     pub(crate) is_mounted: bool,
+    #[serde(default)]
+    pub(crate) has_mount_counters: bool,
     pub(crate) faulty_servers: Vec<u8>,
     pub(crate) counts: Counts,
     pub(crate) server_counts: Option<ServerCounts>,
@@ -49,6 +57,9 @@ pub(crate) struct Counts {
     pub(crate) background_count: u64,
     /// Those of them that received no answer.
     pub(crate) unanswered_count: u64,
+    /// Calls that ended without an answer, and whose job was abandoned.
+    #[serde(default)]
+    pub(crate) failed_count: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -60,8 +71,15 @@ pub(crate) struct OperationCounts {
 /// The operations that completed in 100 ms. An operation is *isolated* if its lookups and
 /// participants avoid the faulty servers of a fault run.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Interval {
     pub(crate) latencies: Latencies<1>,
+    /// From the scheduled time.
+    pub(crate) change_latencies: Latencies<1>,
+    /// From the send time.
+    pub(crate) change_durations: Latencies<1>,
+    pub(crate) longest_call: Nanoseconds,
+    pub(crate) failed_count: u64,
     pub(crate) change_count: u64,
     pub(crate) cross_server_count: u64,
     pub(crate) mkdir_count: u64,
@@ -132,6 +150,7 @@ impl Counts {
             *get_or_extend(&mut self.by_participant_count, participant_count) += count;
         }
         self.job_count += other.job_count;
+        self.failed_count += other.failed_count;
         self.unsent_count += other.unsent_count;
         self.background_count += other.background_count;
         self.unanswered_count += other.unanswered_count;
@@ -145,6 +164,10 @@ impl Counts {
 impl Interval {
     pub(crate) fn merge_from(&mut self, other: &Self) {
         self.latencies.merge_from(&other.latencies);
+        self.change_latencies.merge_from(&other.change_latencies);
+        self.change_durations.merge_from(&other.change_durations);
+        self.longest_call = self.longest_call.max(other.longest_call);
+        self.failed_count += other.failed_count;
         self.change_count += other.change_count;
         self.cross_server_count += other.cross_server_count;
         self.mkdir_count += other.mkdir_count;
@@ -178,6 +201,11 @@ impl Measurements {
             faulty_servers: runs[0].faulty_servers.clone(),
             // Each generator has counted the load of all.
             server_counts: runs.iter().find_map(|run| run.server_counts),
+            phase_server_counts: (0..runs[0].phases.len())
+                .map(|index| runs.iter().find_map(|run| *run.phase_server_counts.get(index)?))
+                .collect(),
+            phases: runs[0].phases.iter().map(|&phase| Phase { rate: 0.0, ..phase }).collect(),
+            has_mount_counters: runs.iter().all(|run| run.has_mount_counters || !run.is_mounted),
             ..Self::default()
         };
         for run in runs {
@@ -196,6 +224,17 @@ impl Measurements {
                 offset_seconds <= MAX_START_DIFFERENCE_SECONDS,
                 "the runs started {offset_seconds:.0} seconds apart"
             );
+            let list_lengths =
+                |phases: &[Phase]| Vec::from_iter(phases.iter().map(|it| it.seconds));
+            ensure!(
+                list_lengths(&run.phases) == list_lengths(&merged.phases),
+                "the reports differ in the phases of --rate"
+            );
+            merged
+                .phases
+                .iter_mut()
+                .zip(&run.phases)
+                .for_each(|(sum, phase)| sum.rate += phase.rate);
             merged.run_keys.extend_from_slice(&run.run_keys);
             merged.process_count += run.process_count;
             merged.client_count += run.client_count;

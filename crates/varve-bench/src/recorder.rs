@@ -17,7 +17,10 @@ pub(crate) struct Recorder {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Sample {
     pub(crate) kind: OperationKind,
+    /// From the scheduled time.
     pub(crate) latency: Nanoseconds,
+    /// From the send time.
+    pub(crate) call_duration: Nanoseconds,
     /// Zero unless the operation is a successful change through the client library.
     pub(crate) participant_count: u8,
 }
@@ -76,6 +79,11 @@ impl IntervalRecorder {
         }
         let interval = &mut self.interval;
         interval.latencies.record_latency(sample.latency);
+        interval.longest_call = interval.longest_call.max(sample.call_duration);
+        if sample.kind.is_change() {
+            interval.change_latencies.record_latency(sample.latency);
+            interval.change_durations.record_latency(sample.call_duration);
+        }
         interval.change_count += u64::from(sample.kind.is_change());
         interval.cross_server_count += u64::from(sample.is_cross_server());
         interval.mkdir_count += u64::from(sample.kind == OperationKind::Mkdir);

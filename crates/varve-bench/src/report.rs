@@ -1,5 +1,7 @@
 //! The figures of a run, as JSON and as text.
 
+mod timeline;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::Write;
@@ -7,9 +9,10 @@ use std::io::Write;
 use indicatif::HumanCount;
 use serde::Serialize;
 
-use crate::clock::to_seconds;
+use self::timeline::{PhaseSummary, summarize_phases};
+pub(crate) use self::timeline::{TimelinePoint, summarize_timeline};
 use crate::latency::Latencies;
-use crate::measurements::{Counts, INTERVAL, Interval, Measurements, OperationCounts};
+use crate::measurements::{Counts, Measurements, OperationCounts};
 use crate::operation::OperationKind;
 use crate::server_counts::ServerCounts;
 use crate::workloads::STAT_STORM_NAME;
@@ -36,8 +39,9 @@ pub(crate) fn format_rate(rate: f64) -> String {
 #[derive(Debug, Serialize)]
 pub(crate) struct Throughput {
     pub(crate) duration_seconds: f64,
-    /// `None` on a mount, where participants are unknown.
+    /// `None` on a mount without a counter.
     cross_server_ops_per_second: Option<f64>,
+    /// `None` on any mount, where an operation's participants are unknown.
     cross_server_p99_ms: Option<f64>,
     /// Of all operations that change something.
     change_p99_ms: f64,
@@ -112,10 +116,11 @@ impl fmt::Display for Throughput {
             write_figure(formatter, "Changes by participant count", texts.join("   "))?;
         }
         write_figure(formatter, "Operations per second", format_rate(self.total_ops_per_second))?;
-        if let Some((rate, p99_ms)) = self.cross_server_ops_per_second.zip(self.cross_server_p99_ms)
+        if let Some(rate) = self.cross_server_ops_per_second
             && rate > 0.0
         {
-            let text = format!("{}, p99 {p99_ms:.2} ms", format_rate(rate));
+            let latency = self.cross_server_p99_ms.map(|p99_ms| format!(", p99 {p99_ms:.2} ms"));
+            let text = format_rate(rate) + &latency.unwrap_or_default();
             write_figure(formatter, "Cross-server operations per second", text)?;
         }
         Ok(())
@@ -247,38 +252,6 @@ impl StormSummary {
     }
 }
 
-#[derive(Debug, Serialize)]
-pub(crate) struct TimelinePoint {
-    time_seconds: f64,
-    operations: u64,
-    cross_server_operations: u64,
-    p99_ms: f64,
-    #[serde(flatten)]
-    isolated: Option<IsolatedTimelinePoint>,
-}
-
-#[derive(Debug, Serialize)]
-struct IsolatedTimelinePoint {
-    isolated_offered: u64,
-    isolated_completed: u64,
-    isolated_p99_ms: f64,
-}
-
-pub(crate) fn summarize_timeline(measurements: &Measurements) -> Vec<TimelinePoint> {
-    let summarize_interval = |(index, interval): (u64, &Interval)| TimelinePoint {
-        time_seconds: to_seconds(index * INTERVAL),
-        operations: interval.latencies.get_count(),
-        cross_server_operations: interval.cross_server_count,
-        p99_ms: interval.latencies.get_quantile_ms(0.99),
-        isolated: (!measurements.faulty_servers.is_empty()).then(|| IsolatedTimelinePoint {
-            isolated_offered: interval.offered.isolated_count,
-            isolated_completed: interval.isolated_count,
-            isolated_p99_ms: interval.offered.isolated_latencies.get_quantile_ms(0.99),
-        }),
-    };
-    (0..).zip(&measurements.timeline).map(summarize_interval).collect()
-}
-
 /// The report of `varve bench`.
 #[derive(Debug, Serialize)]
 pub(crate) struct BenchReport<'a> {
@@ -291,6 +264,9 @@ pub(crate) struct BenchReport<'a> {
     jobs_per_second: f64,
     mismatch_count: u64,
     unsent_count: u64,
+    failed_call_count: u64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    phases: Vec<PhaseSummary>,
     #[serde(skip_serializing_if = "Option::is_none")]
     servers: Option<ServerSummary>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -305,15 +281,22 @@ pub(crate) struct BenchReport<'a> {
 impl<'a> BenchReport<'a> {
     pub(crate) fn new(measurements: &'a Measurements) -> Self {
         let Measurements { counts, duration_seconds, .. } = measurements;
+        let mut throughput = Throughput::new(counts, *duration_seconds, measurements.is_mounted);
+        if measurements.has_mount_counters {
+            throughput.cross_server_ops_per_second =
+                Some(compute_ratio(counts.cross_server.count, *duration_seconds));
+        }
         Self {
             workload: &measurements.workload,
             processes: measurements.process_count,
             clients: measurements.client_count,
             offered_ops_per_second: measurements.offered_rate,
-            throughput: Throughput::new(counts, *duration_seconds, measurements.is_mounted),
+            throughput,
             jobs_per_second: compute_ratio(counts.job_count, *duration_seconds),
             mismatch_count: measurements.mismatches.count,
             unsent_count: counts.unsent_count,
+            failed_call_count: counts.failed_count,
+            phases: summarize_phases(measurements),
             servers: measurements.server_counts.map(ServerSummary::new),
             isolated: (!measurements.faulty_servers.is_empty())
                 .then(|| IsolationSummary::new(measurements, 0.0, *duration_seconds)),
@@ -346,6 +329,9 @@ impl fmt::Display for BenchReport<'_> {
         }
         if let Some(servers) = &self.servers {
             servers.fmt(formatter)?;
+        }
+        for (number, phase) in (1..).zip(&self.phases) {
+            write_figure(formatter, &format!("Phase {number}, per second"), phase)?;
         }
         if self.unsent_count > 0 {
             write_figure(formatter, "Operations due but unsent", HumanCount(self.unsent_count))?;

@@ -4,9 +4,9 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
-use varve_proto::{ShardCounters, ShardId};
+use varve_proto::{ShardCounters, ShardId, ShardStatus};
 
-use crate::clock::{read_clock, to_seconds};
+use crate::clock::{Nanoseconds, read_clock, to_seconds};
 use crate::load::LoadRun;
 
 /// Sums over all servers. They include the load of other generators and of other users.
@@ -21,47 +21,65 @@ pub(crate) struct ServerCounts {
     pub(crate) revocation_count: u64,
 }
 
-/// Returns `None` if a server does not answer.
-fn read_counters(runtime: &Runtime, client: &Client) -> Option<Vec<ShardCounters>> {
-    let calls = (0..client.get_shard_count()).map(async |index| {
-        client.get_server_status(ShardId(index as u8)).await.map(|status| status.counters)
-    });
-    runtime.block_on(futures::future::try_join_all(calls)).ok()
+struct Reading {
+    time: Nanoseconds,
+    statuses: Vec<ShardStatus>,
+}
+
+/// Returns `None` if a shard does not answer.
+fn read_counters(runtime: &Runtime, client: &Client) -> Option<Reading> {
+    let time = read_clock();
+    let calls =
+        (0..client.get_shard_count()).map(|index| client.get_server_status(ShardId(index as u8)));
+    Some(Reading { time, statuses: runtime.block_on(futures::future::try_join_all(calls)).ok()? })
 }
 
 impl ServerCounts {
-    /// Waits for the end of the timed window of `run`. Returns `None` if a server was unreachable
-    /// at either end of it, or if a restart has lowered a counter.
+    /// Waits for the end of the timed window of `run`, and returns its counts and those of each phase.
+    /// Counts are `None` if a shard was unreachable at either end, or has restarted or moved between.
     pub(crate) fn measure_run(
         run: &mut LoadRun,
         connector: &Connector,
-    ) -> anyhow::Result<Option<Self>> {
+    ) -> anyhow::Result<(Option<Self>, Vec<Option<Self>>)> {
         let runtime = Builder::new_current_thread().enable_all().build();
         let runtime = runtime.context("cannot start a runtime")?;
         let client = runtime.block_on(async { connector.create_client(ClientOptions::default()) });
         // Opens the connections before the load starts.
         read_counters(&runtime, &client);
         run.wait_until(0.0);
-        let start_time = read_clock();
-        let start = read_counters(&runtime, &client);
+        let mut readings = vec![read_counters(&runtime, &client)];
+        let mut end_seconds = 0.0;
+        let phases = run.get_plan().get_phases().to_vec();
+        for phase in &phases[..phases.len().saturating_sub(1)] {
+            end_seconds += phase.seconds;
+            run.wait_until(end_seconds);
+            readings.push(read_counters(&runtime, &client));
+        }
         run.wait_for_timed_end();
-        let duration_seconds = to_seconds(read_clock() - start_time);
-        let end = read_counters(&runtime, &client);
-        Ok(start
-            .zip(end)
-            .and_then(|(start, end)| Self::from_difference(&start, &end, duration_seconds)))
+        readings.push(read_counters(&runtime, &client));
+        let subtract_readings = |start: usize, end: usize| {
+            Self::from_difference(readings[start].as_ref()?, readings[end].as_ref()?)
+        };
+        let phase_counts = (0..phases.len()).map(|index| subtract_readings(index, index + 1));
+        Ok((subtract_readings(0, readings.len() - 1), phase_counts.collect()))
     }
 
-    fn from_difference(
-        start: &[ShardCounters],
-        end: &[ShardCounters],
-        duration_seconds: f64,
-    ) -> Option<Self> {
+    fn from_difference(start: &Reading, end: &Reading) -> Option<Self> {
+        let duration_seconds = to_seconds(end.time - start.time);
+        // Clock rates may differ by 5%.
+        if end
+            .statuses
+            .iter()
+            .any(|status| (status.uptime_milliseconds as f64) < duration_seconds * 950.0)
+        {
+            return None;
+        }
         let sum_increases = |get_count: fn(&ShardCounters) -> u64| -> Option<u64> {
-            start
-                .iter()
-                .zip(end)
-                .map(|(start, end)| get_count(end).checked_sub(get_count(start)))
+            let pairs = start.statuses.iter().zip(&end.statuses);
+            pairs
+                .map(|(start, end)| {
+                    get_count(&end.counters).checked_sub(get_count(&start.counters))
+                })
                 .sum()
         };
         Some(Self {

@@ -200,3 +200,16 @@ fn every_fault_scenario_ends_with_correct_answers() {
         }
     });
 }
+
+#[test]
+fn phases_have_their_own_figures_and_a_dropped_backlog_is_counted() {
+    let cluster = TestCluster::start(PROGRAM, 3, 0);
+    let report =
+        run_bench(&cluster, "create --processes 8 --threads 1 --warm-up 0 --rate 1e8:1:drop,20:1");
+    let get_figure = |index: usize, key: &str| report["phases"][index][key].as_f64().unwrap();
+    assert_eq!(report["duration_seconds"], 2.0);
+    assert!(report["unsent_count"].as_u64().unwrap() > 99_000_000, "{report}");
+    // The calls in flight at the end of the first phase complete in the second.
+    assert!((1.0..=30.0).contains(&get_figure(1, "total_ops_per_second")), "{report}");
+    assert!(get_figure(0, "change_max_ms") > get_figure(0, "longest_call_ms"), "{report}");
+}

@@ -9,6 +9,8 @@ use crate::errno::report_stale_inode;
 
 /// A directory's default layout. It is not listed, so that archivers do not copy it.
 const DEFAULT_STRIPE_COUNT_NAME: &[u8] = b"user.varve.default_stripe_count";
+/// The count of this mount's cross-server changes, on any directory. It is not listed either.
+const CROSS_SERVER_COUNT_NAME: &[u8] = b"user.varve.cross_server_count";
 /// The kernel reads this before writes. The mount is `nosuid`, so it could have no effect.
 const CAPABILITY_NAME: &[u8] = b"security.capability";
 /// Access control lists, which `ls` and `cp` ask for.
@@ -49,6 +51,9 @@ pub(crate) async fn get_xattr(
             let attributes = caller.create_primary_client(client).get_attributes_of(node).await;
             attributes.map(|attributes| attributes.default_stripe_count.to_string().into())
         }
+        CROSS_SERVER_COUNT_NAME if node.is_directory() && client.get_shard_count() > 1 => {
+            Ok(client.get_counters().cross_server_change_count.to_string().into())
+        }
         // Only `user.` attributes depend on the mode. The kernel always checks `trusted.` ones.
         name if !name.starts_with(b"user.") => {
             let client = caller.create_capable_client(client, CapabilitySet::SYS_ADMIN);
@@ -77,7 +82,7 @@ pub(crate) async fn change_xattr(
 ) -> Result<(), Error> {
     let client = caller.create_client(client)?;
     let result = match name.as_slice() {
-        CAPABILITY_NAME => Err(Errno::EOPNOTSUPP.into()),
+        CAPABILITY_NAME | CROSS_SERVER_COUNT_NAME => Err(Errno::EOPNOTSUPP.into()),
         DEFAULT_STRIPE_COUNT_NAME if !node.is_directory() => Err(Errno::ENOTDIR.into()),
         DEFAULT_STRIPE_COUNT_NAME => {
             let default_stripe_count = Some(parse_stripe_count(&change)?);

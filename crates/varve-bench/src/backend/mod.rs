@@ -3,6 +3,8 @@
 mod library;
 mod mount;
 
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -82,13 +84,26 @@ impl Target {
     pub(crate) fn open_mounts(paths: &[PathBuf]) -> anyhow::Result<Self> {
         let open_mount = |path: &Path| {
             ensure!(path.is_dir(), "--mount {path:?} is not a directory");
-            Ok(Mount { root: path.to_owned() })
+            Ok(Mount { root: path.to_owned(), device: path.metadata()?.dev() })
         };
         paths.iter().map(|path| open_mount(path)).collect::<Result<_, _>>().map(Self::Mounts)
     }
 
     pub(crate) fn is_mounted(&self) -> bool {
         matches!(self, Self::Mounts(_))
+    }
+
+    /// Returns whether the target is mounts that count their cross-server operations.
+    pub(crate) fn has_mount_counters(&self) -> bool {
+        self.is_mounted() && self.read_cross_server_count().is_ok()
+    }
+
+    /// Returns the sum of the mounts' counters.
+    pub(crate) fn read_cross_server_count(&self) -> anyhow::Result<u64> {
+        let Self::Mounts(mounts) = self else { return Ok(0) };
+        // Several paths may be on one mount.
+        let distinct_mounts = BTreeMap::from_iter(mounts.iter().map(|mount| (mount.device, mount)));
+        distinct_mounts.into_values().map(Mount::read_cross_server_count).sum()
     }
 
     /// Returns 0 for mounts.

@@ -7,6 +7,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirEntryExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use rustix::fs::{CWD, RenameFlags, XattrFlags};
 use rustix::io::Errno as SystemErrno;
 use varve_proto::Errno;
@@ -15,11 +16,13 @@ use crate::names::generate_random_key;
 use crate::operation::{Answer, Layout, Operation, Reply, Request};
 
 const DEFAULT_STRIPE_COUNT_XATTR: &str = "user.varve.default_stripe_count";
+const CROSS_SERVER_COUNT_XATTR: &str = "user.varve.cross_server_count";
 
 /// A directory that stands for the root of the workload's paths.
 #[derive(Debug, Clone)]
 pub(crate) struct Mount {
     pub(crate) root: PathBuf,
+    pub(super) device: u64,
 }
 
 impl Mount {
@@ -34,6 +37,15 @@ impl Mount {
 
     pub(crate) fn set_default_stripe_count(&self, path: &[u8], count: i16) -> io::Result<()> {
         write_default_stripe_count(&self.resolve_path(path), count)
+    }
+
+    pub(super) fn read_cross_server_count(&self) -> anyhow::Result<u64> {
+        let mut value = [0; 20];
+        let length = rustix::fs::getxattr(&self.root, CROSS_SERVER_COUNT_XATTR, &mut value)
+            .with_context(|| {
+                format!("cannot read {CROSS_SERVER_COUNT_XATTR} of {:?}", self.root)
+            })?;
+        Ok(str::from_utf8(&value[..length])?.parse()?)
     }
 
     fn resolve_path(&self, path: &[u8]) -> PathBuf {

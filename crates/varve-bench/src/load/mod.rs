@@ -4,7 +4,9 @@
 //! set-up and verification from the load, and the clock separates warm-up from the timed window.
 
 mod footprint;
+mod mount_counter;
 mod process;
+mod schedule;
 mod worker;
 
 use std::sync::Arc;
@@ -18,10 +20,12 @@ use tokio::sync::Barrier;
 use varve_proto::ShardSet;
 
 use self::footprint::EntryTable;
+use self::mount_counter::MountCounter;
 pub(crate) use self::process::{PlanError, Process};
+pub(crate) use self::schedule::{Phase, Schedule};
 use crate::backend::Target;
 use crate::clock::{MILLISECOND, NEVER, Nanoseconds, read_clock, to_nanoseconds, to_seconds};
-use crate::measurements::{INTERVAL, Interval, Measurements};
+use crate::measurements::{INTERVAL, Interval, Measurements, get_or_extend};
 use crate::names::{generate_random_key, generate_seed};
 use crate::progress::{Progress, ProgressCounter};
 use crate::threads::{Cancellation, ThreadGroup, choose_thread_count, reserve_descriptors};
@@ -46,7 +50,7 @@ pub(crate) struct LoadPlan {
     pub(crate) workload_name: String,
     pub(crate) target: Target,
     pub(crate) process_count: usize,
-    /// The processes that share `rate`.
+    /// The processes that share `schedule`.
     pub(crate) paced_process_count: usize,
     pub(crate) client_count: usize,
     pub(crate) thread_count: usize,
@@ -54,9 +58,12 @@ pub(crate) struct LoadPlan {
     /// `None` times the load until every process has finished.
     pub(crate) duration: Option<Duration>,
     pub(crate) start_time: Option<SystemTime>,
-    /// Operations per second, or `None` for a closed loop.
-    pub(crate) rate: Option<f64>,
-    /// Whether `rate` counts cross-server operations only.
+    /// `None` for a closed loop.
+    pub(crate) schedule: Option<Schedule>,
+    /// Whether a call without an answer ends only its job. The workload must handle
+    /// [`PlanError::Detached`].
+    pub(crate) continues_after_failed_call: bool,
+    /// Whether `schedule` counts cross-server operations only.
     pub(crate) is_rate_cross_server: bool,
     /// Non-empty in a fault run.
     pub(crate) faulty_servers: ShardSet,
@@ -67,6 +74,14 @@ pub(crate) struct LoadPlan {
 }
 
 impl LoadPlan {
+    pub(crate) fn get_mean_rate(&self) -> Option<f64> {
+        self.schedule.as_ref().map(|schedule| schedule.mean_rate)
+    }
+
+    pub(crate) fn get_phases(&self) -> &[Phase] {
+        self.schedule.as_ref().map_or(&[], |schedule| &schedule.phases)
+    }
+
     /// Returns an open loop that lasts until [`LoadRun::end_timed_window`].
     pub(crate) fn create_open_ended(
         workload_name: &str,
@@ -84,7 +99,8 @@ impl LoadPlan {
             warm_up: Duration::ZERO,
             duration: None,
             start_time: None,
-            rate: Some(rate),
+            schedule: Some(Schedule::from_rate(rate)),
+            continues_after_failed_call: false,
             is_rate_cross_server: target.get_server_count() > 1,
             faulty_servers: ShardSet::EMPTY,
             seed: generate_seed(),
@@ -109,6 +125,9 @@ struct SharedState {
     entries: Option<EntryTable>,
     /// Whether operations on the faulty servers may continue in the background.
     is_detaching: AtomicBool,
+    /// Present on mounts of Varve.
+    mount_counter: Option<MountCounter>,
+    first_call_error: Mutex<Option<anyhow::Error>>,
     measurements: Mutex<Measurements>,
 }
 
@@ -142,6 +161,22 @@ impl SharedState {
         self.timed_end.fetch_min(read_clock(), Relaxed);
     }
 
+    /// Returns the index of the interval of `time`, if that is in the timed window.
+    #[inline]
+    fn get_interval_index(&self, time: Nanoseconds) -> Option<usize> {
+        let elapsed = time.checked_sub(self.timed_start.load(Relaxed))?;
+        (time < self.timed_end.load(Relaxed)).then_some((elapsed / INTERVAL) as usize)
+    }
+
+    fn record_failed_call(&self, error: anyhow::Error) {
+        self.first_call_error.lock().get_or_insert(error);
+        let mut measurements = self.measurements.lock();
+        measurements.counts.failed_count += 1;
+        if let Some(index) = self.get_interval_index(read_clock()) {
+            get_or_extend(&mut measurements.timeline, index).failed_count += 1;
+        }
+    }
+
     fn report_mismatch(&self, description: String) {
         self.measurements.lock().mismatches.add_mismatch(description);
         self.end_timed_window();
@@ -161,12 +196,15 @@ impl LoadRun {
     pub(crate) fn start_run(plan: LoadPlan, workload: impl Workload) -> anyhow::Result<Self> {
         let server_count = plan.target.get_server_count();
         reserve_descriptors(plan.client_count * server_count, plan.thread_count)?;
+        let has_mount_counters = plan.target.has_mount_counters();
         let measurements = Measurements {
             workload: plan.workload_name.clone(),
             run_keys: vec![format!("{:x}", plan.run_key)],
             process_count: plan.process_count,
             client_count: plan.client_count,
-            offered_rate: plan.rate,
+            offered_rate: plan.get_mean_rate(),
+            phases: plan.get_phases().to_vec(),
+            has_mount_counters,
             is_mounted: plan.target.is_mounted(),
             faulty_servers: plan.faulty_servers.iter().map(|server| server.0).collect(),
             ..Measurements::default()
@@ -181,18 +219,38 @@ impl LoadRun {
             progress_counter: ProgressCounter::default(),
             entries: (!plan.faulty_servers.is_empty()).then(EntryTable::default),
             is_detaching: AtomicBool::new(true),
+            mount_counter: has_mount_counters.then(MountCounter::new),
+            first_call_error: Mutex::default(),
             measurements: Mutex::new(measurements),
             plan,
         });
         let workload = Arc::new(workload);
         let inputs = (shared.clone(), workload.clone());
         let threads = ThreadGroup::spawn_threads(
-            shared.plan.thread_count,
+            shared.plan.thread_count + usize::from(has_mount_counters),
             &shared.cancellation,
-            async move |index| worker::run_worker(&inputs.0, &inputs.1, index).await,
+            async move |index| {
+                let (shared, workload) = &inputs;
+                match &shared.mount_counter {
+                    Some(counter) if index == shared.plan.thread_count => {
+                        let counting = counter.count_operations(shared);
+                        shared.cancellation.run_until_cancelled(counting).await.unwrap_or(Ok(()))
+                    }
+                    _ => worker::run_worker(shared, workload, index).await,
+                }
+            },
         )?;
         let get_workload_progress = Box::new(move || workload.get_progress());
         Ok(Self { shared, threads, get_workload_progress, progress: Progress::new() })
+    }
+
+    pub(crate) fn get_plan(&self) -> &LoadPlan {
+        &self.shared.plan
+    }
+
+    /// Returns the error of the first failed call after which the run has continued.
+    pub(crate) fn take_call_error(&self) -> Option<anyhow::Error> {
+        self.shared.first_call_error.lock().take()
     }
 
     /// Returns the seconds since the start of the timed window; negative before it.

@@ -25,7 +25,7 @@ const FOREGROUND_TIMEOUT: Nanoseconds = 50 * MILLISECOND;
 pub(crate) enum PlanError {
     /// The timed window has ended. The operation was not sent.
     Finished,
-    /// The operation waits for a faulty server and continues in the background.
+    /// The operation waits for a faulty server and continues in the background, or it has failed.
     Detached,
     /// The run has failed, and the cause is recorded.
     Failed,
@@ -69,7 +69,7 @@ impl Process {
             key: derive_key(plan.run_key, index as u64),
             backend_index,
             stage: Stage::SetUp,
-            is_open_loop: plan.rate.is_some(),
+            is_open_loop: plan.schedule.is_some(),
             executor: Executor { worker, backend },
         }
     }
@@ -89,6 +89,11 @@ impl Process {
     pub(crate) fn select_client(&mut self, offset: usize) {
         let backends = &self.executor.worker.backends;
         self.executor.backend = backends[(self.backend_index + offset) % backends.len()].clone();
+    }
+
+    /// Issues the following operations on `client`.
+    pub(crate) fn select_library_client(&mut self, client: varve_client::Client) {
+        self.executor.backend = Rc::new(Backend::Library(client, std::time::Duration::ZERO));
     }
 
     /// Returns whether the load has started, or starts within `operation_count` operations.
@@ -157,9 +162,18 @@ impl Process {
         self.executor.fail_run(error)
     }
 
+    #[cold]
+    fn handle_failed_call(&self, error: anyhow::Error) -> PlanError {
+        if self.stage != Stage::Load || !self.get_plan().continues_after_failed_call {
+            return self.fail_run(error);
+        }
+        self.executor.worker.shared.record_failed_call(error);
+        PlanError::Detached
+    }
+
     pub(crate) fn count_job(&self) {
         let worker = &self.executor.worker;
-        let is_timed = worker.get_interval_index(read_clock()).is_some();
+        let is_timed = worker.shared.get_interval_index(read_clock()).is_some();
         worker.recorder.borrow_mut().counts.job_count += u64::from(is_timed);
     }
 
@@ -209,17 +223,22 @@ impl Process {
         let scheduled_time =
             if self.stage == Stage::Load { Some(self.wait_for_schedule().await?) } else { None };
         let Executor { worker, backend } = &self.executor;
-        if let Some((entries, scheduled_time)) = worker.shared.entries.as_ref().zip(scheduled_time)
-        {
-            let timing = (kind, scheduled_time);
+        let timing = scheduled_time.map(|scheduled_time| Timing {
+            kind,
+            scheduled_time,
+            send_time: read_clock(),
+        });
+        if let Some((entries, timing)) = worker.shared.entries.as_ref().zip(timing) {
             return Box::pin(self.issue_in_fault_run(entries, request, expected, timing)).await;
         }
-        let answer =
-            backend.execute_request(request).await.map_err(|error| self.fail_run(error))?;
+        let answer = backend
+            .execute_request(request)
+            .await
+            .map_err(|error| self.handle_failed_call(error))?;
         let reply = self.executor.check_answer(request, expected, answer)?;
-        if let Some(scheduled_time) = scheduled_time {
+        if let Some(timing) = timing {
             worker.update_cross_server_fraction(reply.participant_count >= 2);
-            self.executor.record_reply((kind, scheduled_time), &reply, false);
+            self.executor.record_reply(timing, &reply, false);
         }
         Ok(reply)
     }
@@ -239,7 +258,7 @@ impl Process {
             if read_clock() < get_end() {
                 return Ok(scheduled_time);
             }
-            if worker.get_interval_index(scheduled_time).is_some() {
+            if worker.shared.get_interval_index(scheduled_time).is_some() {
                 worker.recorder.borrow_mut().counts.unsent_count += 1;
             }
             if worker.shared.entries.is_some() {
@@ -269,20 +288,19 @@ impl Process {
         let faulty_servers = self.get_plan().faulty_servers;
         let avoids_faulty_servers = |servers: ShardSet| (servers & faulty_servers).is_empty();
         let is_isolated = avoids_faulty_servers(entries.predict_shards(request));
-        worker.update_offered(timing.1, |offered| offered.count += 1);
+        worker.update_offered(timing.scheduled_time, |offered| offered.count += 1);
         if is_isolated {
             // A mkdir waits even if the file system selects a faulty server. Starting another job
             // instead would turn every operation of the process into a mkdir.
-            let send_time = read_clock();
             let result = backend.execute_request(request).await;
             let answer = result.map_err(|error| self.fail_run(error))?;
             let reply = self.executor.check_answer(request, expected, answer)?;
             let is_isolated = !matches!(reply.node, Some(Node::Directory(new)) if !avoids_faulty_servers(new.shards));
             if is_isolated {
-                worker.update_offered(timing.1, |offered| offered.isolated_count += 1);
+                worker.update_offered(timing.scheduled_time, |offered| offered.isolated_count += 1);
             } else {
                 // A mkdir that was due during the fault may have been sent after it.
-                worker.update_offered(send_time, |offered| offered.misplaced_count += 1);
+                worker.update_offered(timing.send_time, |offered| offered.misplaced_count += 1);
             }
             worker.update_cross_server_fraction(reply.participant_count >= 2);
             self.executor.record_reply(timing, &reply, is_isolated);
@@ -309,14 +327,19 @@ impl Process {
             () = detach_operation => Err(PlanError::Detached),
         };
         worker.update_cross_server_fraction(
-            result.map_or(timing.0.is_change(), |reply| reply.participant_count >= 2),
+            result.map_or(timing.kind.is_change(), |reply| reply.participant_count >= 2),
         );
         result
     }
 }
 
-/// The row of the report, and the scheduled time.
-type Timing = (OperationKind, Nanoseconds);
+#[derive(Clone, Copy)]
+struct Timing {
+    /// The row of the report.
+    kind: OperationKind,
+    scheduled_time: Nanoseconds,
+    send_time: Nanoseconds,
+}
 
 impl Executor {
     fn fail_run(&self, error: anyhow::Error) -> PlanError {
@@ -345,10 +368,15 @@ impl Executor {
     }
 
     #[inline]
-    fn record_reply(&self, (kind, scheduled_time): Timing, reply: &Reply, is_isolated: bool) {
+    fn record_reply(&self, timing: Timing, reply: &Reply, is_isolated: bool) {
         let now = read_clock();
-        let latency = now.saturating_sub(scheduled_time);
-        let sample = Sample { kind, latency, participant_count: reply.participant_count };
+        let latency = now.saturating_sub(timing.scheduled_time);
+        let sample = Sample {
+            kind: timing.kind,
+            latency,
+            call_duration: now - timing.send_time,
+            participant_count: reply.participant_count,
+        };
         self.worker.record_completion(now, sample, is_isolated);
     }
 

@@ -12,7 +12,7 @@ use varve_net::CpuClaim;
 use super::{Process, SharedState, Workload};
 use crate::backend::{Backend, Target};
 use crate::clock::{Nanoseconds, SECOND, Timer, read_clock};
-use crate::measurements::{INTERVAL, Interval, OfferedOperations, get_or_extend};
+use crate::measurements::{Interval, OfferedOperations, get_or_extend};
 use crate::progress::ProgressBatch;
 use crate::recorder::{IntervalRecorder, Recorder, Sample};
 
@@ -36,12 +36,33 @@ pub(super) struct Worker {
     /// The operations of a fault run, by the interval in which they were due.
     offered: RefCell<Vec<OfferedOperations>>,
     pub(super) progress_batch: ProgressBatch,
-    /// Nanoseconds from the start of the load to the next operation that no process has taken.
+    /// Nanoseconds from the start of the load to the next operation that no process has taken, if
+    /// the rate were constant.
     schedule_offset: Cell<f64>,
     /// Nanoseconds between this thread's operations of the kind that the rate counts.
     counted_operation_gap: f64,
-    cross_server_fraction: Cell<f64>,
-    fraction_window_size: Cell<f64>,
+    cross_server_fraction: Cell<CrossServerFraction>,
+}
+
+/// A moving average of the share of operations that are cross-server.
+#[derive(Clone, Copy)]
+pub(super) struct CrossServerFraction {
+    pub(super) value: f64,
+    window_size: f64,
+}
+
+impl CrossServerFraction {
+    pub(super) const INITIAL: Self = Self { value: 0.5, window_size: FRACTION_WINDOW_SIZES.0 };
+
+    #[inline]
+    pub(super) fn add_operations(self, operation_count: u64, cross_server_count: u64) -> Self {
+        let count = operation_count as f64;
+        let window_size = (self.window_size + count).min(FRACTION_WINDOW_SIZES.1.max(count));
+        Self {
+            value: self.value + (cross_server_count as f64 - count * self.value) / window_size,
+            window_size,
+        }
+    }
 }
 
 pub(super) async fn run_worker<W: Workload>(
@@ -55,7 +76,7 @@ pub(super) async fn run_worker<W: Workload>(
     let backend_count = plan.client_count.max(plan.thread_count);
     let is_local = |index: &usize| index % backend_count % plan.thread_count == thread_index;
     let local_count = (0..plan.paced_process_count).filter(is_local).count().max(1);
-    let cluster_gap = plan.rate.map_or(0.0, |rate| SECOND as f64 / rate);
+    let cluster_gap = plan.get_mean_rate().map_or(0.0, |rate| SECOND as f64 / rate);
     let own_clients = (thread_index..backend_count).step_by(plan.thread_count);
     let other_mount_count = if plan.target.is_mounted() { plan.client_count - 1 } else { 0 };
     let usable_clients = own_clients.clone().chain((thread_index + 1..).take(other_mount_count));
@@ -72,8 +93,7 @@ pub(super) async fn run_worker<W: Workload>(
         interval_recorder: RefCell::default(),
         offered: RefCell::default(),
         progress_batch: ProgressBatch::default(),
-        cross_server_fraction: Cell::new(if plan.is_rate_cross_server { 0.5 } else { 1.0 }),
-        fraction_window_size: Cell::new(FRACTION_WINDOW_SIZES.0),
+        cross_server_fraction: Cell::new(CrossServerFraction::INITIAL),
     });
     let timer_owner = worker.clone();
     spawn_local(async move { timer_owner.timer.dispatch_wakeups().await });
@@ -104,27 +124,35 @@ impl Worker {
     /// cross-server operations by at most the window's size, which makes the offered rate exact.
     #[inline]
     pub(super) fn take_scheduled_time(&self) -> Nanoseconds {
-        let offset = self.schedule_offset.get();
-        let fraction = self.cross_server_fraction.get().max(MIN_CROSS_SERVER_FRACTION);
-        self.schedule_offset.set(offset + self.counted_operation_gap * fraction);
-        self.timer.round_up(self.shared.load_start.load(Relaxed) + offset as u64)
+        let SharedState { plan, mount_counter, load_start, .. } = &*self.shared;
+        let schedule = plan.schedule.as_ref().expect("the loop is open");
+        let fraction = match mount_counter {
+            _ if !plan.is_rate_cross_server => 1.0,
+            Some(counter) => counter.get_cross_server_fraction(),
+            None => self.cross_server_fraction.get().value,
+        };
+        let gap = self.counted_operation_gap * fraction.max(MIN_CROSS_SERVER_FRACTION);
+        let (load_start, warm_up) = (load_start.load(Relaxed), plan.warm_up.as_nanos() as f64);
+        let mut offset = self.schedule_offset.get();
+        if !schedule.phases.is_empty() {
+            let now = read_clock().saturating_sub(load_start) as f64;
+            let dropped_count =
+                ((schedule.compute_drop_limit(now, warm_up) - offset) / gap).ceil().max(0.0);
+            self.recorder.borrow_mut().counts.unsent_count += dropped_count as u64;
+            offset += dropped_count * gap;
+        }
+        self.schedule_offset.set(offset + gap);
+        self.timer.round_up(load_start + schedule.compute_due_time(offset, warm_up) as u64)
     }
 
     #[inline]
     pub(super) fn update_cross_server_fraction(&self, is_cross_server: bool) {
-        if self.shared.plan.is_rate_cross_server {
-            let fraction = self.cross_server_fraction.get();
-            let difference = f64::from(u8::from(is_cross_server)) - fraction;
-            self.fraction_window_size.update(|size| (size + 1.0).min(FRACTION_WINDOW_SIZES.1));
-            self.cross_server_fraction.set(fraction + difference / self.fraction_window_size.get());
+        match &self.shared.mount_counter {
+            Some(counter) => _ = counter.operation_count.fetch_add(1, Relaxed),
+            None => {
+                self.cross_server_fraction.update(|it| it.add_operations(1, is_cross_server.into()))
+            }
         }
-    }
-
-    /// Returns the index of the interval of `time`, if that is in the timed window.
-    #[inline]
-    pub(super) fn get_interval_index(&self, time: Nanoseconds) -> Option<usize> {
-        let elapsed = time.checked_sub(self.shared.timed_start.load(Relaxed))?;
-        (time < self.shared.timed_end.load(Relaxed)).then_some((elapsed / INTERVAL) as usize)
     }
 
     #[inline]
@@ -137,7 +165,7 @@ impl Worker {
                 offered.isolated_latencies.record_latency(sample.latency);
             });
         }
-        let index = self.get_interval_index(now);
+        let index = self.shared.get_interval_index(now);
         self.recorder.borrow_mut().record_sample(sample, index.is_some());
         if let Some(index) = index {
             let mut recorder = self.interval_recorder.borrow_mut();
@@ -151,7 +179,7 @@ impl Worker {
         time: Nanoseconds,
         update: impl FnOnce(&mut OfferedOperations),
     ) {
-        if let Some(index) = self.get_interval_index(time) {
+        if let Some(index) = self.shared.get_interval_index(time) {
             update(get_or_extend(&mut self.offered.borrow_mut(), index));
         }
     }

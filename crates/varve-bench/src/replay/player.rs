@@ -164,8 +164,12 @@ impl Player {
             if let Some(phase_index) = timed_phase {
                 let end = read_clock();
                 let participant_count = answer.map_or(0, |reply| reply.participant_count);
-                let sample =
-                    Sample { kind: request.get_kind(), latency: end - start, participant_count };
+                let sample = Sample {
+                    kind: request.get_kind(),
+                    latency: end - start,
+                    call_duration: end - start,
+                    participant_count,
+                };
                 self.record_sample(phase_index, sample, Window { start, end });
             }
         }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use varve_proto::Errno;
 
+use super::SetUpClient;
 use super::population::Population;
 use super::projects::{Project, Projects, choose_result_count};
 use crate::backend::Target;
@@ -38,6 +39,9 @@ pub(crate) struct Climate {
     /// Of the busiest projects' directories.
     pub(crate) project_layout: Layout,
     pub(crate) max_set_up_result_count: usize,
+    pub(crate) max_lead_in_count: u32,
+    /// Runs the jobs before the lead-in.
+    pub(crate) set_up_client: Option<SetUpClient>,
     pub(crate) has_shared_jobs: bool,
     reads_per_update: f64,
     old_reads_per_update: f64,
@@ -55,6 +59,8 @@ impl Climate {
             projects: Projects::default(),
             project_layout: Layout::STRIPED,
             max_set_up_result_count: usize::MAX,
+            max_lead_in_count: MAX_LEAD_IN_COUNT,
+            set_up_client: None,
             has_shared_jobs: false,
             reads_per_update,
             old_reads_per_update,
@@ -66,6 +72,9 @@ impl Climate {
 impl Workload for Climate {
     async fn run_process(&self, process: &mut Process) -> Result<(), PlanError> {
         self.projects.make_directories(process, self.project_layout).await?;
+        if let Some(client) = &self.set_up_client {
+            Box::pin(client.join_client(process, self.projects.get_least_used_directory())).await?;
+        }
         let period = 1.0 + self.reads_per_update + self.old_reads_per_update;
         let mut runner = JobRunner {
             read_lead_in_count: process.random.u32(..(4.0 * period) as u32),
@@ -80,7 +89,10 @@ impl Workload for Climate {
         for job_index in 0.. {
             // From here on every job purges, so the mix of operations is the steady one.
             if job_index == RETAINED_RUN_COUNT {
-                let lead_in_count = runner.process.random.u32(..MAX_LEAD_IN_COUNT);
+                if let Some(client) = &self.set_up_client {
+                    Box::pin(client.leave_client(runner.process)).await;
+                }
+                let lead_in_count = runner.process.random.u32(..self.max_lead_in_count);
                 runner.process.start_load_after(lead_in_count + runner.read_lead_in_count);
             }
             match runner.run_job(job_index as u64).await {

@@ -7,6 +7,7 @@ mod population;
 mod projects;
 mod reading;
 mod removal;
+mod set_up_client;
 
 use anyhow::ensure;
 
@@ -17,6 +18,7 @@ pub(crate) use self::population::{Population, find_populations};
 pub(crate) use self::projects::list_project_directories;
 pub(crate) use self::reading::{Readdir, Stat};
 pub(crate) use self::removal::{Removal, RemovalKind};
+pub(crate) use self::set_up_client::SetUpClient;
 use crate::load::{LoadPlan, PlanError, Process};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, Operation};

@@ -55,6 +55,11 @@ impl Projects {
         &self.projects[self.cumulative_weights.partition_point(|sum| *sum < weight)]
     }
 
+    /// Returns a directory that has one stripe and few changes.
+    pub(super) fn get_least_used_directory(&self) -> &PathBuffer {
+        &self.projects[PROJECT_COUNT - 1].archive
+    }
+
     /// Makes the directories that do not exist yet. All processes call it.
     pub(super) async fn make_directories(
         &self,

@@ -105,8 +105,8 @@ impl Removal {
         process: &mut Process,
         directories: &Directories,
     ) -> Result<u64, PlanError> {
-        let LoadPlan { rate, process_count, warm_up, duration, .. } = *process.get_plan();
-        let process_rate = match rate {
+        let LoadPlan { process_count, warm_up, duration, .. } = *process.get_plan();
+        let process_rate = match process.get_plan().get_mean_rate() {
             Some(rate) => rate / process_count as f64,
             None => {
                 let mut indexes = u64::MAX - TRIAL_COUNT..u64::MAX;

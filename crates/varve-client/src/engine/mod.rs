@@ -146,6 +146,8 @@ pub struct ClientCounters {
     pub sent_request_count: u64,
     pub sent_frame_count: u64,
     pub received_frame_count: u64,
+    /// Successful changes with participants on two or more servers.
+    pub cross_server_change_count: u64,
     pub refusal_count: u64,
     pub revocation_count: u64,
     pub connect_attempt_count: u64,

@@ -121,6 +121,8 @@ impl Receiver<'_> {
         match message {
             ShardMessage::Changed { tag, reply } => {
                 let index = self.accept_reply(tag, is_change)?;
+                let is_cross_server = reply.result.is_ok() && reply.participant_count > 1;
+                self.dispatcher.counters.cross_server_change_count += u64::from(is_cross_server);
                 if reply.participant_count == 1 {
                     self.record_reply_latency(index);
                 }
