@@ -11,7 +11,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
 use varve_client::{Client, ObjectClient};
 use varve_fsck::{
-    Cluster, Finding, FsckReport, Progress, RepairSummary, repair_cluster, retire_disk,
+    Cluster, DataCheckOptions, DataCounts, Finding, FsckReport, Progress, RepairSummary,
+    repair_cluster, retire_disk,
 };
 use varve_net::ClusterConfig;
 use varve_proto::{DataServerId, ShardId, ShardSet};
@@ -35,6 +36,9 @@ pub(crate) struct FsckArgs {
     /// First read all file contents on the data servers, and check their checksums
     #[arg(long)]
     scrub: bool,
+    /// Read all copies of all files through this machine, and compare their bytes
+    #[arg(long)]
+    compare_contents: bool,
     /// Faults to list, and to repair per scan. Each takes about 500 bytes of memory
     #[arg(long, value_name = "COUNT", default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1..))]
     max_faults: u32,
@@ -168,6 +172,17 @@ fn encode_consequences(consequences: &RepairSummary, repair_count: u64, is_dry_r
     })
 }
 
+fn format_redundancy(counts: &DataCounts) -> String {
+    let mut text = String::new();
+    for server in &counts.down_servers {
+        _ = writeln!(text, "warning: data server {server} is down, and was not checked");
+    }
+    if counts.degraded_file_count > 0 {
+        _ = writeln!(text, "warning: {} files lack a copy", counts.degraded_file_count);
+    }
+    text
+}
+
 fn format_summary(report: &FsckReport, seconds: f64) -> String {
     let verdict = match (report.fault_count, report.findings.len()) {
         (0, _) => "clean".into(),
@@ -188,19 +203,18 @@ pub(crate) fn run_fsck(mut args: FsckArgs) -> Result<ExitCode> {
     args.client.run_with_client(async |client| check_and_repair(&args, &config, client).await)
 }
 
-/// Returns once each data server has finished a new pass of its scrub.
+/// Returns once each data server that is up has finished a new pass of its scrub.
 async fn scrub_data_servers(client: &Client) -> Result<()> {
-    let server_count = client.get_data_server_statuses().await.len() as u16;
-    let starts = try_join_all(
-        (0..server_count).map(|server| ObjectClient::new(client).start_scrub(DataServerId(server))),
-    )
-    .await?;
+    let statuses = (0..).map(DataServerId).zip(client.get_data_server_statuses().await);
+    let servers = Vec::from_iter(statuses.filter(|(_, status)| status.is_ok()).map(|it| it.0));
+    let starts =
+        try_join_all(servers.iter().map(|it| ObjectClient::new(client).start_scrub(*it))).await?;
     loop {
         tokio::time::sleep(SCRUB_POLL_INTERVAL).await;
         let mut is_running = false;
         let statuses = client.get_data_server_statuses().await;
-        for (server, (status, start)) in statuses.into_iter().zip(&starts).enumerate() {
-            let status = status?;
+        for (server, start) in servers.iter().zip(&starts) {
+            let status = statuses[server.to_index()].clone()?;
             anyhow::ensure!(
                 status.incarnation == start.incarnation,
                 "data server {server} restarted during its scrub"
@@ -253,10 +267,14 @@ async fn check_and_repair(
         output.print_text(|| format!("repair: {repair_count} updates applied\n"))?;
     }
     let deletes_orphans = args.repair && !args.dry_run;
+    let options = DataCheckOptions {
+        deletes_orphans,
+        compares_bytes: args.compare_contents,
+        max_fault_count,
+    };
     let check_data = async |cluster: &mut Cluster| {
         let mut report = report.clone();
-        let counts =
-            cluster.check_data(client, &mut report, deletes_orphans, max_fault_count).await?;
+        let counts = cluster.check_data(client, &mut report, options).await?;
         Ok((report, counts))
     };
     let (report, data_counts) = cluster.repeat_after_failover(check_data).await?;
@@ -274,6 +292,13 @@ async fn check_and_repair(
     }
     let seconds = start_time.elapsed().as_secs_f64();
     output.progress_bar.finish_and_clear();
+    output.print_text(|| format_redundancy(&data_counts))?;
+    if let Some(cause) = data_counts.unchecked_cause.filter(|_| report.fault_count == 0) {
+        return Err(anyhow::Error::from(cause).context(format!(
+            "cannot check the contents of {} files",
+            data_counts.unchecked_file_count
+        )));
+    }
     output.print_text(|| format_summary(&report, seconds))?;
     if args.json {
         write_json(&json!({
@@ -283,6 +308,9 @@ async fn check_and_repair(
             "entry_count": report.counts.entry_count,
             "object_count": data_counts.object_count,
             "deleted_object_count": data_counts.deleted_count,
+            "degraded_file_count": data_counts.degraded_file_count,
+            "unchecked_file_count": data_counts.unchecked_file_count,
+            "down_data_servers": data_counts.down_servers,
             "half_applied_count": report.half_applied_count,
             "seconds": seconds,
             "fault_count": report.fault_count,

@@ -3,6 +3,8 @@
 mod client;
 mod cluster;
 mod copy;
+mod data_redundancy;
+mod data_replication;
 mod file;
 mod fsck;
 mod growth;
@@ -50,6 +52,8 @@ enum Command {
     OpenServer(growth::ClosureArgs),
     #[command(flatten)]
     Replication(replication::ReplicationCommand),
+    #[command(flatten)]
+    DataReplication(data_replication::DataReplicationCommand),
     /// Run one metadata server in the foreground
     Mds(varve_mds::MdsArgs),
     /// Run one data server in the foreground
@@ -99,6 +103,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cat(args) => return copy::run_cat(args),
         Command::Find(args) => return tree::find::run_find(args),
         Command::Replication(command) => replication::run_replication_command(command),
+        Command::DataReplication(command) => {
+            data_replication::run_data_replication_command(command)
+        }
         Command::Mds(args) => return metadata_server::run_metadata_server(args),
         Command::Fsck(args) => return fsck::run_fsck(args),
         Command::Du(args) => return tree::du::run_du(args),

@@ -9,9 +9,10 @@ use serde::Serialize;
 use varve_client::{Cause, Client, Connector, Error};
 use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::{ServerAddress, ServerEntry, ServerKind};
-use varve_proto::{DataServerStatus, ShardStatus};
+use varve_proto::{DataServerId, DataServerStatus, ShardStatus};
 
 use crate::client::ClientArgs;
+use crate::data_redundancy::DataRedundancy;
 use crate::text::{align_columns, join_servers, write_stdout};
 use crate::watch::IntervalArgs;
 
@@ -49,6 +50,8 @@ struct Report {
     replica_count: usize,
     /// Empty in a cluster that has never been replicated.
     shards: Vec<ShardRedundancy>,
+    #[serde(flatten)]
+    data: DataRedundancy,
 }
 
 #[derive(Serialize)]
@@ -116,6 +119,7 @@ async fn collect_report(connector: &Connector, client: &Client) -> Report {
             futures::join!(client.get_data_server_statuses(), redundancy)
         });
     let config = table.get_config();
+    let data = DataRedundancy::wait_for_scans(client, &config, &statuses, &data_statuses).await;
     let mut servers = create_rows(&config.metadata_servers, statuses);
     match &redundancy {
         Some(redundancy) => servers = redundancy::merge_rows(&config, redundancy, &servers),
@@ -130,6 +134,7 @@ async fn collect_report(connector: &Connector, client: &Client) -> Report {
         replica_count: redundancy.as_ref().map_or(config.replica_count, |it| it.map.replica_count),
         shards: redundancy.iter().flat_map(Redundancy::list_shards).collect(),
         data_servers: create_rows(&config.data_servers, data_statuses),
+        data,
     };
     report.find_problems();
     if let Some(redundancy) = &redundancy {
@@ -166,9 +171,17 @@ impl Report {
                 .extend(row.status.iter().filter(|status| status.is_closed).map(|_| "closed"));
         }
         for row in &mut self.data_servers {
+            let server = DataServerId(row.index);
+            if self.data.settings.removed_servers.contains(&server) {
+                (row.state, row.error) = ("removed", None);
+                continue;
+            } else if self.data.settings.draining_servers.contains(&server) {
+                row.conditions.push("draining");
+            }
             let conditions = row.status.iter().flat_map(list_data_conditions).collect();
             row.record_conditions(ServerKind::Data, conditions, &mut self.problems);
         }
+        self.problems.extend(self.data.find_problem());
     }
 }
 
@@ -272,6 +285,7 @@ fn format_report(report: &Report) -> String {
     }
     let mut text = align_columns(&table) + "\n";
     text += &redundancy::format_summary(report);
+    text += &report.data.format_summary();
     if report.healthy {
         text += "All servers are healthy.\n";
     }

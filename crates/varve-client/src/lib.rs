@@ -46,7 +46,10 @@ mod walk;
 pub use cache::{EntryRevocationListener, InodeLease};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
-pub use file::{File as DirectFile, ObjectClient, OpenOptions, run_reclaim_worker};
+pub use file::{
+    CopyChecker, CopyReport, File as DirectFile, ObjectClient, OpenOptions, ShardAccess,
+    run_reclaim_worker, run_repair_worker,
+};
 pub use file_calls::DataSpace;
 pub use file_route::File;
 pub use listing::DirectoryReader;

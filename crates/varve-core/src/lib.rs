@@ -63,6 +63,6 @@ pub use settings::{Config, Settings};
 pub use shard::ShardStateMachine;
 pub use store::{KeyRead, PageRead, SnapshotId, StoreRequest, StoreResult};
 pub use varve_namespace::{
-    CacheLimits, ScanVisitor, StoreKey, StoreReader, WriteBatch, scan_queue,
+    CacheLimits, ScanVisitor, StoreKey, StoreReader, WriteBatch, scan_files, scan_queue,
 };
 pub use varve_txn::EngineSettings;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use varve_net::{BulkFrame, TlsStream, read_bulk_frame, write_bulk_frames};
+use varve_net::{BulkFrame, Role, TlsStream, get_peer_role, read_bulk_frame, write_bulk_frames};
 use varve_objects::Store;
 use varve_proto::{
     DataOutput, DataReply, DataRequest, DataServerStatus, HEARTBEAT_TAG, MAX_DATA_PAYLOAD_BYTES,
@@ -15,6 +15,7 @@ use varve_proto::{
 };
 
 use crate::disk::LocalDisk;
+use crate::settings::SettingsFile;
 
 /// Bound on the requests and unsent replies of one connection.
 const CONNECTION_BUFFER_BYTES: usize = 16 << 20;
@@ -34,26 +35,28 @@ type ReplySender = mpsc::UnboundedSender<BulkFrame<OwnedSemaphorePermit>>;
 /// What all connections share.
 pub(crate) struct Service {
     pub store: Store<LocalDisk>,
+    settings: SettingsFile,
     start_time: Instant,
     write_buffers: Arc<Semaphore>,
 }
 
 impl Service {
-    pub(crate) fn new(store: Store<LocalDisk>) -> Self {
+    pub(crate) fn new(store: Store<LocalDisk>, settings: SettingsFile) -> Self {
         let write_buffers = Arc::new(Semaphore::new(WRITE_BUFFER_BYTES));
-        Self { store, start_time: Instant::now(), write_buffers }
+        Self { store, settings, start_time: Instant::now(), write_buffers }
     }
 
     pub(crate) fn get_status(&self) -> DataServerStatus {
-        self.store.get_status(self.start_time.elapsed())
+        self.settings.complete_status(self.store.get_status(self.start_time.elapsed()))
     }
 
     pub(crate) async fn serve_connection(self: Arc<Self>, stream: TlsStream) -> io::Result<()> {
+        let role = get_peer_role(stream.get_ref().1);
         let (reader, writer) = tokio::io::split(stream);
         let (replies, reply_receiver) = mpsc::unbounded_channel();
         let status_slots = Arc::new(Semaphore::new(MAX_UNSENT_STATUS_COUNT));
         tokio::select! {
-            result = self.clone().read_requests(reader, &status_slots, &replies) => result,
+            result = self.clone().read_requests(reader, role, &status_slots, &replies) => result,
             result = write_bulk_frames(writer, reply_receiver) => result,
             result = self.send_heartbeats(&status_slots, &replies) => result,
         }
@@ -86,6 +89,7 @@ impl Service {
     async fn read_requests(
         self: Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
+        role: Role,
         status_slots: &Arc<Semaphore>,
         replies: &ReplySender,
     ) -> io::Result<()> {
@@ -108,6 +112,15 @@ impl Service {
                     self.send_status(tag, status_slots, replies).await?;
                     continue;
                 }
+                DataRequest::ExchangeSettings(ref settings) => {
+                    let reply = tokio::task::block_in_place(|| {
+                        self.settings.exchange_settings(settings, role)
+                    });
+                    let slot = tokio::time::timeout(IDLE_TIMEOUT, acquire_permits(status_slots, 1))
+                        .await?;
+                    let _ = replies.send(BulkFrame::new(tag, &reply, Vec::new(), slot));
+                    continue;
+                }
                 DataRequest::Read { range, .. } => range.length as usize,
                 DataRequest::ReadUnit { .. } => STRIPE_UNIT_BYTES as usize,
                 DataRequest::List { .. } | DataRequest::Inspect { .. } => MAX_DATA_PAYLOAD_BYTES,
@@ -123,7 +136,10 @@ impl Service {
                 let uptime = service.start_time.elapsed();
                 let response = service.store.execute_request(&session, &request, &payload, uptime);
                 drop(payload);
-                let Some(response) = response else { return };
+                let Some(mut response) = response else { return };
+                if let Ok(DataOutput::Status(status)) = &mut response.reply {
+                    *status = service.settings.complete_status(*status);
+                }
                 let frame = BulkFrame::new(tag, &response.reply, vec![response.payload], buffer);
                 service.store.call_when_durable(response.position, move || {
                     // Until now, the journal's batch held a copy of the payload.

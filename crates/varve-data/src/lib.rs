@@ -11,6 +11,7 @@ mod metrics;
 mod migration;
 mod object_files;
 mod server;
+mod settings;
 
 pub use directory::format_data_server;
 pub use disk::LocalDisk;

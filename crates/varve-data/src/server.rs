@@ -21,6 +21,7 @@ use crate::connection::Service;
 use crate::disk::LocalDisk;
 use crate::maintenance::{maintain_index, run_scrub};
 use crate::metrics::encode_metrics;
+use crate::settings::SettingsFile;
 
 /// Threads for TLS. Each one handles 1 to 2 GB/s.
 const MAX_NETWORK_THREAD_COUNT: usize = 8;
@@ -56,7 +57,8 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
         LocalDisk::open_directory(config.cluster_id, DataServerId(args.server), &args.directory)
             .and_then(|disk| Store::open_disk(disk, settings))
             .with_context(|| format!("{server} cannot use {:?}", args.directory))?;
-    let service = Arc::new(Service::new(store));
+    let settings_file = SettingsFile::load_file(&args.directory, DataServerId(args.server), entry);
+    let service = Arc::new(Service::new(store, settings_file));
     std::thread::Builder::new().name("varve-scrub".into()).spawn({
         let service = service.clone();
         move || run_scrub(&service.store, u64::from(args.scrub_rate.get()) << 20)

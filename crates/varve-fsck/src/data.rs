@@ -7,13 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use futures::StreamExt;
 use futures::future::try_join_all;
-use varve_client::{Client, ObjectClient};
+use varve_client::{Client, CopyChecker, CopyReport, ObjectClient};
 use varve_proto::{
-    DataServerId, DataState, DiskVersion, Errno, InodeId, OBJECT_BUCKET_COUNT, ObjectId,
-    ObjectSummary,
+    CopyId, DataEpoch, DataServerId, DataServerStatus, DataState, Errno, InodeId,
+    OBJECT_BUCKET_COUNT, ObjectSummary,
 };
-use varve_scan::{Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, get_bucket};
+use varve_scan::{
+    Fact, Fault, MAX_BATCH_LENGTH, ScanRequest, ScanResponse, StoredEntry, get_bucket,
+};
 
 use crate::ancestry::Ancestry;
 use crate::cluster::{Cluster, ShardConnection};
@@ -25,57 +28,37 @@ use crate::shards::{ScanConnection, create_response_error};
 const QUERY_COUNT: usize = 1024;
 const LOCATION_BUCKET_COUNT: u32 = 1 << 24;
 
-async fn read_data_state(client: &Client, inode: InodeId) -> Result<Option<DataState>> {
-    match client.get_file_state(inode, 0).await {
-        Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
-        result => Ok(result?.data),
-    }
-}
+/// Files of one shard whose copies are checked together.
+const CONCURRENT_FILE_COUNT: usize = 32;
 
-/// Returns those of the written `objects` of which data server `server` has lost bytes.
-pub(crate) async fn find_damaged_objects(
-    client: &Client,
-    server: DataServerId,
-    objects: &[(ObjectId, Option<DiskVersion>)],
-) -> Result<Vec<InodeId>> {
-    let confirm_damage = async |inode| {
-        let Some(data) = read_data_state(client, inode).await?.filter(|data| !data.is_reclaiming)
-        else {
-            return Ok(None);
-        };
-        let Some(index) = data.layout.stripes.iter().position(|stripe| stripe.has_server(server))
-        else {
-            return Ok(None);
-        };
-        let is_damaged = ObjectClient::new(client).is_object_damaged(inode, &data, index).await?
-            && read_data_state(client, inode).await?.is_some_and(|data| !data.is_reclaiming);
-        anyhow::Ok(is_damaged.then_some(inode))
-    };
-    let mut damaged_objects = Vec::new();
-    for objects in objects.chunks(QUERY_COUNT) {
-        let summaries = ObjectClient::new(client).inspect_objects(server, objects.into()).await?;
-        let intact_objects: BTreeSet<_> =
-            summaries.iter().filter(|object| !object.is_damaged).map(|object| object.id).collect();
-        let suspects =
-            objects.iter().filter(|(id, _)| !intact_objects.contains(id)).map(|(id, _)| id.inode);
-        damaged_objects
-            .extend(try_join_all(suspects.map(&confirm_damage)).await?.into_iter().flatten());
-    }
-    Ok(damaged_objects)
+#[derive(Debug, Clone, Copy)]
+pub struct DataCheckOptions {
+    /// Delete the objects that no inode uses.
+    pub deletes_orphans: bool,
+    /// Read and compare the bytes of all copies, besides their stamps.
+    pub compares_bytes: bool,
+    pub max_fault_count: usize,
 }
 
 /// Counts of [`Cluster::check_data`].
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct DataCounts {
     pub object_count: u64,
     pub deleted_count: u64,
+    /// Files that are readable, but lack an intact copy on a server that is up.
+    pub degraded_file_count: u64,
+    /// Files that could not be checked, and the error of a data server that they need.
+    pub unchecked_file_count: u64,
+    pub unchecked_cause: Option<varve_client::Error>,
+    pub down_servers: BTreeSet<DataServerId>,
 }
 
 struct Checker<'a> {
     client: &'a Client,
-    metadata_server_count: usize,
-    deletes_orphans: bool,
-    max_fault_count: usize,
+    shard_count: usize,
+    statuses: &'a [Result<DataServerStatus, varve_client::Error>],
+    down_servers: &'a BTreeSet<DataServerId>,
+    options: DataCheckOptions,
 }
 
 /// What one part of the check found.
@@ -88,20 +71,22 @@ struct Results {
 
 impl Cluster {
     /// Adds the faults of file data to `report`, which must be from the latest
-    /// [`Cluster::check_namespace`]. With `deletes_orphans`, deletes objects that no inode uses.
+    /// [`Cluster::check_namespace`].
     pub async fn check_data(
         &mut self,
         client: &Client,
         report: &mut FsckReport,
-        deletes_orphans: bool,
-        max_fault_count: usize,
+        options: DataCheckOptions,
     ) -> Result<DataCounts> {
-        let metadata_server_count = self.connections.len();
-        let checker = &Checker { client, metadata_server_count, deletes_orphans, max_fault_count };
-        let data_server_count = client.get_data_server_statuses().await.len() as u16;
-        if data_server_count == 0 {
+        let max_fault_count = options.max_fault_count;
+        let statuses = &client.get_data_server_statuses().await;
+        if statuses.is_empty() {
             return Ok(DataCounts::default());
         }
+        let servers = (0..statuses.len() as u16).map(DataServerId);
+        let (up_servers, down_servers) = &servers.partition(|it| statuses[it.to_index()].is_ok());
+        let shard_count = self.connections.len();
+        let checker = &Checker { client, shard_count, statuses, down_servers, options };
         let inode_checks = self.connections.iter_mut().map(|it| checker.check_inodes(it));
         let mut parts = try_join_all(inode_checks).await?;
         // The snapshots are used first, before a long listing lets their connections go idle.
@@ -111,15 +96,15 @@ impl Cluster {
         let findings = locate_files(Shards(&mut self.connections), faults).await?;
         report.fault_count += (findings.len() - object_count) as u64;
         report.findings.extend(findings.into_iter().take(max_fault_count));
-        parts.extend(
-            try_join_all((0..data_server_count).map(|it| checker.check_objects(DataServerId(it))))
-                .await?,
-        );
+        parts.extend(try_join_all(up_servers.iter().map(|it| checker.check_objects(*it))).await?);
 
-        let mut counts = DataCounts::default();
+        let mut counts = DataCounts { down_servers: down_servers.clone(), ..DataCounts::default() };
         for part in parts {
             counts.object_count += part.counts.object_count;
             counts.deleted_count += part.counts.deleted_count;
+            counts.degraded_file_count += part.counts.degraded_file_count;
+            counts.unchecked_file_count += part.counts.unchecked_file_count;
+            counts.unchecked_cause = counts.unchecked_cause.or(part.counts.unchecked_cause);
             report.fault_count += part.fault_count;
             let faults =
                 part.faults.into_iter().take(max_fault_count.saturating_sub(report.findings.len()));
@@ -132,17 +117,20 @@ impl Cluster {
 impl Checker<'_> {
     fn add_fault(&self, results: &mut Results, fault: Fault) {
         results.fault_count += 1;
-        if results.faults.len() < self.max_fault_count {
+        if results.faults.len() < self.options.max_fault_count {
             results.faults.push(fault);
         }
     }
 
     /// Returns the present data state of `inode`, if it has one.
     async fn read_data_state(&self, inode: InodeId) -> Result<Option<DataState>> {
-        if inode.get_home().to_index() >= self.metadata_server_count {
+        if inode.get_home().to_index() >= self.shard_count {
             return Ok(None);
         }
-        read_data_state(self.client, inode).await
+        match self.client.get_file_state(inode, 0).await {
+            Err(error) if error == Errno::ENOENT || error == Errno::ESTALE => Ok(None),
+            result => Ok(result?.data),
+        }
     }
 
     async fn read_data_states(&self, inodes: &[InodeId]) -> Result<Vec<Option<DataState>>> {
@@ -153,23 +141,44 @@ impl Checker<'_> {
         Ok(states)
     }
 
-    /// Finds the written objects of one metadata server's inodes that are missing or damaged.
+    /// Finds the copies of one shard's files that are missing, damaged or different.
     async fn check_inodes(&self, connection: &mut ShardConnection) -> Result<Results> {
         let (mut results, mut next_inode) = (Results::default(), Some(InodeId(0)));
         while let Some(start) = next_inode {
-            let ScanResponse::WrittenObjects(page) =
-                connection.send_request(ScanRequest::ReadWrittenObjects(start)).await?
+            let ScanResponse::Files(page) =
+                connection.send_request(ScanRequest::ReadFiles(start)).await?
             else {
                 return Err(create_response_error());
             };
             next_inode = page.next_inode;
-            for (server, objects) in page.group_by_server() {
-                for inode in find_damaged_objects(self.client, server, &objects).await? {
-                    self.add_fault(&mut results, Fault::LostData { inode, server, entry: None });
-                }
+            let Self { client, down_servers, options, .. } = *self;
+            let checker =
+                CopyChecker { client, down_servers, compares_bytes: options.compares_bytes };
+            let files = page.files.into_iter().filter(|(_, state)| state.link_count > 0);
+            let checks = files.map(|(inode, state)| async move {
+                (inode, checker.check_file(inode, state.data.unwrap_or_default()).await)
+            });
+            let mut reports = futures::stream::iter(checks).buffered(CONCURRENT_FILE_COUNT);
+            while let Some((inode, report)) = reports.next().await {
+                self.add_copy_report(&mut results, inode, report?);
             }
         }
         Ok(results)
+    }
+
+    fn add_copy_report(&self, results: &mut Results, inode: InodeId, report: CopyReport) {
+        if let Some(server) = report.awaited_servers.first() {
+            results.counts.unchecked_file_count += 1;
+            results.counts.unchecked_cause = self.statuses[server.to_index()].clone().err();
+        } else if report.is_degraded && report.losing_servers.is_empty() {
+            results.counts.degraded_file_count += 1;
+        }
+        for server in report.losing_servers {
+            self.add_fault(results, Fault::LostData { inode, server, entry: None });
+        }
+        for servers in report.differing_servers {
+            self.add_fault(results, Fault::DifferentCopies { inode, servers, entry: None });
+        }
     }
 
     /// Finds the objects of one data server that disagree with their inodes.
@@ -201,44 +210,77 @@ impl Checker<'_> {
         let inodes = Vec::from_iter(objects.iter().map(|object| object.id.inode));
         let mut suspects = BTreeMap::new();
         for (object, state) in objects.iter().zip(self.read_data_states(&inodes).await?) {
-            match state.filter(|data| data.layout.stripes.iter().any(|own| own.has_server(server)))
-            {
+            let copy = CopyId { server, object_index: object.id.index };
+            let suspicion = match state {
+                None => Suspicion::NoInode,
                 Some(data) if object.epoch > data.epoch => {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object: *object });
+                    continue;
                 }
-                Some(data) if object.epoch >= data.confirmed_epoch || data.is_reclaiming => {}
-                state => drop(suspects.insert(object.id, state)),
-            }
+                Some(data)
+                    if data.is_reclaiming || data.removed_copies.iter().any(|it| it.id == copy) =>
+                {
+                    continue;
+                }
+                Some(data) if data.layout.find_copy(copy).is_none() => {
+                    Suspicion::Unlisted(data.epoch)
+                }
+                // The check of its inode covers a mirrored file, and the repair worker replaces the copy.
+                Some(data) if object.epoch >= data.confirmed_epoch || data.layout.is_mirrored() => {
+                    continue;
+                }
+                Some(data) => Suspicion::LacksEpoch(data.confirmed_epoch),
+            };
+            suspects.insert(object.id, suspicion);
         }
         if suspects.is_empty() {
             return Ok(());
         }
+        let client = ObjectClient::new(self.client);
         let mut orphans = Vec::new();
-        for object in ObjectClient::new(self.client)
-            .inspect_objects(server, suspects.keys().map(|it| (*it, None)).collect())
-            .await?
+        for object in
+            client.inspect_objects(server, suspects.keys().map(|it| (*it, None)).collect()).await?
         {
-            match suspects.get(&object.id) {
-                Some(None) if self.deletes_orphans => orphans.push(object.id),
-                Some(None) => self.add_fault(results, Fault::OrphanObject { server, object }),
-                Some(Some(data)) if object.epoch < data.confirmed_epoch => {
+            match suspects.get(&object.id).copied() {
+                Some(Suspicion::LacksEpoch(epoch)) if object.epoch < epoch => {
                     self.add_fault(results, Fault::WrongObjectEpoch { server, object });
                 }
-                _ => {}
+                None | Some(Suspicion::LacksEpoch(_)) => {}
+                // A deleted copy leaves its epoch, and one that has joined since has a later one.
+                Some(Suspicion::Unlisted(epoch)) if object.size == 0 || object.epoch > epoch => {}
+                Some(_) if !self.options.deletes_orphans => {
+                    self.add_fault(results, Fault::OrphanObject { server, object })
+                }
+                Some(Suspicion::NoInode) => orphans.push(object.id),
+                Some(Suspicion::Unlisted(epoch)) => {
+                    let incarnation = self.statuses[server.to_index()].clone()?.incarnation;
+                    client.delete_copy((server, incarnation), object.id, epoch).await?;
+                    results.counts.deleted_count += 1;
+                }
             }
         }
         results.counts.deleted_count += orphans.len() as u64;
-        Ok(ObjectClient::new(self.client).delete_objects(server, orphans).await?)
+        Ok(client.delete_objects(server, orphans).await?)
     }
 }
 
-/// Repeats each `LostData` for every entry of its file, with that path.
+/// Why an object is read again.
+#[derive(Clone, Copy)]
+enum Suspicion {
+    NoInode,
+    /// Its inode does not list it in this epoch.
+    Unlisted(DataEpoch),
+    /// Its server has confirmed this epoch.
+    LacksEpoch(DataEpoch),
+}
+
+/// Repeats each fault for every entry of its file, with that path.
 async fn locate_files(
     mut servers: Shards<'_, ShardConnection>,
     faults: Vec<Fault>,
 ) -> Result<Vec<Finding>> {
     let get_inode = |fault: &Fault| match fault {
-        Fault::LostData { inode, .. } => Some(*inode),
+        Fault::LostData { inode, .. } | Fault::DifferentCopies { inode, .. } => Some(*inode),
         _ => None,
     };
     let inodes = BTreeSet::from_iter(faults.iter().filter_map(get_inode));
@@ -269,12 +311,19 @@ async fn locate_files(
             }
         }
     }
-    let repeat_fault = |fault: Fault| match fault {
-        Fault::LostData { inode, server, .. } if entries.contains_key(&inode) => {
-            let entries = entries[&inode].values().cloned().map(Some);
-            entries.map(|entry| Fault::LostData { inode, server, entry }).collect()
-        }
-        fault => vec![fault],
+    let repeat_fault = |fault: Fault| {
+        let Some(names) = get_inode(&fault).and_then(|inode| entries.get(&inode)) else {
+            return vec![fault];
+        };
+        let add_entry = |name: &StoredEntry| {
+            let mut fault = fault.clone();
+            if let Fault::LostData { entry, .. } | Fault::DifferentCopies { entry, .. } = &mut fault
+            {
+                *entry = Some(name.clone());
+            }
+            fault
+        };
+        names.values().map(add_entry).collect()
     };
     let faults: Vec<_> = faults.into_iter().flat_map(repeat_fault).collect();
     let ancestry = Ancestry::read_ancestors(&mut servers, &faults, &[]).await?;

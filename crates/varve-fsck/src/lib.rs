@@ -7,7 +7,7 @@ mod analysis;
 mod ancestry;
 mod cluster;
 mod data;
-mod data_audit;
+
 mod driver;
 mod repair;
 mod replacement;
@@ -20,8 +20,8 @@ use varve_proto::{DirectoryHandle, ShardId};
 use varve_scan::{ScanRequest, ScanResponse, Scanner};
 
 pub use cluster::Cluster;
-pub use data::DataCounts;
-pub use data_audit::audit_data_servers;
+pub use data::{DataCheckOptions, DataCounts};
+
 pub use driver::{Finding, FsckReport, Progress};
 pub use repair::{RepairReport, RepairSummary, repair_cluster};
 pub use replacement::retire_disk;

@@ -25,6 +25,7 @@ use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use self::peers::PeerLink;
+pub use self::shard::ShardHandle;
 use crate::directory::{ClosureMarker, ServerDirectory, get_server_address};
 use crate::event_loop::TlsSocket;
 use crate::inbox::{Event, Inbox};

@@ -12,7 +12,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use varve_core::LatencyHistogram;
-use varve_proto::{MetadataServerId, ShardCounters};
+use varve_proto::{DataRepairStatus, MetadataServerId, ShardCounters};
 
 use crate::report::Report;
 use crate::store::{Database, Store};
@@ -51,6 +51,7 @@ impl Metrics {
         self.register_runtime(&mut registry);
         register_gauges(&mut registry, &report, database);
         register_redundancy(&mut registry, &report);
+        register_data_repair(&mut registry, &report.status.data_repair);
         register_counters(&mut registry, &report.status.counters);
         let help = "Time from the arrival of a request until its reply may be sent";
         registry.register("operation_seconds", help, OperationLatencies(report.latencies));
@@ -178,6 +179,21 @@ fn register_redundancy(registry: &mut Registry, report: &Report) {
         ("disk_slow", "1 while its disk is much slower than others", replicas.is_disk_slow.into()),
     ] {
         registry.register(name, help, ConstGauge::new(value as u64));
+    }
+}
+
+fn register_data_repair(registry: &mut Registry, status: &DataRepairStatus) {
+    for (name, help, value) in [
+        ("degraded_files", "Files that lack a copy of their contents", status.degraded_file_count),
+        ("moving_files", "Files with a copy that is to be moved", status.moving_file_count),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("repaired_files", "Files that have gained a copy", status.repaired_file_count),
+        ("repair_copied_bytes", "Bytes copied between data servers", status.copied_bytes),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
     }
 }
 

@@ -68,7 +68,10 @@ impl Report {
 
     /// Keeps the counts of a shard that stops, so that the server's counters never decrease.
     pub(crate) fn add_stopped_shard(&mut self, server: &ShardStateMachine) {
-        self.status.counters.add_counts(&server.get_status().counters);
+        let ShardStatus { counters, data_repair, .. } = server.get_status();
+        self.status.counters.add_counts(&counters);
+        self.status.data_repair.repaired_file_count += data_repair.repaired_file_count;
+        self.status.data_repair.copied_bytes += data_repair.copied_bytes;
         self.add_latencies(server);
     }
 

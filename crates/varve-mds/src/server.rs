@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, anyhow};
-use varve_core::{Settings, StoreReader};
+use varve_core::Settings;
 use varve_host::{Host, HostConfig, HostSettings};
 use varve_net::{ClusterConfig, CpuClaim, avoid_claimable_cpus};
 use varve_proto::{LeaderEpoch, MetadataServerId};
 
-use crate::control::ControlThreads;
+use crate::control::{ControlThreads, ShardHandle};
 use crate::directory::{ServerDirectory, get_server_address};
 use crate::event_loop::EventLoop;
 use crate::inbox::{Event, Inbox};
@@ -26,10 +26,9 @@ use crate::system::{generate_random_number, read_monotonic_time, spawn_thread};
 
 pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
 
-/// Starts background work on the store of a shard that the server has begun to lead. The result is
+/// Starts background work on a shard that the server has begun to lead. The result is
 /// dropped when it stops leading.
-pub type ShardTask =
-    fn(&ClusterConfig, Arc<dyn StoreReader + Send + Sync>) -> Result<Box<dyn Send>>;
+pub type ShardTask = fn(&ClusterConfig, ShardHandle) -> Result<Box<dyn Send>>;
 
 /// What a server needs to start.
 #[derive(Debug, Clone)]
@@ -167,7 +166,7 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     };
     let host = Host::new(config, restored, read_monotonic_time()).with_context(describe_failure)?;
     let log = LogThread::start(log, log_start, inbox.clone(), metrics.clone())?;
-    let prepare_shard = create_shard_hook(options, &control);
+    let prepare_shard = create_shard_hook(options, &control, inbox.clone());
     let worker = Worker::new(database, inbox.clone(), metrics.clone(), prepare_shard);
     let store = StoreWorkers::start(worker, prepare_background_thread)?;
     let mut event_loop = EventLoop::new(options, host, poll, inbox.clone(), log, store, metrics)?;
@@ -184,7 +183,11 @@ fn run_threads(options: &ServerOptions, on_started: impl FnOnce(Arc<Inbox>)) -> 
     result
 }
 
-fn create_shard_hook(options: &ServerOptions, control: &ControlThreads) -> ShardHook {
+fn create_shard_hook(
+    options: &ServerOptions,
+    control: &ControlThreads,
+    inbox: Arc<Inbox>,
+) -> ShardHook {
     let list_absent_peers = control.watch_absent_peers(options.settings.start_timeout);
     let config = options.config.clone();
     let shard_task = options.shard_task;
@@ -195,6 +198,7 @@ fn create_shard_hook(options: &ServerOptions, control: &ControlThreads) -> Shard
                 .get_state_machine_mut()
                 .set_absent_peers(list_absent_peers().to_unreplicated_shards());
         }
-        shard_task.map(|start_task| start_task(&config, led.store.clone())).transpose()
+        let handle = ShardHandle { inbox: inbox.clone(), led: led.clone() };
+        shard_task.map(|start_task| start_task(&config, handle)).transpose()
     })
 }

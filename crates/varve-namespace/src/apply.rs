@@ -4,7 +4,9 @@ mod applicability;
 
 use std::sync::Arc;
 
-use varve_proto::{DirectoryEntry, FileHandle, InodeId, Name, Node, Timestamp, TransactionId};
+use varve_proto::{
+    DirectoryEntry, FileHandle, InodeId, Name, Node, QueueReason, Timestamp, TransactionId,
+};
 
 pub use self::applicability::ApplyError;
 use crate::action::mix_bits;
@@ -116,6 +118,8 @@ impl Namespace {
             Action::Repair(repair) => self.apply_repair(repair, id, time),
             // An entry that may exist counts as present, which costs at most a needless deletion.
             Action::SetQueueEntry { id, reason } => {
+                self.data_repair.degraded_file_count +=
+                    u64::from(*reason == Some(QueueReason::MissingCopy));
                 self.cache.put_value(QueueKey(*id), *reason, true)
             }
             Action::ChangeFileLocks { id, change } => self.apply_lock_change(*id, change),

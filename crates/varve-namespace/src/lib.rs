@@ -38,6 +38,8 @@ pub use prefetch::{PrefetchKey, PrefetchKeys};
 pub use rank::{RankProgress, RankRepair, RankRequest, RankResponse};
 pub use repair::{Repair, StripeCounts};
 pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};
-pub use store::{ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_queue};
+pub use store::{
+    ScanVisitor, StoreReader, WriteBatch, create_decode_error, scan_files, scan_queue,
+};
 pub use validate::{PreconditionFailure, ValidationContext};
 pub use varve_proto::Xattrs;

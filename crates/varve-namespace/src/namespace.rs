@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    ACCESS_EXECUTE, Credentials, DirectoryHandle, Errno, FileHandle, InodeId, Name, Node,
-    Permissions, ShardId,
+    ACCESS_EXECUTE, Credentials, DataRepairStatus, DirectoryHandle, Errno, FileHandle, InodeId,
+    Name, Node, Permissions, QueueReason, ShardId,
 };
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
@@ -51,6 +51,8 @@ pub struct Namespace {
     pub(crate) counts: InodeCounts,
     /// Read by planning only, so replay does not depend on it.
     pub holds: OpenFileLeases,
+    /// The repair worker's latest report, plus the files that have lost a copy since.
+    pub data_repair: DataRepairStatus,
     pub(crate) file_usage: FileUsage,
     pub(crate) file_locks: FileLockTable,
     pub(crate) lock_waits: LockWaits,
@@ -64,10 +66,16 @@ impl Namespace {
             name_filters: NameFilters::default(),
             counts,
             holds: OpenFileLeases::default(),
+            data_repair: DataRepairStatus::default(),
             file_usage: FileUsage::default(),
             file_locks: FileLockTable::default(),
             lock_waits: LockWaits::default(),
         }
+    }
+
+    /// Returns the changes of the queue of background work that the store may lack, oldest first.
+    pub fn list_queue_changes(&self) -> Vec<(InodeId, Option<QueueReason>)> {
+        self.cache.copy_unwritten_queue_entries()
     }
 
     pub fn get_counts(&self) -> InodeCounts {

@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 
 use serde::Serialize;
 use varve_proto::codec::{append_encoded, decode_value};
-use varve_proto::{InodeId, QueueReason};
+use varve_proto::{FilePage, InodeId, QueueReason};
 
-use crate::StoreKey;
+use crate::{Inode, StoreKey};
 
 /// Receives a key and its value.
 pub type ScanVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
@@ -76,4 +76,29 @@ pub fn scan_queue(
         }
     })?;
     result.map(|()| entries)
+}
+
+/// Reads up to `max_inode_count` inodes from `start` on, as of the last checkpoint. It skips values
+/// that cannot be decoded, which fsck reports.
+pub fn scan_files(
+    store: &dyn StoreReader,
+    start: InodeId,
+    max_inode_count: usize,
+) -> io::Result<FilePage> {
+    let (mut page, mut inode_count) = (FilePage::default(), 0);
+    let [start, end] = [start, InodeId(u64::MAX)].map(|inode| StoreKey::Inode(inode).encode());
+    store.scan_range(&start, &end, &mut |key, value| {
+        let Some(StoreKey::Inode(id)) = StoreKey::decode(key) else {
+            return ControlFlow::Continue(());
+        };
+        inode_count += 1;
+        if inode_count > max_inode_count {
+            page.next_inode = Some(id);
+            return ControlFlow::Break(());
+        }
+        let inode = decode_value::<Inode>(value).ok().filter(|inode| inode.get_data().is_some());
+        page.files.extend(inode.map(|inode| (id, inode.get_file_state())));
+        ControlFlow::Continue(())
+    })?;
+    Ok(page)
 }

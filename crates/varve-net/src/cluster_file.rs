@@ -25,6 +25,8 @@ pub const MAX_DATA_SERVER_COUNT: usize = 4096;
 /// Clients renew up to a third of a second early.
 const MIN_LEASE_TERM_MILLISECONDS: u64 = 500;
 const MAX_LEASE_TERM_MILLISECONDS: u64 = 5000;
+/// Longer than a reboot.
+const DEFAULT_DATA_REBUILD_DELAY_SECONDS: u32 = 600;
 /// Bytes in the name of a failure domain.
 const MAX_FAILURE_DOMAIN_BYTES: usize = 64;
 
@@ -121,6 +123,9 @@ pub struct ClusterConfig {
     /// is 1,000. Metadata servers with different values refuse each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lease_term_milliseconds: Option<u64>,
+    /// How long a data server may be down before its copies are rebuilt on others. The default is 600.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_rebuild_delay_seconds: Option<std::num::NonZeroU32>,
     /// Relative to `base_directory`. Only servers and administrators need this file.
     pub server_credentials: PathBuf,
     /// Relative to `base_directory`.
@@ -167,6 +172,7 @@ impl ClusterConfig {
             root_squash: false,
             hold_term_seconds: None,
             lease_term_milliseconds: None,
+            data_rebuild_delay_seconds: None,
             server_credentials: "server.pem".into(),
             client_credentials: "client.pem".into(),
             metadata_servers,
@@ -239,6 +245,12 @@ impl ClusterConfig {
     pub fn get_lease_term(&self) -> std::time::Duration {
         self.lease_term_milliseconds
             .map_or(varve_proto::limits::LEASE_TERM, std::time::Duration::from_millis)
+    }
+
+    pub fn get_data_rebuild_delay(&self) -> std::time::Duration {
+        let seconds =
+            self.data_rebuild_delay_seconds.map_or(DEFAULT_DATA_REBUILD_DELAY_SECONDS, u32::from);
+        std::time::Duration::from_secs(seconds.into())
     }
 
     pub fn get_root(&self) -> DirectoryHandle {

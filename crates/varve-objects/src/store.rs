@@ -127,6 +127,7 @@ impl<D: Disk> Store<D> {
             DataRequest::Attach { .. }
             | DataRequest::GetStatus
             | DataRequest::Allocate { .. }
+            | DataRequest::ExchangeSettings(_)
             | DataRequest::StartScrub => 0,
         };
         Some(Response { reply, payload, position })
@@ -213,6 +214,8 @@ impl<D: Disk> Store<D> {
             scrub_pass_count: scrub.pass_count,
             is_scrub_requested: scrub.is_requested(),
             is_draining: false,
+            settings_version: 0,
+            default_copy_count: None,
             failure_domain: None,
         }
     }
@@ -248,6 +251,7 @@ impl<D: Disk> Store<D> {
             DataRequest::Attach { .. } | DataRequest::GetStatus => {
                 DataOutput::Status(self.get_status(uptime))
             }
+            DataRequest::ExchangeSettings(_) => unreachable!("the driver keeps the settings"),
             DataRequest::StartScrub => {
                 database.scrub.lock().request_count += 1;
                 DataOutput::Status(self.get_status(uptime))

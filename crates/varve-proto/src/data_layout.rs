@@ -203,6 +203,13 @@ impl DataLayout {
         0
     }
 
+    /// Returns whether a unit of the object on `stripe_index` holds a unit of the file. A failed write
+    /// that a new segment has replaced may have left bytes in others.
+    pub fn is_unit_reachable(&self, stripe_index: usize, unit_index: u64) -> bool {
+        let offset = unit_index * STRIPE_UNIT_BYTES;
+        self.get_file_size(stripe_index, offset + 1) > self.get_file_size(stripe_index, offset)
+    }
+
     /// Returns the smallest file size that includes all of the file's bytes that lie below
     /// `object_size` on `stripe_index`.
     pub fn get_file_size(&self, stripe_index: usize, object_size: u64) -> u64 {

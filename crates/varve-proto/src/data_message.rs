@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, DataEpoch, DiskId, DiskVersion, InodeId, STRIPE_UNIT_BYTES, Space, SpaceGrant,
-    StampChange, Timestamp, UnitImage, UnitStamp, UnitSummary, WriteId,
+    ClientId, DataEpoch, DataSettings, DiskId, DiskVersion, InodeId, STRIPE_UNIT_BYTES, Space,
+    SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, UnitSummary, WriteId,
 };
 
 /// Bytes in the payload of one read or write.
@@ -159,6 +159,9 @@ pub enum DataRequest {
     Allocate { object: ObjectReference, range: ObjectRange },
     /// Starts a pass over all checksums, without the rate limit. Returns `Status`.
     StartScrub,
+    /// Stores the settings if they are later and the sender has the server credentials. Returns
+    /// `Settings`: those that the server then has.
+    ExchangeSettings(DataSettings),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,6 +192,7 @@ pub enum DataOutput {
     },
     Grant(SpaceGrant),
     Status(DataServerStatus),
+    Settings(DataSettings),
     Objects {
         disk: DiskId,
         objects: Vec<ObjectSummary>,
@@ -271,6 +275,9 @@ pub struct DataServerStatus {
     pub scrub_pass_count: u64,
     /// The pass of the latest `StartScrub` has not ended.
     pub is_scrub_requested: bool,
+    /// The `version` and the `copy_count` of its [`DataSettings`].
+    pub settings_version: u64,
+    pub default_copy_count: Option<u8>,
     /// The server takes no new copies, and its copies move to other servers.
     pub is_draining: bool,
     /// A hash of the name in the server's cluster file.

@@ -347,7 +347,10 @@ pub enum DataChange {
     },
     /// Closes a file without links to all clients, so that its objects may be deleted. Gives
     /// `EBUSY` while it has an open lease. The sender has waited one term since the last unlink.
-    BeginReclaim,
+    /// The layout must still have `revision`.
+    BeginReclaim {
+        revision: u64,
+    },
     /// Removes the inode of a file whose objects are deleted.
     FinishReclaim,
     /// Applies all `changes` and raises the epoch, if that is still `epoch`. The generation stays.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
+use crate::{DataRepairStatus, ShardId};
 
 /// Counts since the state machine started.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +78,7 @@ pub struct ShardStatus {
     pub session_count: u64,
     /// Entries, inodes and stripes on which clients hold leases.
     pub leased_key_count: u64,
+    pub data_repair: DataRepairStatus,
     pub counters: ShardCounters,
 }
 
@@ -110,6 +111,7 @@ impl ShardStatus {
             peers.dedup();
         }
         self.counters.add_counts(&shard.counters);
+        self.data_repair.add_counts(&shard.data_repair);
     }
 }
 

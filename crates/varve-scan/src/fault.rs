@@ -99,6 +99,12 @@ pub enum Fault {
         server: DataServerId,
         entry: Option<StoredEntry>,
     },
+    /// Two in-sync copies of a stripe that must be equal are not.
+    DifferentCopies {
+        inode: InodeId,
+        servers: [DataServerId; 2],
+        entry: Option<StoredEntry>,
+    },
     /// An object that no inode's layout includes.
     OrphanObject {
         server: DataServerId,
@@ -130,6 +136,7 @@ impl Fault {
             Self::InvalidRank { .. } | Self::RankOrder { .. } => "wrong_rank",
             Self::Cycle { .. } => "cycle",
             Self::LostData { .. } => "lost_data",
+            Self::DifferentCopies { .. } => "different_copies",
             Self::OrphanObject { .. } => "orphan_object",
             Self::WrongObjectEpoch { .. } => "wrong_object_epoch",
             Self::WrongQueueEntry { .. } => "wrong_queue_entry",
@@ -142,6 +149,7 @@ impl Fault {
             Self::InvalidKey { .. }
             | Self::WrongQueueEntry { .. }
             | Self::LostData { entry: None, .. }
+            | Self::DifferentCopies { entry: None, .. }
             | Self::OrphanObject { .. }
             | Self::WrongObjectEpoch { .. } => return None,
             Self::StrayEntry { directory, name, .. } => (*directory, Some(name)),
@@ -154,6 +162,7 @@ impl Fault {
             | Self::DuplicateEntry { entry }
             | Self::WrongLinkCount { entry, .. }
             | Self::LostData { entry: Some(entry), .. }
+            | Self::DifferentCopies { entry: Some(entry), .. }
             | Self::WrongParent { entry, .. } => (entry.directory.inode, Some(&entry.name)),
             Self::OrphanFile { file, .. } => (file.inode, None),
             Self::OrphanDirectory { directory, .. }
@@ -216,6 +225,9 @@ impl fmt::Display for Fault {
             }
             Self::WrongQueueEntry { inode } => {
                 format!("the reclaim queue does not match inode {inode}")
+            }
+            Self::DifferentCopies { inode, servers: [first, second], .. } => {
+                format!("the copies of inode {inode} on data servers {first} and {second} differ")
             }
             Self::LostData { inode, server, .. } => {
                 format!("data server {server} lacks the bytes of inode {inode}")

@@ -2,7 +2,7 @@
 
 mod fact;
 mod fault;
-mod objects;
+
 mod overlay;
 mod pass;
 mod protocol;
@@ -10,7 +10,7 @@ mod scanner;
 
 pub use fact::*;
 pub use fault::Fault;
-pub use objects::{WrittenObjects, read_written_objects};
+
 pub use pass::summarize_stripe;
 pub use protocol::*;
 pub use scanner::Scanner;

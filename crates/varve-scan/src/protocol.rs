@@ -3,11 +3,10 @@
 use serde::{Deserialize, Serialize};
 use varve_core::{LostPeerStatus, Replacement, RootCopy};
 use varve_namespace::Action;
-use varve_proto::{InodeId, Name, ShardId, TransactionId};
+use varve_proto::{FilePage, InodeId, Name, ShardId, TransactionId};
 
 use crate::fact::{Fact, StoredEntry, StoredStripe};
 use crate::fault::Fault;
-use crate::objects::WrittenObjects;
 
 /// Items in one request, and facts or faults in one response. It keeps messages within a frame.
 pub const MAX_BATCH_LENGTH: usize = 16_384;
@@ -27,8 +26,8 @@ pub enum ScanRequest {
     ReadStripes(Vec<InodeId>),
     /// Finds the entries of sorted (parent, child) pairs. Answered by `Entries`.
     FindEntries(Vec<(InodeId, InodeId)>),
-    /// Reads a page of inodes, from this one. Answered by `WrittenObjects`.
-    ReadWrittenObjects(InodeId),
+    /// Reads a page of inodes, from this one. Answered by `Files`.
+    ReadFiles(InodeId),
     /// Reads the root with a page of its entries, which is empty at the end. Answered by `Root`.
     ReadRoot { after: Option<Name> },
 }
@@ -40,7 +39,7 @@ pub enum ScanResponse {
     Step(PassStep),
     Stripes(Vec<StoredStripe>),
     Entries(Vec<StoredEntry>),
-    WrittenObjects(WrittenObjects),
+    Files(FilePage),
     Root(Option<RootCopy>),
 }
 

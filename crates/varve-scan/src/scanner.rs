@@ -4,15 +4,18 @@ use std::io;
 use std::ops::ControlFlow;
 
 use varve_core::{CheckpointSummary, RootCopy};
-use varve_namespace::{StoreKey, StoreReader};
+use varve_namespace::{StoreKey, StoreReader, scan_files};
 use varve_proto::codec::decode_value;
 use varve_proto::{InodeId, Name, Node, ShardId};
 
 use crate::fact::StoredEntry;
-use crate::objects::{PAGE_INODE_COUNT, read_written_objects};
+
 use crate::overlay::{Overlay, Writes};
 use crate::pass::{Pass, read_stripe, summarize_stripe};
 use crate::protocol::{MAX_BATCH_LENGTH, ScanRequest, ScanResponse};
+
+/// Inodes that one request reads. Their states must fit in a frame.
+const PAGE_INODE_COUNT: usize = 1024;
 
 /// The state of one check on one shard.
 pub struct Scanner {
@@ -63,8 +66,8 @@ impl Scanner {
                 })?;
                 ScanResponse::Step(pass.run_step(store)?)
             }
-            ScanRequest::ReadWrittenObjects(start) => {
-                ScanResponse::WrittenObjects(read_written_objects(store, start, PAGE_INODE_COUNT)?)
+            ScanRequest::ReadFiles(start) => {
+                ScanResponse::Files(scan_files(store, start, PAGE_INODE_COUNT)?)
             }
             ScanRequest::ReadRoot { after } => ScanResponse::Root(read_root_page(store, after)?),
             ScanRequest::ReadStripes(directories) => {

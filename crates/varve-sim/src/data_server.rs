@@ -11,7 +11,7 @@ use bytes::Bytes;
 use varve_objects::{Response, Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, HEARTBEAT_TAG,
+    DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, DataSettings, HEARTBEAT_TAG,
 };
 use varve_txn::coverage::record_mark;
 
@@ -41,6 +41,17 @@ pub enum DataFault {
     SetFull(bool),
     SetNearlyFull(bool),
     SetDiskLatency(Duration),
+    /// Takes a snapshot of the disk.
+    SaveDisk,
+    /// The server restarts on the latest snapshot, if there is one.
+    RestoreDisk {
+        downtime: Duration,
+    },
+    /// The server restarts on an empty disk.
+    FormatDisk {
+        downtime: Duration,
+    },
+    CorruptBlock,
 }
 
 pub(crate) enum DataServerEvent {
@@ -62,6 +73,8 @@ pub(crate) struct DataServerMachine {
     index: DataServerId,
     clock: Clock,
     pub(crate) disk: SimulatedDisk,
+    snapshot: Option<(SimulatedDisk, DataSettings)>,
+    pub(crate) settings: DataSettings,
     disk_latency: Duration,
     is_full: bool,
     /// Count of crashes. Events of an earlier generation are dropped.
@@ -77,6 +90,8 @@ impl DataServerMachine {
             disk: SimulatedDisk::format_disk(environment.scheduler.random.u64(..)),
             disk_latency: environment.config.disk_latency,
             is_full: false,
+            snapshot: None,
+            settings: DataSettings::default(),
             generation: 0,
             process: None,
         };
@@ -89,7 +104,29 @@ impl DataServerMachine {
         let process = self.process.as_ref()?;
         let uptime =
             self.clock.get_monotonic_time(now) - self.clock.get_monotonic_time(process.start_time);
-        Some(process.store.get_status(uptime))
+        let mut status = process.store.get_status(uptime);
+        self.settings.update_status(self.index, &mut status);
+        Some(status)
+    }
+
+    /// Checks all blocks, if the server is running.
+    pub(crate) fn run_scrub(&self) {
+        let Some(process) = &self.process else { return };
+        let mut scrubber = Scrubber::new(0);
+        scrubber.start_pass();
+        while scrubber.run_step(&process.store).is_some() {}
+    }
+
+    fn replace_disk(
+        &mut self,
+        contents: (SimulatedDisk, DataSettings),
+        downtime: Duration,
+        environment: &mut Environment,
+    ) {
+        (self.disk, self.settings) = contents;
+        self.disk.set_full(self.is_full);
+        self.disk.set_nearly_full(false);
+        self.crash_process(true, downtime, environment);
     }
 
     pub(crate) fn apply_fault(&mut self, fault: DataFault, environment: &mut Environment) {
@@ -106,6 +143,25 @@ impl DataServerMachine {
             }
             DataFault::SetNearlyFull(is_nearly_full) => self.disk.set_nearly_full(is_nearly_full),
             DataFault::SetDiskLatency(latency) => self.disk_latency = latency,
+            DataFault::SaveDisk => {
+                self.snapshot = Some((self.disk.copy_disk(0), self.settings.clone()))
+            }
+            DataFault::RestoreDisk { downtime } => {
+                let Some((disk, settings)) = &self.snapshot else { return };
+                record_mark("data_server_returned_with_an_old_disk");
+                let disk = disk.copy_disk(environment.scheduler.random.u64(..));
+                self.replace_disk((disk, settings.clone()), downtime, environment);
+            }
+            DataFault::FormatDisk { downtime } => {
+                let disk = SimulatedDisk::format_disk(environment.scheduler.random.u64(..));
+                self.replace_disk((disk, DataSettings::default()), downtime, environment);
+            }
+            DataFault::CorruptBlock => {
+                let id = environment.scheduler.random.choice(self.disk.list_files());
+                if id.and_then(|id| self.disk.corrupt_block(id)).is_some() {
+                    record_mark("block_corrupted");
+                }
+            }
         }
     }
 
@@ -242,12 +298,11 @@ impl DataServerMachine {
         match event {
             DataServerEvent::Start => unreachable!("the server is running"),
             DataServerEvent::Heartbeat => {
+                let sockets = Vec::from_iter(process.sessions.keys().copied());
                 if environment.scheduler.random.draw_one_in(8) {
-                    let mut scrubber = Scrubber::new(0);
-                    scrubber.start_pass();
-                    while scrubber.run_step(&process.store).is_some() {}
+                    self.run_scrub();
                 }
-                for socket in Vec::from_iter(process.sessions.keys().copied()) {
+                for socket in sockets {
                     self.send_status(socket, HEARTBEAT_TAG, environment);
                 }
                 self.schedule_event(HEARTBEAT_PERIOD, DataServerEvent::Heartbeat, environment);
@@ -255,9 +310,14 @@ impl DataServerMachine {
             DataServerEvent::Execute { socket, session, frame } => {
                 let (tag, request, payload) = *frame;
                 let uptime = Duration::from_millis(status.uptime_milliseconds);
-                if let Some(response) =
+                let response = if let DataRequest::ExchangeSettings(offered) = request {
+                    self.settings = offered.max(self.settings.clone());
+                    let reply = Ok(DataOutput::Settings(self.settings.clone()));
+                    Some(Response { reply, payload: Bytes::new(), position: 0 })
+                } else {
                     process.store.execute_request(&session, &request, &payload, uptime)
-                {
+                };
+                if let Some(response) = response {
                     process.responses.push((socket, tag, response));
                     self.schedule_disk_event(DataServerEvent::Commit, environment);
                 }

@@ -3,6 +3,8 @@
 mod caller;
 mod history;
 mod injector;
+mod mirror;
+mod repair_worker;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -18,6 +20,8 @@ use varve_proto::{DataServerId, Errno, InodeId, QueueReason, STRIPE_UNIT_BYTES};
 use self::caller::{Caller, WINDOW_BYTES, Workload};
 use self::history::History;
 use self::injector::FileInjector;
+pub use self::mirror::FIRST_MIRROR_SEED;
+use self::mirror::{Mirroring, draw_mirroring};
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 use crate::config::ClusterConfig;
 use crate::data_server::DataFault;
@@ -46,6 +50,7 @@ struct FileRun {
     random: Rng,
     cluster: Cluster,
     injector: FileInjector,
+    mirroring: Option<Mirroring>,
     workload: Rc<Workload>,
     history: Rc<History>,
     slots: Vec<Slot>,
@@ -61,6 +66,11 @@ pub(crate) fn run_file_seed(seed: u64, is_tracing: bool) -> RunReport {
     let contents = run.read_files();
     run.cut_all_power();
     assert!(run.read_files() == contents, "a power loss has changed closed files");
+    if run.mirroring.is_some() {
+        run.lose_disk_after_repair();
+        assert!(run.read_files() == contents, "the loss of a disk has changed closed files");
+        run.wait_for_repair();
+    }
     let operation_count = run.history.check_calls();
     run.check_reclamation();
     RunReport {
@@ -91,7 +101,11 @@ fn draw_config(random: &mut Rng) -> ClusterConfig {
 impl FileRun {
     fn start_run(seed: u64, is_tracing: bool) -> Self {
         let mut random = Rng::with_seed(seed);
-        let config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
+        let mut config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
+        let is_mirrored = seed >= FIRST_MIRROR_SEED;
+        if is_mirrored {
+            draw_mirroring(&mut config, &mut random);
+        }
         let workload = Rc::new(Workload::draw_workload(&mut random));
         if is_tracing {
             println!("{config:#?}\n{workload:?}");
@@ -111,9 +125,19 @@ impl FileRun {
         });
         let history =
             Rc::new(History::new(cluster.get_config(), client_count, workload.has_sole_writer));
-        let injector = FileInjector::new(random.fork(), client_count, history.clone());
-        let mut run =
-            Self { random, cluster, injector, workload, history, slots: Vec::new(), reclaim_queue };
+        let mut injector = FileInjector::new(random.fork(), client_count, history.clone());
+        let mirroring = is_mirrored
+            .then(|| Mirroring::start_workers(random.fork(), &mut cluster, &mut injector));
+        let mut run = Self {
+            random,
+            cluster,
+            injector,
+            mirroring,
+            workload,
+            history,
+            slots: Vec::new(),
+            reclaim_queue,
+        };
         for index in 0..client_count * run.random.draw_from(&[1, 2]) {
             let slot = run.create_slot(index % client_count);
             run.slots.push(slot);
@@ -133,6 +157,9 @@ impl FileRun {
 
     fn run_for(&mut self, duration: Duration) {
         self.injector.run_cluster(&mut self.cluster, duration);
+        if let Some(mirroring) = &self.mirroring {
+            mirroring.serve_workers(&mut self.cluster);
+        }
         for index in 0..self.slots.len() {
             let Slot { client, node, .. } = self.slots[index];
             if node != self.injector.nodes[client] {
@@ -193,6 +220,9 @@ impl FileRun {
                     caller.make_random_call(client).await
                 });
                 self.injector.draw_fault(&self.cluster, self.slots[slot_index].client);
+                if let Some(mirroring) = &mut self.mirroring {
+                    mirroring.draw_event(&mut self.cluster, &mut self.injector);
+                }
                 remaining_count -= 1;
                 start_time = self.cluster.get_time();
             }
@@ -254,6 +284,31 @@ impl FileRun {
         }
     }
 
+    fn get_mirroring(&self) -> &Mirroring {
+        self.mirroring.as_ref().expect("the run keeps several copies")
+    }
+
+    fn wait_for_repair(&mut self) {
+        // The workers report once they have seen the latest faults.
+        self.run_for(POLL_INTERVAL);
+        self.wait_until("all files were repaired", |run| {
+            run.get_mirroring().is_settled(&run.cluster)
+        });
+        let Self { mirroring: Some(mirroring), cluster, .. } = self else { return };
+        let comparison = mirroring.start_comparison(cluster);
+        self.wait_until("all copies were compared", |_| comparison.is_finished());
+    }
+
+    fn lose_disk_after_repair(&mut self) {
+        self.mirroring.iter_mut().for_each(|it| it.require_redundancy(&mut self.cluster));
+        self.wait_for_repair();
+        let server = DataServerId(self.random.u16(..self.cluster.get_config().data_server_count));
+        self.cluster.apply_fault(Fault::DataServer(
+            server,
+            DataFault::FormatDisk { downtime: Duration::ZERO },
+        ));
+    }
+
     fn check_reclamation(&mut self) {
         trace!(self.cluster.environment.scheduler, "phase: all files are removed");
         for server in &self.cluster.data_servers {
@@ -273,7 +328,9 @@ impl FileRun {
         for server in &self.cluster.data_servers {
             let inodes = server.disk.list_files();
             assert!(
-                inodes.is_empty() || self.injector.may_leave_orphans(),
+                inodes.is_empty()
+                    || self.injector.may_leave_orphans()
+                    || self.mirroring.as_ref().is_some_and(Mirroring::may_leave_orphans),
                 "objects {inodes:?} remain"
             );
         }

@@ -39,7 +39,7 @@ pub use data_server::DataFault;
 pub use description::decode_all;
 pub use disk::{Disk, DiskSpace, MemoryStore};
 pub use fault::Fault;
-pub use files::FIRST_FILE_SEED;
+pub use files::{FIRST_FILE_SEED, FIRST_MIRROR_SEED};
 pub use probe::Probe;
 pub use run::{FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, RunReport, run_seed};
 pub use scheduler::Machine;

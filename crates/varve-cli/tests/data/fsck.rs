@@ -116,14 +116,14 @@ async fn fsck_is_clean_while_files_are_written_truncated_and_reclaimed() {
 }
 
 /// Copies the directory of data server 0.
-fn save_data_disk(cluster: &TestCluster) {
+pub(crate) fn save_data_disk(cluster: &TestCluster) {
     let paths =
         [cluster.get_server_directory(get_data_server(0)), cluster.get_scratch_path("copy")];
     assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
 }
 
 /// Restarts data server 0 on the copy from [`save_data_disk`].
-fn restore_data_disk(cluster: &TestCluster) {
+pub(crate) fn restore_data_disk(cluster: &TestCluster) {
     let directory = cluster.get_server_directory(get_data_server(0));
     cluster.kill_server(get_data_server(0)).unwrap();
     fs::remove_dir_all(&directory).unwrap();

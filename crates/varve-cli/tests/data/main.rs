@@ -10,6 +10,7 @@ mod fsck;
 mod full_disk;
 mod locks;
 mod loop_disk;
+mod mirroring;
 mod reclaim;
 mod semantics;
 mod support;

@@ -390,7 +390,6 @@ impl<'a> StripeAccess<'a> {
 
     /// Returns the units of copy `index` that are not holes, from `first_unit_index` up to the
     /// returned index. That is `u64::MAX` at the end.
-    #[expect(dead_code)]
     pub(crate) async fn list_units(
         &self,
         index: usize,

@@ -7,6 +7,7 @@
 mod attributes;
 mod buffer;
 mod copies;
+mod copy_check;
 mod flush;
 mod flush_wait;
 mod hold;
@@ -20,6 +21,7 @@ mod read;
 mod read_ahead;
 mod recall;
 mod reclaim;
+mod repair;
 mod server_choice;
 mod service;
 mod shared_write;
@@ -44,12 +46,14 @@ use varve_proto::{
 pub(crate) use self::attributes::{
     change_attributes, fetch_uncommitted_writes, overlay_own_writes, try_complete_attributes,
 };
+pub use self::copy_check::{CopyChecker, CopyReport};
 pub use self::objects::ObjectClient;
 pub use self::open::OpenOptions;
 pub(crate) use self::open::{create_file, open_file, truncate_file};
 use self::open_file::OpenFile;
 use self::read_ahead::ReadPattern;
 pub use self::reclaim::run_reclaim_worker;
+pub use self::repair::{ShardAccess, run_repair_worker};
 pub(crate) use self::service::DataService;
 use crate::{Client, Error};
 

@@ -1,8 +1,8 @@
 //! Direct access to data servers' objects, for checking and repair.
 
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataServerId, DataState, DiskVersion, InodeId, ObjectId,
-    ObjectRange, ObjectSummary,
+    DataEpoch, DataOutput, DataRequest, DataServerId, DataSettings, DiskVersion, ObjectId,
+    ObjectReference, ObjectSummary,
 };
 
 use crate::data_engine::convert_data_error;
@@ -19,17 +19,14 @@ impl<'a> ObjectClient<'a> {
         Self { client }
     }
 
-    /// Returns a data server's disk, and the next objects of one bucket, or none at the end.
+    /// Returns the next objects of one bucket, or none at the end.
     pub async fn list_objects(
         self,
         server: DataServerId,
         bucket_index: u16,
         after: Option<ObjectId>,
     ) -> Result<Vec<ObjectSummary>, Error> {
-        match self.send_object_request(server, DataRequest::List { bucket_index, after }).await? {
-            DataOutput::Objects { objects, .. } => Ok(objects),
-            output => Err(Error::from_unexpected_reply(output)),
-        }
+        self.request_objects(server, DataRequest::List { bucket_index, after }).await
     }
 
     /// Returns those of `objects` that exist with at least their version. A replaced disk has none.
@@ -38,11 +35,7 @@ impl<'a> ObjectClient<'a> {
         server: DataServerId,
         objects: Vec<(ObjectId, Option<DiskVersion>)>,
     ) -> Result<Vec<ObjectSummary>, Error> {
-        let request = DataRequest::Inspect { objects };
-        match self.send_object_request(server, request).await? {
-            DataOutput::Objects { objects, .. } => Ok(objects),
-            output => Err(Error::from_unexpected_reply(output)),
-        }
+        self.request_objects(server, DataRequest::Inspect { objects }).await
     }
 
     /// Deletes objects durably, whether or not an inode uses them.
@@ -55,26 +48,51 @@ impl<'a> ObjectClient<'a> {
         self.send_object_request(server, request).await.map(drop)
     }
 
-    /// Returns whether the object of `stripe_index` lacks bytes that were committed to `data`. The
-    /// data server then counts it as damaged.
-    pub async fn is_object_damaged(
+    /// Deletes an object that its inode does not list in `epoch`. The server had `incarnation` before
+    /// the inode was read. It refuses if the object may have become a copy again.
+    pub async fn delete_copy(
         self,
-        inode: InodeId,
-        data: &DataState,
-        stripe_index: usize,
-    ) -> Result<bool, Error> {
-        let primary = data.layout.stripes[stripe_index].get_primary();
-        let (server, object) = (primary.server, data.locate_copy(inode, stripe_index, primary));
-        let id = object.id;
-        let request = DataRequest::Read { object, range: ObjectRange { offset: 0, length: 0 } };
+        (server, incarnation): (DataServerId, u32),
+        id: ObjectId,
+        epoch: DataEpoch,
+    ) -> Result<(), Error> {
+        let object = ObjectReference {
+            id,
+            incarnation: Some(incarnation),
+            is_joining: true,
+            epoch,
+            truncations: Vec::new(),
+            confirmed_epoch: DataEpoch(0),
+            version: None,
+        };
+        self.send_object_request(server, DataRequest::DeleteCopy { object }).await.map(drop)
+    }
+
+    /// Returns the next objects that `server` knows to be damaged, or none at the end.
+    pub async fn list_damaged_objects(
+        self,
+        server: DataServerId,
+        after: Option<ObjectId>,
+    ) -> Result<Vec<ObjectSummary>, Error> {
+        self.request_objects(server, DataRequest::ListDamaged { after }).await
+    }
+
+    /// Offers `known` to all data servers that are up, and returns the latest settings.
+    pub async fn exchange_settings(self, known: &DataSettings) -> Result<DataSettings, Error> {
         let engine = &self.client.get_data_service()?.engine;
-        match engine.send_request(server, self.client.compute_deadline(), &request).await? {
-            Ok(_) | Err(DataError::StaleEpoch { .. }) => {}
-            Err(error) if error.is_data_loss() => return Ok(true),
-            Err(error) => return Err(convert_data_error(server, error)),
+        super::placement::fetch_statuses(engine).await;
+        Ok(super::repair::fetch_settings(engine, known).await)
+    }
+
+    async fn request_objects(
+        self,
+        server: DataServerId,
+        request: DataRequest,
+    ) -> Result<Vec<ObjectSummary>, Error> {
+        match self.send_object_request(server, request).await? {
+            DataOutput::Objects { objects, .. } => Ok(objects),
+            output => Err(Error::from_unexpected_reply(output)),
         }
-        let objects = self.inspect_objects(server, vec![(id, None)]);
-        Ok(objects.await?.iter().any(|object| object.is_damaged))
     }
 
     /// Makes a data server check all its checksums. Its status has `is_scrub_requested` meanwhile.

@@ -23,7 +23,7 @@ async fn get_status(engine: &DataEngine, server: DataServerId) -> Result<DataSer
     engine.get_status(server)
 }
 
-async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error>> {
+pub(super) async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerStatus, Error>> {
     let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
     join_all(servers.map(|server| get_status(engine, server))).await
 }
@@ -131,6 +131,10 @@ async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
         }
     }
     let random = &mut fastrand::Rng::with_seed(engine.generate_random());
-    let layout = propose_layout(servers, engine.get_driver().get_default_copy_count(), random);
+    let latest_status =
+        servers.iter().map(|(_, status)| status).max_by_key(|it| it.settings_version);
+    let copy_count = latest_status.and_then(|status| status.default_copy_count);
+    let copy_count = copy_count.unwrap_or_else(|| engine.get_driver().get_default_copy_count());
+    let layout = propose_layout(servers, copy_count, random);
     if layout.is_empty() { Err(error) } else { Ok(layout) }
 }

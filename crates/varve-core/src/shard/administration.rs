@@ -1,7 +1,10 @@
 //! The calls of administrators, monitoring and tests. Serving requests needs none of them.
 
 use varve_namespace::Action;
-use varve_proto::{LogPosition, SessionId, ShardCounters, ShardId, ShardSet, ShardStatus};
+use varve_proto::{
+    DataRepairStatus, InodeId, LogPosition, QueueReason, SessionId, ShardCounters, ShardId,
+    ShardSet, ShardStatus,
+};
 use varve_txn::coverage::record_mark;
 use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
 
@@ -43,6 +46,7 @@ impl ShardStateMachine {
             locked_key_count: database.locks.get_locked_key_count() as u64,
             unreachable_peers: unreachable.iter().collect(),
             leased_key_count: leases.get_key_count() as u64,
+            data_repair: database.namespace.data_repair,
             session_count: self.coordinator.sessions.get_count() as u64,
             counters: ShardCounters {
                 update_request_count: outbox.update_request_count,
@@ -52,6 +56,15 @@ impl ShardStateMachine {
                 ..counters.clone()
             },
         }
+    }
+
+    pub fn set_data_repair_status(&mut self, status: DataRepairStatus) {
+        self.context.database.namespace.data_repair = status;
+    }
+
+    /// Returns the changes of the queue of background work that the store may lack, oldest first.
+    pub fn list_queue_changes(&self) -> Vec<(InodeId, Option<QueueReason>)> {
+        self.context.database.namespace.list_queue_changes()
     }
 
     /// Returns the histograms that have samples.

@@ -1,11 +1,12 @@
-//! Calls from the control tasks to one shard. They are rare, so they poll its state machine.
+//! Calls from background tasks to one shard. They are rare, so they poll its state machine.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;
-use varve_core::ShardStateMachine;
+use varve_core::{ShardStateMachine, StoreReader};
+use varve_proto::ShardId;
 
 use crate::inbox::{Event, Inbox, LedShard};
 
@@ -13,18 +14,26 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Its calls fail once this server has stopped leading the shard, even if it leads it again.
 #[derive(Clone)]
-pub(super) struct ShardHandle {
-    pub(super) inbox: Arc<Inbox>,
-    pub(super) led: LedShard,
+pub struct ShardHandle {
+    pub(crate) inbox: Arc<Inbox>,
+    pub(crate) led: LedShard,
 }
 
 impl ShardHandle {
+    pub fn get_id(&self) -> ShardId {
+        self.led.leadership.shard
+    }
+
+    pub fn get_store(&self) -> &dyn StoreReader {
+        &*self.led.store
+    }
+
     /// Does not wait for `call`.
-    pub(super) fn submit_call(&self, call: impl FnOnce(&mut ShardStateMachine) + Send + 'static) {
+    pub fn submit_call(&self, call: impl FnOnce(&mut ShardStateMachine) + Send + 'static) {
         self.inbox.push_event(Event::Call(self.led.leadership, Box::new(call)));
     }
 
-    pub(super) async fn call_server<T: Send + 'static>(
+    pub async fn call_server<T: Send + 'static>(
         &self,
         call: impl FnOnce(&mut ShardStateMachine) -> T + Send + 'static,
     ) -> Result<T> {
@@ -52,7 +61,7 @@ impl ShardHandle {
     }
 
     /// Returns once the store holds every change that preceded the call.
-    pub(super) async fn write_checkpoint(&self) -> Result<()> {
+    pub async fn write_checkpoint(&self) -> Result<()> {
         let count_checkpoints =
             |server: &ShardStateMachine| server.get_status().counters.checkpoint_count;
         // The first checkpoint that completes may have begun before the call.

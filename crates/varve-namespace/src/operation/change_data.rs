@@ -213,12 +213,17 @@ impl FileUpdate<'_> {
                 self.data.mapping_holder.take_if(|it| *it == holder);
             }
             DataChange::SetLock { .. } => unreachable!("`plan_set_lock` plans locks"),
-            DataChange::BeginReclaim
+            DataChange::BeginReclaim { revision } if revision != self.data.layout.revision => {
+                return Err(Errno::ESTALE);
+            }
+            DataChange::BeginReclaim { .. }
                 if self.inode.link_count == 0 && !self.open_leases.is_file_held(self.id) =>
             {
                 self.data.is_reclaiming = true;
             }
-            DataChange::BeginReclaim | DataChange::FinishReclaim => return Err(Errno::EBUSY),
+            DataChange::BeginReclaim { .. } | DataChange::FinishReclaim => {
+                return Err(Errno::EBUSY);
+            }
             DataChange::ChangeCopies { epoch, ref changes } => {
                 change_copies(self.data, epoch, changes)?
             }

@@ -13,6 +13,7 @@ use crate::event_queue::EventQueue;
 use crate::fault::Fault;
 use crate::random::RandomExt;
 use crate::scheduler::Machine;
+use crate::time::SimulatedTime;
 
 /// How long a node still counts as silent after a repair: it may have to notice and reconnect.
 const RECONNECT_TIME: Duration = Duration::from_secs(3);
@@ -62,6 +63,7 @@ enum Action {
     Apply(Fault),
     /// One of the faults that silence this client has ended.
     EndSilence(usize),
+    ReleaseVictim,
 }
 
 pub(super) struct FileInjector {
@@ -73,6 +75,8 @@ pub(super) struct FileInjector {
     history: Rc<History>,
     /// The node of each client that has callers.
     pub nodes: Vec<usize>,
+    /// If set, no other data server has a fault.
+    pub victim: Option<DataServerId>,
     /// For each client, one open silence of its node for each fault that silences it.
     silences: Vec<Vec<usize>>,
 }
@@ -89,6 +93,7 @@ impl FileInjector {
             period: random.draw_from(&[8, 24, 64]),
             actions: EventQueue::new(),
             nodes: (0..client_count).collect(),
+            victim: None,
             silences: vec![Vec::new(); client_count],
             history,
             random,
@@ -119,12 +124,21 @@ impl FileInjector {
                     }
                     cluster.apply_fault(fault);
                 }
+                Action::ReleaseVictim => self.victim = None,
                 Action::EndSilence(client) => {
                     self.history.end_silence(self.silences[client].remove(0))
                 }
             }
         }
         cluster.run_for(deadline - cluster.get_time());
+    }
+
+    pub(super) fn schedule_fault(&mut self, time: SimulatedTime, fault: Fault) {
+        self.actions.push_event(time, Action::Apply(fault));
+    }
+
+    pub(super) fn schedule_victim_release(&mut self, time: SimulatedTime) {
+        self.actions.push_event(time, Action::ReleaseVictim);
     }
 
     /// Returns once every fault has ended.
@@ -189,6 +203,7 @@ impl FileInjector {
         let random = &mut self.random;
         let server = MetadataServerId(random.u8(..config.server_count as u8));
         let data_server = DataServerId(random.u16(..config.data_server_count));
+        let data_server = self.victim.unwrap_or(data_server);
         let create_data_fault = |fault| Fault::DataServer(data_server, fault);
         let metadata_servers = cluster.get_all_servers().iter().map(Machine::Server);
         let (fault, repair) = match kind {
@@ -237,8 +252,10 @@ impl FileInjector {
                 return block_links(client, metadata_servers, random);
             }
             FaultKind::ClientPartition => {
-                let data_servers =
-                    (0..config.data_server_count).map(DataServerId).map(Machine::DataServer);
+                let data_servers = (0..config.data_server_count)
+                    .map(DataServerId)
+                    .filter(|server| self.victim.is_none_or(|victim| victim == *server))
+                    .map(Machine::DataServer);
                 return block_links(client, metadata_servers.chain(data_servers), random);
             }
             FaultKind::ClientPause => {

@@ -1,0 +1,99 @@
+//! The commands that set the count of copies, and that move copies between data servers.
+
+use varve_client::Client;
+
+use super::*;
+
+const FILE_COUNT: usize = 24;
+
+fn generate_file(index: usize) -> (String, Vec<u8>) {
+    (format!("/file-{index}"), generate_bytes(index as u64, index * index * 6000))
+}
+
+async fn write_files(client: &Client) {
+    for (path, contents) in (0..FILE_COUNT).map(generate_file) {
+        write_file(client, &path, &contents).await.unwrap();
+    }
+}
+
+async fn check_files(cluster: &TestCluster) {
+    let client = create_client(cluster);
+    for (path, contents) in (0..FILE_COUNT).map(generate_file) {
+        assert_same_bytes(&read_file(&client, &path).await.unwrap(), &contents, path);
+    }
+}
+
+/// Returns the count of in-sync copies of each stripe.
+fn count_copies(cluster: &TestCluster, path: &str) -> Vec<usize> {
+    let layout = cluster.run_command(["layout", "--json", path]).expect_json();
+    layout["data_servers"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| it.as_array().unwrap().len())
+        .collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_command_gives_existing_and_new_files_a_second_copy() {
+    let cluster = start_cluster(3);
+    let client = connect_client(&cluster).await;
+    write_files(&client).await;
+    cluster.run_successfully(["mkdir", "--stripe-count", "2", "varve:/scratch"]);
+    cluster.run_successfully([
+        "layout",
+        "varve:/scratch",
+        "--set-data-replicas",
+        "1",
+        "--set-data-stripe-count",
+        "2",
+    ]);
+    cluster.run_successfully(["mkdir", "varve:/scratch/run"]);
+    let scratch_paths =
+        Vec::from_iter((0..8).map(|it| format!("/scratch/{it}")).chain(["/scratch/run/0".into()]));
+    for path in &scratch_paths {
+        write_file(&client, path, b"temporary").await.unwrap();
+    }
+
+    cluster.run_successfully(["set-data-replicas", "2", "--wait"]);
+    assert_eq!(cluster.load_config().unwrap().data_replica_count, 2);
+    write_file(&client, "/from-old-client", b"new").await.unwrap();
+    assert_eq!(count_copies(&cluster, "/from-old-client"), [2, 2, 2]);
+    for path in &scratch_paths {
+        assert_eq!(count_copies(&cluster, path), [1, 1], "{path}");
+    }
+    cluster.run_successfully(["layout", "varve:/scratch/0", "--set-data-replicas", "3"]);
+    wait_for_repair(&cluster).await;
+    assert_eq!(count_copies(&cluster, "/scratch/0"), [3, 3]);
+    erase_disk(&cluster, 0);
+    check_files(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_are_drained_refilled_and_removed() {
+    let cluster = start_mirrored_cluster(3, 600);
+    let client = connect_client(&cluster).await;
+    write_files(&client).await;
+    cluster.run_command(["drain-data-server", "3"]).expect_failure(1, &["no data server 3"]);
+    cluster.run_successfully(["drain-data-server", "2"]);
+    write_file(&client, "/later", &generate_bytes(0, 3 * MIB)).await.unwrap();
+    wait_until("the objects are deleted", async || sum_object_bytes(&cluster, 2) == 0).await;
+    cluster.run_command(["drain-data-server", "1"]).expect_failure(1, &["need 2 data servers"]);
+
+    cluster.run_successfully(["drain-data-server", "2", "--cancel"]);
+    cluster.run_successfully(["rebalance-data"]);
+    let byte_counts = [0, 1, 2].map(|index| sum_object_bytes(&cluster, index));
+    let mean_bytes = byte_counts.iter().sum::<u64>() / 3;
+    assert!(
+        byte_counts.iter().all(|it| it.abs_diff(mean_bytes) < mean_bytes / 5),
+        "{byte_counts:?}"
+    );
+
+    erase_disk(&cluster, 0);
+    cluster.run_successfully(["remove-data-server", "0"]);
+    cluster.run_successfully(["status", "--check"]);
+    assert_eq!(get_status(&cluster)["data_servers"][0]["state"], "removed");
+    wait_for_repair(&cluster).await;
+    erase_disk(&cluster, 1);
+    check_files(&cluster).await;
+}

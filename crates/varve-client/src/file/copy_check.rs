@@ -1,0 +1,187 @@
+//! Checks and compares the copies of one file, and repairs nothing.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use varve_proto::{
+    DataCopy, DataError, DataOutput, DataRequest, DataServerId, DataState, Errno, InodeId,
+    ObjectRange, ObjectReference, STRIPE_UNIT_BYTES, Sharing, UnitSummary,
+};
+
+use super::home::{FileHome, get_data};
+use crate::data_engine::convert_data_error;
+use crate::{Client, Error};
+
+/// What is wrong with the copies of a file's written stripes.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct CopyReport {
+    /// A stripe has too few copies that are in sync, reachable and intact.
+    pub is_degraded: bool,
+    /// The servers of stripes that have bytes on no copy.
+    pub losing_servers: BTreeSet<DataServerId>,
+    /// The servers that are down and have the only copies that may be intact.
+    pub awaited_servers: BTreeSet<DataServerId>,
+    /// Pairs of servers whose copies must be equal, and are not.
+    pub differing_servers: BTreeSet<[DataServerId; 2]>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct CopyChecker<'a> {
+    pub client: &'a Client,
+    /// They get no request.
+    pub down_servers: &'a BTreeSet<DataServerId>,
+    /// Read and compare all bytes, besides the units' stamps.
+    pub compares_bytes: bool,
+}
+
+/// A copy whose disk has all committed changes.
+struct ListedCopy {
+    server: DataServerId,
+    object: ObjectReference,
+    units: Vec<UnitSummary>,
+}
+
+impl CopyChecker<'_> {
+    /// `data` may be outdated: a finding counts only if the inode is the same before and after it.
+    /// A file that changes during each attempt has an empty report.
+    pub async fn check_file(
+        self,
+        inode: InodeId,
+        mut data: DataState,
+    ) -> Result<CopyReport, Error> {
+        const ATTEMPT_COUNT: usize = 4;
+        let home = FileHome::new(self.client, inode)?;
+        for _ in 0..ATTEMPT_COUNT {
+            let result = self.check_stripes(home, &data).await;
+            if result == Ok(CopyReport::default()) {
+                break;
+            }
+            let current = match home.get_state().await.and_then(|it| Ok(get_data(&it)?.clone())) {
+                Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) => break,
+                current => current?,
+            };
+            let get_revisions = |it: &DataState| (it.generation, it.epoch, it.layout.revision);
+            if get_revisions(&current) == get_revisions(&data)
+                && result != Err(Errno::ESTALE.into())
+            {
+                return result;
+            }
+            data = current;
+        }
+        Ok(CopyReport::default())
+    }
+
+    async fn check_stripes(
+        self,
+        home: FileHome<'_>,
+        data: &DataState,
+    ) -> Result<CopyReport, Error> {
+        let mut report = CopyReport::default();
+        for (stripe_index, stripe) in data.layout.stripes.iter().enumerate() {
+            let copies = stripe.list_in_sync_copies();
+            if copies.clone().all(|copy| data.copy_versions.get_version(copy.get_id()).is_none()) {
+                continue;
+            }
+            let (down_copies, copies): (Vec<&DataCopy>, Vec<_>) =
+                copies.partition(|copy| self.down_servers.contains(&copy.server));
+            let list_copy = |copy: &&DataCopy| {
+                let object = data.locate_copy(home.inode, stripe_index, copy);
+                list_units(home, copy.server, ObjectReference { incarnation: None, ..object })
+            };
+            let listed_copies = try_join_all(copies.iter().map(list_copy)).await?;
+            let mut listed_copies = Vec::from_iter(listed_copies.into_iter().flatten());
+            for copy in &mut listed_copies {
+                copy.units.retain(|unit| data.layout.is_unit_reachable(stripe_index, unit.index));
+            }
+            let list_bad_units = |copy: &ListedCopy| {
+                BTreeSet::from_iter(
+                    copy.units.iter().filter(|it| it.has_bad_blocks).map(|it| it.index),
+                )
+            };
+            let bad_units = listed_copies.iter().map(list_bad_units);
+            let intact_count = bad_units.clone().filter(BTreeSet::is_empty).count();
+            report.is_degraded |= intact_count < data.layout.get_copy_count().into();
+            if bad_units.reduce(|left, right| &left & &right).is_none_or(|units| !units.is_empty())
+            {
+                report.awaited_servers.extend(down_copies.iter().map(|copy| copy.server));
+                report
+                    .losing_servers
+                    .extend(copies.iter().filter(|_| down_copies.is_empty()).map(|it| it.server));
+            }
+            if data.sharing == Sharing::None && !data.may_differ {
+                for pair @ [left, right] in listed_copies.array_windows() {
+                    if !self.compare_copies(home, pair).await? {
+                        report.differing_servers.insert([left.server, right.server]);
+                    }
+                }
+            }
+        }
+        Ok(report)
+    }
+
+    /// Returns whether the copies are equal, except in units with bad blocks.
+    async fn compare_copies(
+        self,
+        home: FileHome<'_>,
+        [left, right]: &[ListedCopy; 2],
+    ) -> Result<bool, Error> {
+        let get_stamp = |unit: &UnitSummary| (unit.index, unit.stamp);
+        if left.units.iter().map(get_stamp).ne(right.units.iter().map(get_stamp)) {
+            return Ok(false);
+        }
+        for unit in left.units.iter().filter(|_| self.compares_bytes) {
+            let (left_bytes, right_bytes) =
+                futures::try_join!(read_unit(home, left, unit), read_unit(home, right, unit))?;
+            if left_bytes.zip(right_bytes).is_some_and(|(left, right)| left != right) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Returns `None` if the server has lost data, and gives `ESTALE` if the epoch is old.
+async fn send_request(
+    home: FileHome<'_>,
+    server: DataServerId,
+    request: DataRequest,
+) -> Result<Option<(DataOutput, Bytes)>, Error> {
+    match home.get_engine().send_request(server, home.client.compute_deadline(), &request).await? {
+        Ok(reply) => Ok(Some(reply)),
+        Err(DataError::StaleEpoch { .. }) => Err(Errno::ESTALE.into()),
+        Err(error) if error.is_data_loss() => Ok(None),
+        Err(error) => Err(convert_data_error(server, error)),
+    }
+}
+
+async fn list_units(
+    home: FileHome<'_>,
+    server: DataServerId,
+    object: ObjectReference,
+) -> Result<Option<ListedCopy>, Error> {
+    let mut copy = ListedCopy { server, object, units: Vec::new() };
+    let mut first_unit_index = 0;
+    while first_unit_index < u64::MAX {
+        let request = DataRequest::ListUnits { object: copy.object.clone(), first_unit_index };
+        match send_request(home, server, request).await? {
+            None => return Ok(None),
+            Some((DataOutput::Units { units, end_unit_index, .. }, _)) => {
+                copy.units.extend(units.into_iter().filter(|unit| unit.stamp.length > 0));
+                first_unit_index = end_unit_index;
+            }
+            Some((output, _)) => return Err(Error::from_unexpected_reply(output)),
+        }
+    }
+    Ok(Some(copy))
+}
+
+async fn read_unit(
+    home: FileHome<'_>,
+    copy: &ListedCopy,
+    unit: &UnitSummary,
+) -> Result<Option<Bytes>, Error> {
+    let range = ObjectRange { offset: unit.index * STRIPE_UNIT_BYTES, length: unit.stamp.length };
+    let request = DataRequest::Read { object: copy.object.clone(), range };
+    Ok(send_request(home, copy.server, request).await?.map(|(_, bytes)| bytes))
+}

@@ -1,0 +1,153 @@
+//! The worker that keeps the copies of one shard's files complete and equal.
+//!
+//! Scans find files, and make the change that puts each in the shard's durable queue. Passes over
+//! that queue copy the bytes. Every step starts from the current inode, so a worker that is
+//! stopped, replaced or outdated at any point does no harm.
+
+mod compare;
+mod file_repair;
+mod plan;
+mod queue;
+mod rebalance;
+mod scan;
+mod servers;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use varve_proto::{DataRepairStatus, FilePage, InodeId, QueueReason, ShardId};
+
+use self::compare::Throttle;
+use self::queue::QueueCounts;
+use self::scan::ScanCounts;
+use self::servers::ServerView;
+pub(super) use self::servers::fetch_settings;
+use super::home::FileHome;
+use super::service::DataService;
+use crate::{Client, Error};
+
+/// How often the worker reads the data servers' latest heartbeats.
+const POLL_PERIOD: Duration = Duration::from_millis(250);
+
+/// What a repair worker needs from the shard that it runs beside. A call gives `NotConnected` before
+/// the shard has started, and after it has stopped.
+pub trait ShardAccess {
+    fn get_id(&self) -> ShardId;
+    /// Returns once the store has every change that preceded the call.
+    fn write_checkpoint(&self) -> impl Future<Output = io::Result<()>>;
+    /// Reads up to `max_count` inodes of the store, from `start` on.
+    fn scan_files(&self, start: InodeId, max_count: usize) -> io::Result<FilePage>;
+    /// Reads up to `max_count` entries of the stored queue, in inode order.
+    fn scan_queue(
+        &self,
+        after: Option<InodeId>,
+        max_count: usize,
+    ) -> io::Result<Vec<(InodeId, QueueReason)>>;
+    /// Returns the changes of the queue that the store may lack, oldest first.
+    fn list_queue_changes(
+        &self,
+    ) -> impl Future<Output = io::Result<Vec<(InodeId, Option<QueueReason>)>>>;
+    fn publish_status(&self, status: DataRepairStatus);
+}
+
+struct Worker<'a> {
+    client: &'a Client,
+    service: &'a DataService,
+    servers: Mutex<Arc<ServerView>>,
+    throttle: Throttle,
+    counts: Mutex<Counts>,
+    /// Ends the pause before the next count of the queue.
+    count_requests: Notify,
+    /// The files whose bytes a task is copying.
+    busy_inodes: Mutex<BTreeSet<InodeId>>,
+}
+
+#[derive(Default)]
+struct Counts {
+    queue: QueueCounts,
+    scan: ScanCounts,
+    repaired_file_count: u64,
+    copied_bytes: u64,
+}
+
+/// Repairs, moves and compares the copies of the files of `shard`, forever. The copies on a data
+/// server that has been down for `rebuild_delay` are replaced.
+pub async fn run_repair_worker(
+    client: &Client,
+    shard: &impl ShardAccess,
+    rebuild_delay: Duration,
+) -> Result<Infallible, Error> {
+    let service = &**client.get_data_service()?;
+    while service.engine.get_driver().get_server_count() == 0 {
+        service.engine.sleep(POLL_PERIOD).await;
+    }
+    let servers = ServerView::new(rebuild_delay).refresh_view(&service.engine).await;
+    let worker = Worker {
+        client,
+        service,
+        servers: Mutex::new(Arc::new(servers)),
+        throttle: Throttle::default(),
+        counts: Mutex::default(),
+        count_requests: Notify::new(),
+        busy_inodes: Mutex::default(),
+    };
+    tokio::select! {
+        biased;
+        never = worker.watch_servers() => Ok(never),
+        never = scan::run_scans(&worker, shard) => Ok(never),
+        never = scan::run_damage_repairs(&worker, shard) => Ok(never),
+        never = queue::run_counts(&worker, shard) => Ok(never),
+        never = queue::run_repairs(&worker, shard) => Ok(never),
+    }
+}
+
+impl Worker<'_> {
+    fn get_home(&self, inode: InodeId) -> FileHome<'_> {
+        FileHome { client: self.client, service: self.service, inode }
+    }
+
+    fn get_servers(&self) -> Arc<ServerView> {
+        self.servers.lock().clone()
+    }
+
+    fn get_status(&self, scan: ScanCounts) -> DataRepairStatus {
+        let Counts { queue, repaired_file_count, copied_bytes, .. } = *self.counts.lock();
+        DataRepairStatus {
+            degraded_file_count: queue.degraded_file_count + scan.degraded_file_count,
+            moving_file_count: queue.moving_file_count + scan.moving_file_count,
+            repaired_file_count,
+            copied_bytes,
+            scanned_server_digest: scan.server_digest,
+        }
+    }
+
+    async fn watch_servers(&self) -> Infallible {
+        loop {
+            self.service.engine.sleep(POLL_PERIOD).await;
+            let servers = self.get_servers().refresh_view(&self.service.engine).await;
+            *self.servers.lock() = Arc::new(servers);
+        }
+    }
+
+    async fn pause_after_error(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::NotConnected {
+            return self.service.engine.sleep(POLL_PERIOD).await;
+        }
+        tracing::error!(%error, "the repair worker cannot read its shard");
+        self.service.engine.sleep(self.service.hold_term / 6).await;
+    }
+
+    /// Returns after `timeout`, or once `is_due` holds.
+    async fn wait_until(&self, timeout: Duration, is_due: impl Fn() -> bool) {
+        let engine = &self.service.engine;
+        let start_time = engine.get_time();
+        while !is_due() && engine.get_time() - start_time < timeout {
+            engine.sleep(POLL_PERIOD).await;
+        }
+    }
+}

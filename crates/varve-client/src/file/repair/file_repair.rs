@@ -1,0 +1,276 @@
+//! The steps that give one file its required copies.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use varve_proto::{
+    CopyChange, CopyId, CopyVersions, DataChange, DataError, DataState, Errno, InodeId,
+    RemovedCopy, Sharing,
+};
+
+use super::Worker;
+use super::compare::synchronize_stripe;
+use super::plan::{Findings, Planner};
+use super::servers::ServerView;
+use crate::data_engine::{CopyError, CopyFailure};
+use crate::file::copies::{confirm_copy, list_incarnation_changes};
+use crate::file::home::{FileHome, get_data};
+use crate::file::reclaim::{delete_objects, list_object_ids};
+use crate::{Error, ObjectClient};
+
+/// A file whose epoch keeps changing is left for the next pass after this many steps.
+const MAX_STEP_COUNT: usize = 12;
+/// With the count of concurrent files, it bounds the rate of requests to the shard.
+const FILE_PAUSE: Duration = Duration::from_millis(25);
+
+/// How much of the work on a file to do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// Change the list of copies, which queues the file, and move no bytes.
+    Reconfigure,
+    Synchronize,
+    /// Like `Synchronize`, and search all stripes for bad blocks.
+    RestoreBlocks,
+}
+
+pub(super) struct FileRepair<'a> {
+    worker: &'a Worker<'a>,
+    home: FileHome<'a>,
+    scope: Scope,
+    /// See [`Planner::moved_copies`].
+    pub(super) moved_copies: Vec<CopyId>,
+    /// The copies that have failed a transfer.
+    failed_copies: Vec<CopyId>,
+    /// The objects that the latest step may have created.
+    used_copies: Vec<CopyId>,
+}
+
+impl<'a> FileRepair<'a> {
+    pub(super) fn new(worker: &'a Worker<'a>, inode: InodeId, scope: Scope) -> Self {
+        let home = worker.get_home(inode);
+        Self {
+            worker,
+            home,
+            scope,
+            moved_copies: Vec::new(),
+            failed_copies: Vec::new(),
+            used_copies: Vec::new(),
+        }
+    }
+
+    /// Returns the state in which nothing more can be done, or `None` after a failure. A reclaimed
+    /// file has an empty state.
+    pub(super) async fn run_steps(mut self) -> Option<DataState> {
+        let (worker, inode) = (self.worker, self.home.inode);
+        // Two tasks would send the same units twice.
+        let is_exclusive = self.scope != Scope::Reconfigure;
+        if is_exclusive && !worker.busy_inodes.lock().insert(inode) {
+            return None;
+        }
+        let data = self.repeat_steps().await;
+        if is_exclusive {
+            worker.busy_inodes.lock().remove(&inode);
+        }
+        worker.service.engine.sleep(FILE_PAUSE).await;
+        data
+    }
+
+    async fn repeat_steps(&mut self) -> Option<DataState> {
+        for _ in 0..MAX_STEP_COUNT {
+            match self.run_step().await {
+                Ok(None) | Err(Error::Errno(Errno::ESTALE)) => {}
+                Ok(data) => return data,
+                Err(Error::Errno(Errno::ENOENT)) => {
+                    // A request that followed the reclamation has created its object again.
+                    let files = [(self.home.inode, std::mem::take(&mut self.used_copies))];
+                    delete_objects(
+                        self.home.get_engine(),
+                        &files,
+                        self.home.client.compute_deadline(),
+                    )
+                    .await;
+                    return Some(DataState::default());
+                }
+                Err(error) => {
+                    tracing::debug!(inode = %self.home.inode, %error, "a repair is postponed");
+                    break;
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns the file's state if there is no further step.
+    async fn run_step(&mut self) -> Result<Option<DataState>, Error> {
+        // Read before the inode, so that a deletion never has a newer incarnation than its epoch.
+        let servers = &*self.worker.get_servers();
+        let state = self.home.get_state().await?;
+        let data = get_data(&state)?;
+        self.used_copies = list_object_ids(data);
+        // A file without links is queued only for its reclamation, but may stay open for long.
+        if state.link_count == 0 && self.scope == Scope::Reconfigure {
+            self.scope = Scope::Synchronize;
+        }
+        if let Some(copy_count) = find_new_default_count(data, servers) {
+            self.home
+                .change_data(DataChange::SetCopyCount { copy_count, is_default: true })
+                .await?;
+            return Ok(None);
+        }
+        let findings = &self.examine_copies(data, servers).await?;
+        let moved_copies = &self.moved_copies;
+        let planner = Planner { data, file_size: state.size, servers, findings, moved_copies };
+        let random = &mut fastrand::Rng::with_seed(self.home.get_engine().generate_random());
+        let mut changes = planner.plan_changes(random);
+        let stripe_indexes = self.list_compared_stripes(data);
+        // A writer could otherwise commit a disk version that a restarted server has lost.
+        let has_writer = data.sharing != Sharing::None && data.layout.is_mirrored();
+        if has_writer || !changes.is_empty() || stripe_indexes.is_some() {
+            changes.extend(list_incarnation_changes(self.home, data));
+        }
+        if !changes.is_empty() {
+            self.change_copies(data, changes).await?;
+        } else if let Some(stripe_indexes) = stripe_indexes {
+            self.synchronize_copies(data, stripe_indexes).await?;
+        } else if self.scope == Scope::Reconfigure || !self.delete_copies(data, servers).await? {
+            return Ok(Some(data.clone()));
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn change_copies(
+        &self,
+        data: &DataState,
+        changes: Vec<CopyChange>,
+    ) -> Result<(), Error> {
+        tracing::debug!(inode = %self.home.inode, ?changes, "changing a file's copies");
+        self.home
+            .change_data(DataChange::ChangeCopies { epoch: data.epoch, changes })
+            .await
+            .map(drop)
+    }
+
+    async fn examine_copies(
+        &self,
+        data: &DataState,
+        servers: &ServerView,
+    ) -> Result<Findings, Error> {
+        let Self { home, .. } = *self;
+        let deadline = home.client.compute_deadline();
+        let is_examined = |id: CopyId| {
+            servers.get_status(id.server).is_some() && !self.failed_copies.contains(&id)
+        };
+        let copies =
+            Vec::from_iter(data.layout.list_copies().filter(|it| is_examined(it.1.get_id())));
+        let confirmations = copies.iter().map(|copy| confirm_copy(home, data, *copy, deadline));
+        let find_object = |id: CopyId| async move {
+            let objects = vec![(id.to_object_id(home.inode), None)];
+            let objects = ObjectClient::new(home.client).inspect_objects(id.server, objects).await;
+            objects.ok()?.iter().any(|object| object.size > 0).then_some(id)
+        };
+        let removed_ids = data.removed_copies.iter().map(|it| it.id).filter(|id| is_examined(*id));
+        let (replies, reusable_copies) =
+            futures::join!(join_all(confirmations), join_all(removed_ids.map(find_object)));
+        let mut findings = Findings {
+            confirmed_copies: Vec::new(),
+            failed_copies: self.failed_copies.clone(),
+            reusable_copies: reusable_copies.into_iter().flatten().collect(),
+            excluded_servers: self.failed_copies.iter().map(|id| id.server).collect(),
+        };
+        for ((_, copy), reply) in copies.into_iter().zip(replies) {
+            match reply? {
+                Ok(()) => findings.confirmed_copies.push(copy.get_id()),
+                Err(DataError::StaleEpoch { .. }) => return Err(Errno::ESTALE.into()),
+                Err(_) => findings.failed_copies.push(copy.get_id()),
+            }
+        }
+        Ok(findings)
+    }
+
+    /// Returns `None` if the file needs no comparison.
+    fn list_compared_stripes(&self, data: &DataState) -> Option<Vec<usize>> {
+        let stripes = &data.layout.stripes;
+        let is_joining = |index: &usize| stripes[*index].copies.iter().any(|copy| copy.is_joining);
+        let joining_indexes = Vec::from_iter((0..stripes.len()).filter(is_joining));
+        let can_clear_flag = data.may_differ && !data.sharing.is_shared();
+        match self.scope {
+            Scope::Reconfigure => None,
+            Scope::Synchronize if joining_indexes.is_empty() && !can_clear_flag => None,
+            Scope::Synchronize if !data.may_differ => Some(joining_indexes),
+            Scope::Synchronize | Scope::RestoreBlocks => Some(Vec::from_iter(0..stripes.len())),
+        }
+    }
+
+    async fn synchronize_copies(
+        &mut self,
+        data: &DataState,
+        stripe_indexes: Vec<usize>,
+    ) -> Result<(), Error> {
+        let synchronize = |index| synchronize_stripe(self.worker, self.home.inode, data, index);
+        let mut versions = CopyVersions::default();
+        match try_join_all(stripe_indexes.into_iter().map(synchronize)).await {
+            Ok(results) => results.iter().for_each(|result| versions.merge_versions(result)),
+            Err(error) => return self.handle_failure(error),
+        }
+        self.scope = Scope::Synchronize;
+        let is_joining = data.layout.list_copies().any(|(_, copy)| copy.is_joining);
+        if is_joining || data.may_differ {
+            self.home.change_data(DataChange::FinishRepair { epoch: data.epoch, versions }).await?;
+        }
+        self.worker.counts.lock().repaired_file_count += u64::from(is_joining);
+        Ok(())
+    }
+
+    fn handle_failure(&mut self, error: CopyError) -> Result<(), Error> {
+        match error.failure {
+            CopyFailure::StaleEpoch | CopyFailure::Restarted(_) => {}
+            CopyFailure::Silent(error) => return Err(error),
+            CopyFailure::Failed(error) if error.is_retryable() => return Err(error),
+            CopyFailure::Lost(_) | CopyFailure::NoSpace | CopyFailure::Failed(_) => {
+                tracing::warn!(inode = %self.home.inode, ?error, "a copy has failed during a repair");
+                self.failed_copies.push(error.copy);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the objects of removed copies. Returns whether there were any that it could delete.
+    async fn delete_copies(&self, data: &DataState, servers: &ServerView) -> Result<bool, Error> {
+        let Self { home, .. } = *self;
+        let delete_copy = |&RemovedCopy { stripe_index, id }| async move {
+            let server = id.server;
+            let stripe_index = usize::from(stripe_index);
+            let in_sync_count = data.layout.stripes[stripe_index].list_in_sync_copies().count();
+            if servers.is_removed(server) {
+                return Some(id);
+            } else if in_sync_count < data.layout.get_copy_count().into() {
+                // The object may yet rejoin.
+                return None;
+            }
+            let incarnation = servers.get_status(server)?.incarnation;
+            let objects = ObjectClient::new(home.client);
+            objects
+                .delete_copy((server, incarnation), id.to_object_id(home.inode), data.epoch)
+                .await
+                .ok()
+                .and(Some(id))
+        };
+        let results = join_all(data.removed_copies.iter().map(delete_copy)).await;
+        let copies = Vec::from_iter(results.into_iter().flatten());
+        if copies.is_empty() {
+            return Ok(false);
+        }
+        home.change_data(DataChange::ForgetCopies { epoch: data.epoch, copies }).await?;
+        Ok(true)
+    }
+}
+
+/// Returns the cluster's copy count if the file follows it and has another.
+pub(super) fn find_new_default_count(data: &DataState, servers: &ServerView) -> Option<u8> {
+    let layout = &data.layout;
+    let follows_default = layout.policy.copy_count == 0 && !layout.is_empty();
+    servers
+        .settings
+        .copy_count
+        .filter(|count| follows_default && *count != layout.default_copy_count)
+}

@@ -1,0 +1,129 @@
+//! Counts and repairs the files in the shard's queue.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, TryStreamExt};
+use varve_proto::{InodeId, QueueReason};
+
+use super::file_repair::{FileRepair, Scope};
+use super::{ShardAccess, Worker};
+
+const PAGE_ENTRY_COUNT: usize = 4096;
+/// Reading a page takes about 1 ms, so this bounds the share of a core.
+const PAGE_PAUSE: Duration = Duration::from_millis(50);
+const COUNT_PERIOD: Duration = Duration::from_millis(500);
+/// Files that are repaired together. Small files wait for round trips, not for the throttle.
+const CONCURRENT_FILE_COUNT: usize = 32;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct QueueCounts {
+    pub(super) degraded_file_count: u64,
+    pub(super) moving_file_count: u64,
+    /// Files that await a comparison, or the deletion of a removed copy.
+    other_file_count: u64,
+}
+
+/// Returns the current queue, in pages.
+fn read_queue<'a>(
+    worker: &'a Worker<'_>,
+    shard: &'a impl ShardAccess,
+    changes: Vec<(InodeId, Option<QueueReason>)>,
+) -> impl Stream<Item = io::Result<Vec<(InodeId, QueueReason)>>> + 'a {
+    let read_page = move |cursor: Option<(Option<InodeId>, BTreeMap<_, _>)>| async move {
+        let Some((after, mut changes)) = cursor else { return Ok(None) };
+        if after.is_some() {
+            worker.service.engine.sleep(PAGE_PAUSE).await;
+        }
+        let mut entries = shard.scan_queue(after, PAGE_ENTRY_COUNT)?;
+        let last_inode = entries.get(PAGE_ENTRY_COUNT - 1).map(|(inode, _)| *inode);
+        let cursor = last_inode.map(|inode| (last_inode, changes.split_off(&InodeId(inode.0 + 1))));
+        entries.retain(|(inode, _)| !changes.contains_key(inode));
+        entries.extend(changes.into_iter().filter_map(|(inode, reason)| Some(inode).zip(reason)));
+        Ok(Some((entries, cursor)))
+    };
+    futures::stream::try_unfold(Some((None, BTreeMap::from_iter(changes))), read_page)
+}
+
+pub(super) async fn count_queue(
+    worker: &Worker<'_>,
+    shard: &impl ShardAccess,
+) -> io::Result<QueueCounts> {
+    let count_page = async |mut counts: QueueCounts, entries: Vec<_>| {
+        for (_, reason) in entries {
+            match reason {
+                QueueReason::MissingCopy => counts.degraded_file_count += 1,
+                QueueReason::ExtraCopy => counts.moving_file_count += 1,
+                QueueReason::Comparison | QueueReason::RemovedCopy => counts.other_file_count += 1,
+                QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => {}
+            }
+        }
+        Ok(counts)
+    };
+    let pages = read_queue(worker, shard, shard.list_queue_changes().await?);
+    pages.try_fold(QueueCounts::default(), count_page).await
+}
+
+/// Keeps the published status current.
+pub(super) async fn run_counts(worker: &Worker<'_>, shard: &impl ShardAccess) -> Infallible {
+    loop {
+        // A scan's results are published only with a count that includes the files that it queued.
+        let scan = worker.counts.lock().scan;
+        match count_queue(worker, shard).await {
+            Ok(counts) => {
+                worker.counts.lock().queue = counts;
+                shard.publish_status(worker.get_status(scan));
+                worker
+                    .service
+                    .engine
+                    .run_until(
+                        worker.service.engine.get_time() + COUNT_PERIOD,
+                        worker.count_requests.notified(),
+                    )
+                    .await;
+            }
+            Err(error) => worker.pause_after_error(&error).await,
+        }
+    }
+}
+
+/// Runs a pass whenever the queue or a server has changed, and with a growing delay otherwise.
+pub(super) async fn run_repairs(worker: &Worker<'_>, shard: &impl ShardAccess) -> Infallible {
+    let mut delay = COUNT_PERIOD;
+    loop {
+        let (servers, counts) = (worker.get_servers(), worker.counts.lock().queue);
+        if counts != QueueCounts::default()
+            && let Err(error) = run_pass(worker, shard).await
+        {
+            worker.pause_after_error(&error).await;
+        }
+        worker.service.engine.sleep(COUNT_PERIOD).await;
+        let has_changed = || {
+            worker.counts.lock().queue != counts || worker.get_servers().has_changed_since(&servers)
+        };
+        worker.wait_until(delay, has_changed).await;
+        delay = if has_changed() { COUNT_PERIOD } else { worker.service.hold_term.min(2 * delay) };
+    }
+}
+
+async fn run_pass(worker: &Worker<'_>, shard: &impl ShardAccess) -> io::Result<()> {
+    let select_files = |entries: Vec<(InodeId, QueueReason)>| {
+        // After a rebuild, all removed copies of a server that is down wait for it.
+        let can_delete = worker.get_servers().are_all_connected();
+        let is_due = move |(_, reason): &(InodeId, QueueReason)| match reason {
+            QueueReason::MissingCopy | QueueReason::ExtraCopy | QueueReason::Comparison => true,
+            QueueReason::RemovedCopy => can_delete,
+            QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => false,
+        };
+        futures::stream::iter(entries.into_iter().filter(is_due)).map(Ok)
+    };
+    let repair_file = async |(inode, _)| {
+        FileRepair::new(worker, inode, Scope::Synchronize).run_steps().await;
+        Ok(())
+    };
+    let pages = read_queue(worker, shard, shard.list_queue_changes().await?);
+    let files = pages.map_ok(select_files).try_flatten();
+    files.try_for_each_concurrent(CONCURRENT_FILE_COUNT, repair_file).await
+}

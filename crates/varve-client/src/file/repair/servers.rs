@@ -1,0 +1,130 @@
+//! What a repair worker knows of the data servers.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use varve_proto::{
+    DataOutput, DataRequest, DataServerId, DataServerStatus, DataSettings, MonotonicTime,
+    compute_server_digest,
+};
+
+use crate::data_engine::DataEngine;
+use crate::file::placement::get_statuses;
+use crate::file::server_choice::Candidate;
+
+const SETTINGS_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Condition {
+    Up,
+    Draining,
+    /// It may be rebooting.
+    Down,
+    /// It is down, and is draining or has been down for the rebuild delay.
+    Failed,
+}
+
+#[derive(Clone)]
+pub(super) struct ServerView {
+    pub(super) settings: DataSettings,
+    pub(super) rebuild_delay: Duration,
+    /// For each server, its status, or when it was first seen to be down.
+    states: Vec<Result<DataServerStatus, MonotonicTime>>,
+    time: MonotonicTime,
+}
+
+impl ServerView {
+    pub(super) fn new(rebuild_delay: Duration) -> Self {
+        let (settings, states, time) = Default::default();
+        Self { settings, rebuild_delay, states, time }
+    }
+
+    /// Returns the successor of this view. Also gives the latest settings to servers that lack them.
+    pub(super) async fn refresh_view(&self, engine: &DataEngine) -> Self {
+        let statuses = get_statuses(engine).await;
+        let time = engine.get_time();
+        let create_state = |(index, status): (usize, Result<_, _>)| {
+            status.map_err(|_| self.states.get(index).and_then(|it| it.err()).unwrap_or(time))
+        };
+        let states = statuses.into_iter().enumerate().map(create_state).collect();
+        let settings = fetch_settings(engine, &self.settings).await;
+        let view = Self { settings, states, time, ..*self };
+        // The digest must not announce settings that this worker could not read.
+        let is_behind =
+            view.list_statuses().any(|it| it.1.settings_version > view.settings.version);
+        if is_behind { self.clone() } else { view }
+    }
+
+    /// Returns the servers that are up or draining.
+    pub(super) fn list_statuses(&self) -> impl Iterator<Item = Candidate> {
+        let states = (0..).map(DataServerId).zip(&self.states);
+        states.filter_map(|(server, state)| Some((server, state.ok()?)))
+    }
+
+    pub(super) fn get_status(&self, server: DataServerId) -> Option<&DataServerStatus> {
+        self.states.get(server.to_index())?.as_ref().ok()
+    }
+
+    pub(super) fn get_downtime(&self, server: DataServerId) -> Duration {
+        let start = self.states.get(server.to_index()).and_then(|state| state.err());
+        self.time - start.unwrap_or(self.time)
+    }
+
+    pub(super) fn get_condition(&self, server: DataServerId) -> Condition {
+        let is_draining = self.settings.draining_servers.contains(&server);
+        match self.get_status(server) {
+            Some(_) if is_draining => Condition::Draining,
+            Some(_) => Condition::Up,
+            None if is_draining || self.get_downtime(server) >= self.rebuild_delay => {
+                Condition::Failed
+            }
+            None => Condition::Down,
+        }
+    }
+
+    fn list_servers(&self) -> impl Iterator<Item = DataServerId> {
+        (0..self.states.len() as u16).map(DataServerId)
+    }
+
+    pub(super) fn list_conditions(&self) -> impl Iterator<Item = Condition> {
+        self.list_servers().map(|server| self.get_condition(server))
+    }
+
+    pub(super) fn is_removed(&self, server: DataServerId) -> bool {
+        self.settings.removed_servers.contains(&server)
+    }
+
+    /// Returns whether every server that is expected to run does.
+    pub(super) fn are_all_connected(&self) -> bool {
+        self.list_servers().all(|it| self.get_status(it).is_some() || self.is_removed(it))
+    }
+
+    pub(super) fn compute_digest(&self) -> u32 {
+        compute_server_digest(self.states.iter().flatten())
+    }
+
+    /// Returns whether files may need other work than in the view `earlier`.
+    pub(super) fn has_changed_since(&self, earlier: &Self) -> bool {
+        self.compute_digest() != earlier.compute_digest()
+            || self.list_conditions().ne(earlier.list_conditions())
+    }
+}
+
+/// Exchanges `known` with the connected servers that have another version. Returns the latest.
+pub(in crate::file) async fn fetch_settings(
+    engine: &DataEngine,
+    known: &DataSettings,
+) -> DataSettings {
+    let deadline = engine.get_time() + SETTINGS_TIMEOUT;
+    let exchange_settings = |server| async move {
+        engine.get_status(server).ok().filter(|it| it.settings_version != known.version)?;
+        let request = DataRequest::ExchangeSettings(known.clone());
+        match engine.send_request(server, deadline, &request).await {
+            Ok(Ok((DataOutput::Settings(settings), _))) => Some(settings),
+            _ => None,
+        }
+    };
+    let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
+    let replies = join_all(servers.map(exchange_settings)).await;
+    replies.into_iter().flatten().fold(known.clone(), Ord::max)
+}

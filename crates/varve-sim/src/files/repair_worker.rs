@@ -1,0 +1,107 @@
+//! Connects a production repair worker, which runs on a client's machine, to its simulated shard.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+
+use futures::channel::oneshot;
+use varve_client::ShardAccess;
+use varve_core::{ShardStateMachine, scan_files, scan_queue};
+use varve_proto::{DataRepairStatus, FilePage, FileState, InodeId, QueueReason, ShardId};
+
+use crate::cluster::Cluster;
+
+type Call = Box<dyn FnOnce(&mut ShardStateMachine)>;
+
+pub(super) struct SimulatedShardAccess {
+    id: ShardId,
+    calls: RefCell<Vec<Call>>,
+    /// What the leader's store held at the latest [`Self::serve_calls`].
+    pub(super) files: RefCell<Vec<(InodeId, FileState)>>,
+    pub(super) queue: RefCell<Vec<(InodeId, QueueReason)>>,
+    pub(super) status: Cell<DataRepairStatus>,
+}
+
+impl SimulatedShardAccess {
+    pub(super) fn new(id: ShardId) -> Self {
+        let (calls, files, queue, status) = Default::default();
+        Self { id, calls, files, queue, status }
+    }
+
+    pub(super) fn serve_calls(&self, cluster: &mut Cluster) {
+        let Some(leader) = cluster.find_leader(self.id) else { return };
+        if !self.calls.borrow().is_empty() {
+            cluster.update_state_machine(self.id, |shard| {
+                self.calls.take().into_iter().for_each(|call| call(shard))
+            });
+        }
+        let disk = cluster.get_disk(leader);
+        let store_ids = disk.list_stores().into_iter().filter(|store| store.shard == self.id);
+        if let Some(store) = store_ids.max().and_then(|id| disk.find_store(id)) {
+            self.files.replace(
+                scan_files(store, InodeId(0), usize::MAX).expect("the store is intact").files,
+            );
+            self.queue.replace(scan_queue(store, None, usize::MAX).expect("the store is intact"));
+        }
+    }
+
+    async fn call_shard<T: 'static>(&self, call: fn(&mut ShardStateMachine) -> T) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.calls.borrow_mut().push(Box::new(move |shard| drop(sender.send(call(shard)))));
+        receiver.await.expect("a call is kept until it runs")
+    }
+}
+
+impl ShardAccess for SimulatedShardAccess {
+    fn get_id(&self) -> ShardId {
+        self.id
+    }
+
+    async fn write_checkpoint(&self) -> io::Result<()> {
+        let request_checkpoint = |shard: &mut ShardStateMachine| {
+            shard.request_checkpoint();
+            shard.get_status().counters.checkpoint_count
+        };
+        let mut start_count = u64::MAX;
+        loop {
+            // A restart resets the count, and the first checkpoint may have begun before the call.
+            let count = self.call_shard(request_checkpoint).await;
+            start_count = start_count.min(count);
+            if count >= start_count + 2 {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Each page has one file.
+    fn scan_files(&self, start: InodeId, _: usize) -> io::Result<FilePage> {
+        let files = self.files.borrow();
+        let mut files = files.iter().filter(|(inode, _)| *inode >= start).cloned();
+        Ok(FilePage {
+            files: files.next().into_iter().collect(),
+            next_inode: files.next().map(|it| it.0),
+        })
+    }
+
+    fn scan_queue(
+        &self,
+        after: Option<InodeId>,
+        max_count: usize,
+    ) -> io::Result<Vec<(InodeId, QueueReason)>> {
+        Ok(self
+            .queue
+            .borrow()
+            .iter()
+            .filter(|it| Some(it.0) > after)
+            .take(max_count)
+            .copied()
+            .collect())
+    }
+
+    async fn list_queue_changes(&self) -> io::Result<Vec<(InodeId, Option<QueueReason>)>> {
+        Ok(self.call_shard(|shard| shard.list_queue_changes()).await)
+    }
+
+    fn publish_status(&self, status: DataRepairStatus) {
+        self.status.set(status);
+    }
+}
