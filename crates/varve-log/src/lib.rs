@@ -27,6 +27,7 @@ mod format;
 mod reader;
 mod segment;
 pub mod server_directory;
+#[cfg(feature = "test-support")]
 mod simulated;
 mod start;
 mod storage;
@@ -36,6 +37,7 @@ pub use error::LogError;
 pub use format::{LOG_VERSION, LogHeader};
 pub use reader::{Batch, LogReader};
 pub use segment::{Segment, SegmentPlan, format_log, read_log_header, write_log_header};
+#[cfg(feature = "test-support")]
 pub use simulated::SimulatedStorage;
 pub use start::LogStart;
 pub use storage::{DirectoryStorage, Storage};

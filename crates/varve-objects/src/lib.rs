@@ -22,6 +22,7 @@ mod replay;
 pub mod row;
 mod scrub;
 mod session;
+#[cfg(feature = "test-support")]
 mod simulated;
 mod stamp_waiters;
 mod store;
@@ -35,5 +36,6 @@ pub use record::FileOperation;
 pub use replay::{LogExtent, visit_records};
 pub use scrub::Scrubber;
 pub use session::Session;
+#[cfg(feature = "test-support")]
 pub use simulated::SimulatedDisk;
 pub use store::{Response, Store, StoreSettings};

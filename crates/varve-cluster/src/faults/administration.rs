@@ -58,18 +58,26 @@ fn run_line(cluster: &LocalCluster, arguments: &str) -> anyhow::Result<()> {
     run_command(&mut command).with_context(|| format!("`varve {arguments}` failed"))
 }
 
-/// Kills all servers, and restarts them without the other members of one of `survivor`'s shards.
-/// The survivor was in sync, so `varve recover` must lose nothing. Then the others return.
+/// Kills all servers, and restarts them with only one member of some shard. That member was in sync,
+/// so `varve recover` must lose nothing. Then the others return.
 pub(super) fn recover_after_power_loss(
     cluster: &LocalCluster,
-    survivor: MetadataServerId,
+    random: &mut fastrand::Rng,
 ) -> anyhow::Result<()> {
     let servers = cluster.list_metadata_servers()?;
-    let shards = cluster.fetch_redundancy()?.context("no server replicates")?.list_shards();
-    let shard = shards.into_iter().find(|shard| shard.in_sync.contains(&survivor));
-    let members: MetadataServerSet = shard.into_iter().flat_map(|shard| shard.in_sync).collect();
+    let redundancy = cluster.fetch_redundancy()?.context("no server replicates")?;
+    let voters: MetadataServerSet = redundancy.map.voters.iter().copied().collect();
+    let mut candidates = Vec::new();
+    for shard in redundancy.list_shards() {
+        let members: MetadataServerSet = shard.in_sync.into_iter().collect();
+        candidates.extend(members.iter().map(|survivor| servers - (members - survivor.into())));
+    }
+    // Recovery changes the map, which takes a majority of the voters.
+    candidates.retain(|&started_servers| 2 * (started_servers & voters).len() > voters.len());
+    let started_servers =
+        random.choice(candidates).context("the voters tolerate too few failures")?;
     cluster.kill_running_servers(servers)?;
-    cluster.start_metadata_servers(servers - (members - survivor.into()))?;
+    cluster.start_metadata_servers(started_servers)?;
     run_line(cluster, "recover --accept-data-loss")?;
     check_progress(cluster)?;
     cluster.start_metadata_servers(servers)

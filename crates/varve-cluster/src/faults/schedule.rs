@@ -178,8 +178,8 @@ impl<'a> FaultSchedule<'a> {
                 self.run_beside_faults(Administration::CancelDrain(server))
             }
             FaultKind::Recover => {
-                self.record_fault(kind, server)?;
-                administration::recover_after_power_loss(cluster, server)?;
+                self.record_fault(kind, ())?;
+                administration::recover_after_power_loss(cluster, &mut self.random)?;
                 self.run_usual_faults()
             }
             FaultKind::FullDisk => {
