@@ -90,13 +90,13 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
 }
 
 /// Keys that a scan could not read. A bad block hides its range in all tables of the store.
-pub(crate) struct Gap {
-    pub(crate) keys: Range<Bytes>,
-    pub(crate) cause: io::Error,
+pub struct Gap {
+    pub keys: Range<Bytes>,
+    pub cause: io::Error,
 }
 
 /// Scans `start..end`. After an error, every key below the returned gap has been visited.
-pub(crate) fn scan_until_gap(
+pub fn scan_until_gap(
     store: &dyn StoreReader,
     start: &[u8],
     end: &[u8],

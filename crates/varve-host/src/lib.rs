@@ -35,7 +35,7 @@ pub use config::{Conditions, HostConfig, HostSettings};
 pub use context::Notice;
 pub use copy::{ChunkRead, CopyId, CopyRequest, CopyResponse, CopyWrites, KeyChunk};
 pub use frame_queue::{Endpoint, SocketId};
-pub use gaps::LostRanges;
+pub use gaps::{Gap, LostRanges, scan_until_gap};
 pub use host::{Host, HostError};
 pub use job::{CheckpointSource, Job, JobResult, LogReplay, RetainedTable, StoreId, WriteFailure};
 pub use log::{LogEntry, LogRestorer, ReplicaBase, RestoreError, RestoredLog, StoreSummary};

@@ -182,7 +182,9 @@ impl Store {
         let durable = context.logs.get_durable_position(self.shard);
         assert!(position <= durable, "{store} would reach {position:?}, beyond {durable:?}");
         let end = context.logs.find_point(self.shard, position).expect("the log covers the store");
-        let retained = demands.retains_tables.then_some(RetainedTable { store, end });
+        // A checkpoint at the previous position changes nothing, and must not replace that one's table.
+        let is_retained = demands.retains_tables && position > self.base.point.position;
+        let retained = is_retained.then_some(RetainedTable { store, end });
         self.activity = Some(Activity::Checkpointing { end, owner, retained });
         context.jobs.push_back(Job::WriteCheckpoint { store, source, retained });
     }

@@ -303,6 +303,7 @@ impl EventLoop {
             }
             Event::SetFaults(faults, reply) => {
                 self.faults = faults;
+                crate::panics::inject_panics(&mut self.host, faults.panicking_shards);
                 self.log.send_command(LogCommand::SetFaults(faults));
                 self.connections.set_faults(&mut self.host, faults);
                 self.update_conditions();

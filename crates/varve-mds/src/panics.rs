@@ -3,6 +3,9 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use varve_host::Host;
+use varve_proto::ShardSet;
+
 thread_local! {
     static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
 }
@@ -28,4 +31,13 @@ pub(crate) fn contain_panic<T>(run_shard: impl FnOnce() -> T) -> Result<T, Strin
         let message = message.or(payload.downcast_ref().copied()).unwrap_or_default();
         format!("its state machine panicked: {message}")
     })
+}
+
+/// Carries out `Faults::panicking_shards`.
+pub(crate) fn inject_panics(host: &mut Host, shards: ShardSet) {
+    for leadership in
+        Vec::from_iter(host.iterate_leaderships().filter(|it| shards.contains(it.shard)))
+    {
+        host.call_server(leadership, Box::new(|_| panic!("injected fault")));
+    }
 }

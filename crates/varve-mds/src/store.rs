@@ -2,6 +2,8 @@
 //!
 //! Ingestion is atomic and durable, so RocksDB needs neither its WAL nor a memtable.
 
+#[cfg(test)]
+mod damage_tests;
 mod database;
 mod jobs;
 mod memory;

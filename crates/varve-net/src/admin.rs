@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
     ChannelHeader, LeaderEpoch, LeaderHint, MetadataServerId, MetadataServerSet, SectionKind,
-    ShardId, ShardStatus,
+    ShardId, ShardSet, ShardStatus,
 };
 
 use crate::{
@@ -49,6 +49,8 @@ pub struct Faults {
     pub outgoing_delay: LinkDelay,
     /// The server ignores votes, outcomes and recovery messages, so its transactions stay in doubt.
     pub is_withholding_outcomes: bool,
+    /// Each of these shards that the server leads when the faults are set panics once.
+    pub panicking_shards: ShardSet,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

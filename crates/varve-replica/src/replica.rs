@@ -441,7 +441,7 @@ impl Replica {
         let has_intact_target = self.entry.targets.iter().any(|&server| {
             environment.storage.get_condition(server, self.group) == StoreCondition::Intact
         });
-        if self.log.is_some()
+        if (self.log.is_some() || self.is_damaged)
             && is_replaced
             && has_intact_target
             && environment.measure_wait(self.entry_time) >= environment.settings.stabilization_delay

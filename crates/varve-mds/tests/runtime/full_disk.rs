@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use varve_mds::{ServerHandle, format_server};
 use varve_net::AdminRequest;
-use varve_proto::{Change, Errno, MetadataServerId};
+use varve_proto::{Change, ChangeOutput, Errno, MetadataServerId, XattrChange};
 
 use crate::harness::{Cluster, create_file_change, create_name};
 
@@ -74,6 +74,38 @@ async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
     std::fs::remove_file(volume.path.join("filler")).unwrap();
     checkpoint.await.unwrap().unwrap();
     cluster.wait_for_status(0, |status| status.free_bytes > 16 << 20).await;
+    client.run_change(create_file_change(parent, "new")).await.unwrap();
+    server.stop().unwrap();
+}
+
+#[tokio::test]
+async fn removals_return_their_space_on_a_disk_that_the_namespace_has_filled() {
+    let cluster = Cluster::create(1);
+    let volume = Volume::mount(&cluster.directory.path().join("volume"));
+    let mut options = cluster.get_options(0);
+    options.directory = volume.path.join("mds");
+    options.settings.reserve_bytes = 30 << 20;
+    options.settings.checkpoint_interval = crate::harness::TIMEOUT;
+
+    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
+    let server = ServerHandle::start(options).unwrap();
+    let (mut client, parent) = (cluster.connect_client(0).await, cluster.config.get_root());
+    let names = Vec::from_iter((0..150).map(|index| index.to_string()));
+    for name in &names {
+        let output = client.run_change(create_file_change(parent, name)).await;
+        let Ok(ChangeOutput::Created { node, .. }) = output else { panic!("{output:?}") };
+        let change = XattrChange::Set((0..60_000).map(|_| fastrand::u8(..)).collect());
+        let result =
+            client.run_change(Change::ChangeXattr { node, name: b"user.a".into(), change }).await;
+        result.unwrap();
+    }
+    cluster.connect_admin(0).await.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
+    cluster.wait_for_status(0, |status| status.is_full).await;
+    for name in &names {
+        client.run_change(Change::Unlink { parent, name: create_name(name) }).await.unwrap();
+    }
+    cluster.connect_admin(0).await.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
+    cluster.wait_for_status(0, |status| !status.is_full).await;
     client.run_change(create_file_change(parent, "new")).await.unwrap();
     server.stop().unwrap();
 }

@@ -32,6 +32,8 @@ pub(super) fn draw_storage_settings(config: &mut ClusterConfig, random: &mut Rng
     let settings = &mut config.host_settings;
     settings.copy_bytes_per_second = random.draw_from(&[4000, 32 << 20]);
     settings.scrub_bytes_per_second = random.draw_from(&[20_000, 4 << 20]);
+    // A damaged follower may be unable to replay, and then needs the tables to keep up.
+    settings.ships_tables = true;
     settings.min_scrub_pause = random.draw_from(&[SECOND / 10, SECOND * 3]);
     settings.replication.retained_bytes = random.draw_from(&[0, 10_000, 1 << 30]);
 }
@@ -61,7 +63,7 @@ impl Run {
             match self.random.u32(..5) {
                 0 => self.run_with_hot_bad_blocks(shard),
                 1 => self.run_copy_under_load(server),
-                2 => self.run_with_full_member(server),
+                2 => self.run_with_full_member(shard, server),
                 3 => self.run_with_damaged_log(server),
                 _ => self.run_with_failing_shard(shard),
             }
@@ -125,8 +127,7 @@ impl Run {
     }
 
     /// The shard refuses growth and accepts removals, whichever member is full.
-    fn run_with_full_member(&mut self, server: MetadataServerId) {
-        record_mark("member_disk_full");
+    fn run_with_full_member(&mut self, shard: ShardId, server: MetadataServerId) {
         assert_eq!(self.change_file("old", true), Ok(()));
         self.cluster.apply_fault(Fault::SetDiskSpace(server, DiskSpace::BelowReserve));
         if self.random.bool() {
@@ -134,7 +135,12 @@ impl Run {
         }
         self.cluster.run_for(SECOND * 5);
         self.cluster.wait_until_replicated();
-        assert_eq!(self.change_file("new", true), Err(Errno::ENOSPC));
+        let result = self.change_file("refused", true);
+        // The copy may have moved to a server with space.
+        if self.list_targets(shard).contains(&server) {
+            record_mark("member_disk_full");
+            assert_eq!(result, Err(Errno::ENOSPC));
+        }
         assert_eq!(self.change_file("old", false), Ok(()));
         self.cluster.apply_fault(Fault::SetDiskSpace(server, DiskSpace::Ample));
         self.cluster.run_for(SECOND);

@@ -72,9 +72,16 @@ impl Run {
         self.wait_for_equal_checkpoints(shard);
         let keys =
             list_member_stores(&self.cluster, shard)[0].expect("a member has a store").list_keys();
-        let bounds =
-            Vec::from_iter(keys.iter().step_by(self.random.usize(1..=keys.len().div_ceil(4))));
-        self.add_bad_blocks(shard, bounds.windows(2).map(|pair| pair[0].clone()..pair[1].clone()));
+        // Like those of RocksDB, the bounds of a block are short prefixes of keys.
+        let bounds = Vec::from_iter(
+            keys.iter()
+                .map(|key| &key[..key.len().min(16)])
+                .step_by(self.random.usize(1..=keys.len().div_ceil(4))),
+        );
+        self.add_bad_blocks(
+            shard,
+            bounds.windows(2).map(|pair| pair[0].to_vec()..pair[1].to_vec()),
+        );
 
         let servers = self.cluster.get_all_servers();
         servers.iter().for_each(|server| self.cluster.apply_fault(Fault::KillServer(server)));

@@ -1,0 +1,181 @@
+//! Bad blocks and missing files on metadata servers.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::{ClusterSpecification, Redundancy};
+use varve_net::AdminRequest;
+use varve_proto::MetadataServerId;
+
+use crate::support::*;
+
+pub(crate) const FILE_COUNT: usize = 3000;
+/// The entries of `/files` make a table this large, and fill most of it.
+const MIN_TABLE_BYTES: u64 = 40_000;
+
+fn get_file_path(index: usize) -> String {
+    format!("/files/{:032x}", (index as u128 + 1).wrapping_mul(u128::MAX / 1_000_003 * 618_033))
+}
+
+/// Creates `/files` on shard 0, and returns once `servers` have them in a table.
+pub(crate) fn create_files(cluster: &TestCluster, servers: &[MetadataServerId]) {
+    cluster.run_successfully(["mkdir", "--servers", "0", "/files"]);
+    let create_line = |index| format!("{}\tok\tcreate\t{}\n", index % 500, get_file_path(index));
+    let trace_path = cluster.get_scratch_path("trace");
+    fs::write(&trace_path, String::from_iter((0..FILE_COUNT).map(create_line))).unwrap();
+    // The next periodic checkpoint then follows the last file.
+    send_admin_request(cluster, servers[0], AdminRequest::WriteCheckpoint);
+    cluster.run_successfully(["replay".as_ref(), trace_path.as_os_str()]);
+    send_admin_request(cluster, servers[0], AdminRequest::WriteCheckpoint);
+    wait_until("each copy has the table", || {
+        servers.iter().all(|&server| find_table(cluster, server).is_some())
+    });
+}
+
+fn list_files(directory: &Path, name_part: &str) -> Vec<PathBuf> {
+    let entries = directory.read_dir().unwrap().map(Result::unwrap);
+    entries
+        .filter(|it| it.file_name().to_string_lossy().contains(name_part))
+        .map(|it| it.path())
+        .collect()
+}
+
+/// Returns the table with the entries of `/files`.
+fn find_table(cluster: &TestCluster, server: MetadataServerId) -> Option<PathBuf> {
+    let tables = list_files(&cluster.get_server_directory(server).join("store"), ".sst");
+    tables.into_iter().find(|path| path.metadata().is_ok_and(|it| it.len() >= MIN_TABLE_BYTES))
+}
+
+/// `get_offset` gets the size of the file.
+fn flip_bit(path: &Path, get_offset: impl Fn(u64) -> u64) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let (offset, mut byte) = (get_offset(file.metadata().unwrap().len()), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+}
+
+pub(crate) fn count_log_lines(
+    cluster: &TestCluster,
+    server: MetadataServerId,
+    text: &str,
+) -> usize {
+    fs::read_to_string(cluster.get_log_path(server)).unwrap().matches(text).count()
+}
+
+fn count_copies(cluster: &TestCluster, server: MetadataServerId) -> usize {
+    count_log_lines(cluster, server, "installed a copy of shard 0\n")
+}
+
+#[track_caller]
+pub(crate) fn assert_files_exist(cluster: &TestCluster) {
+    assert_eq!(cluster.run_successfully(["ls", "/files"]).lines().count(), FILE_COUNT);
+}
+
+fn is_healthy(redundancy: &Redundancy) -> bool {
+    redundancy.is_settled()
+        && redundancy.statuses.iter().flatten().all(|status| status.storage.conditions.is_empty())
+}
+
+#[test]
+fn copies_with_different_bad_blocks_merge_without_a_failed_call() {
+    let cluster = start_cluster(4);
+    wait_for_redundancy(&cluster, "all copies exist", is_healthy);
+    let servers = get_first_targets(&cluster);
+    create_files(&cluster, &servers);
+    cluster.kill_running_servers(cluster.list_metadata_servers().unwrap()).unwrap();
+    for (server, percent) in servers.into_iter().zip([10, 30, 50]) {
+        flip_bit(&find_table(&cluster, server).unwrap(), |size| size * percent / 100);
+    }
+    let copy_counts = servers.map(|server| count_copies(&cluster, server));
+    cluster.start_all().unwrap();
+    assert_files_exist(&cluster);
+    for (server, count) in servers.into_iter().zip(copy_counts) {
+        wait_until("the copy is repaired", || count_copies(&cluster, server) > count);
+    }
+    wait_for_redundancy(&cluster, "no copy is damaged", is_healthy);
+    cluster.run_successfully(["fsck"]);
+}
+
+/// The preferred leader of shard 0 restarts after `damage_store`, which gets its table's path.
+fn check_repair(damage_store: impl Fn(&Path)) {
+    let cluster = start_cluster(4);
+    wait_for_redundancy(&cluster, "all copies exist", is_healthy);
+    let servers = get_first_targets(&cluster);
+    create_files(&cluster, &servers);
+    cluster.kill_server(servers[0]).unwrap();
+    damage_store(&find_table(&cluster, servers[0]).unwrap());
+    cluster.start_server(servers[0]).unwrap();
+    let pid = cluster.get_pid(servers[0]);
+    wait_until("the copy is replaced", || {
+        assert_files_exist(&cluster);
+        count_copies(&cluster, servers[0]) > 0
+    });
+    wait_for_redundancy(&cluster, "the server leads again", is_healthy);
+    assert_files_exist(&cluster);
+    cluster.run_successfully(["fsck"]);
+    assert_eq!(cluster.get_pid(servers[0]), pid);
+}
+
+#[test]
+fn missing_table_is_repaired() {
+    check_repair(|table| fs::remove_file(table).unwrap());
+}
+
+#[test]
+fn damaged_manifest_is_repaired() {
+    check_repair(|table| {
+        for manifest in list_files(table.parent().unwrap(), "MANIFEST") {
+            flip_bit(&manifest, |_| 10);
+        }
+    });
+}
+
+#[test]
+fn server_with_a_damaged_log_starts_and_loses_nothing() {
+    let cluster = start_cluster(4);
+    wait_for_redundancy(&cluster, "all copies exist", is_healthy);
+    let server = get_first_targets(&cluster)[0];
+    let load = Load::start_jobs(&cluster);
+    cluster.run_successfully(["touch", "/damaged-record"]);
+    cluster.run_successfully(["touch", "/later-record"]);
+    cluster.kill_server(server).unwrap();
+    for path in list_files(&cluster.get_server_directory(server).join("log"), "segment") {
+        let bytes = fs::read(&path).unwrap();
+        if let Some(offset) = bytes.windows(14).position(|window| window == b"damaged-record") {
+            flip_bit(&path, |_| offset as u64);
+        }
+    }
+    cluster.start_server(server).unwrap();
+    wait_for_redundancy(&cluster, "the server leads again", is_healthy);
+    assert!(count_log_lines(&cluster, server, "the update log is damaged") > 0);
+    cluster.run_successfully(["stat", "/damaged-record", "/later-record"]);
+    load.verify_jobs(&cluster);
+}
+
+#[test]
+fn copies_of_a_damaged_only_copy_fail_the_same_calls_and_report_no_file_as_absent() {
+    let specification =
+        ClusterSpecification { metadata_server_count: 4, replica_count: 1, ..Default::default() };
+    let cluster = start_specified_cluster(specification);
+    let server = MetadataServerId(0);
+    create_files(&cluster, &[server]);
+    cluster.kill_server(server).unwrap();
+    let table = find_table(&cluster, server).unwrap();
+    flip_bit(&table, |size| size / 4);
+    cluster.start_server(server).unwrap();
+    cluster.run_successfully(["set-replicas", "3"]);
+    let list_errors = || {
+        let paths = (0..FILE_COUNT).map(get_file_path);
+        cluster.run_command(["stat".into()].into_iter().chain(paths)).stderr
+    };
+    let errors = list_errors();
+    assert!((1..FILE_COUNT / 10).contains(&errors.lines().count()), "{errors}");
+    assert!(errors.lines().all(|line| line.contains("Input/output error")), "{errors}");
+    cluster.kill_server(server).unwrap();
+    assert!(table.exists(), "the original was deleted, although no copy is intact");
+    assert_eq!(list_errors(), errors);
+    cluster.run_command(["ls", "/files"]).expect_failure(1, &["Input/output error"]);
+    cluster.run_successfully(["mkdir", "--servers", "0", "/new"]);
+}
