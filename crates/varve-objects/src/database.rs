@@ -195,7 +195,7 @@ impl<D: Disk> Database<D> {
         }
         drop(deferred_operations);
         if may_be_repaired {
-            self.scrub.lock().request_recheck(id);
+            self.scrub.lock().request_recheck(id, false);
         }
         Ok(row)
     }

@@ -159,7 +159,7 @@ fn record_bad_blocks<D: Disk>(
         object.database.append_change(object.id, change, |row, _| Some(row))?;
         // Damage is rarely confined to the blocks that a client has read.
         if !object.is_being_scrubbed {
-            object.database.scrub.lock().request_recheck(object.id);
+            object.database.scrub.lock().request_recheck(object.id, true);
         }
     }
     Ok(())

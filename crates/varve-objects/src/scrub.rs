@@ -1,6 +1,6 @@
 //! Checks all blocks in the background, and computes the checksums of torn ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use varve_proto::{OBJECT_BUCKET_COUNT, ObjectId};
 
@@ -26,8 +26,9 @@ pub(crate) struct ScrubState {
     pub request_count: u64,
     /// The `request_count` at the start of the last complete pass.
     finished_request_count: u64,
-    /// Damaged objects that have changed, and so may be intact.
-    recheck_objects: BTreeSet<ObjectId>,
+    /// Damaged objects to check next: with true, a read has found a new bad block, and otherwise a
+    /// change may have repaired the object.
+    recheck_objects: BTreeMap<ObjectId, bool>,
 }
 
 impl ScrubState {
@@ -35,9 +36,9 @@ impl ScrubState {
         self.finished_request_count < self.request_count
     }
 
-    pub(crate) fn request_recheck(&mut self, id: ObjectId) {
+    pub(crate) fn request_recheck(&mut self, id: ObjectId, has_new_damage: bool) {
         if self.recheck_objects.len() < MAX_RECHECK_COUNT {
-            self.recheck_objects.insert(id);
+            *self.recheck_objects.entry(id).or_default() |= has_new_damage;
         }
     }
 }
@@ -99,6 +100,7 @@ impl Scrubber {
         let next_object = state
             .recheck_objects
             .pop_first()
+            .map(|(id, _)| id)
             .or_else(|| self.pass.as_mut()?.listed_objects.pop_first());
         if let Some(id) = next_object {
             self.object = Some(ObjectScrub { id, next_unit_index: 0, is_intact: true });
@@ -184,7 +186,8 @@ impl ObjectScrub {
             return object.delete_object(None);
         }
         // A read may have found a bad block behind the scrub.
-        let is_intact = self.is_intact && !database.scrub.lock().recheck_objects.contains(&self.id);
+        let is_intact =
+            self.is_intact && database.scrub.lock().recheck_objects.get(&self.id) != Some(&true);
         if is_intact && object.row.damage == Some(Damage::BadBlocks) {
             object.set_damage(None)?;
         }

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use varve_proto::limits::DEFAULT_HOLD_TERM;
 use varve_proto::{
     ClientId, DataError, DataOutput, DataReply, DataRequest, DataServerStatus, DiskVersion,
@@ -21,6 +22,7 @@ use crate::range_lock::{ALL_UNITS, Access};
 use crate::read::read_blocks;
 use crate::row::{LOSS_KEY, UnitRow};
 use crate::session::{Session, Sessions};
+use crate::stall::StallDetector;
 use crate::validation::validate_request;
 
 /// Stored units in one reply.
@@ -69,6 +71,8 @@ pub struct Store<D: Disk> {
     pub(crate) database: Database<D>,
     sessions: Sessions,
     has_lost_records: bool,
+    stall_detector: Mutex<StallDetector>,
+    running_write_count: AtomicU64,
     read_bytes: AtomicU64,
     written_bytes: AtomicU64,
     sync_count: AtomicU64,
@@ -82,6 +86,8 @@ impl<D: Disk> Store<D> {
             has_lost_records: database.disk.read_index_row(LOSS_KEY)?.is_some(),
             database,
             sessions: Sessions::default(),
+            stall_detector: Mutex::default(),
+            running_write_count: AtomicU64::new(0),
             read_bytes: AtomicU64::new(0),
             written_bytes: AtomicU64::new(0),
             sync_count: AtomicU64::new(0),
@@ -103,8 +109,11 @@ impl<D: Disk> Store<D> {
         uptime: Duration,
     ) -> Option<Response> {
         let _guard = session.begin_request()?;
-        let (reply, payload) = match self.dispatch_request(session.holder, request, payload, uptime)
-        {
+        let is_write = !payload.is_empty() || matches!(request, DataRequest::Allocate { .. });
+        self.running_write_count.fetch_add(is_write.into(), Relaxed);
+        let result = self.dispatch_request(session.holder, request, payload, uptime);
+        self.running_write_count.fetch_sub(is_write.into(), Relaxed);
+        let (reply, payload) = match result {
             Ok((output, payload)) => (Ok(output), payload),
             Err(failure) => (Err(self.report_failure(failure)?), Bytes::new()),
         };
@@ -208,6 +217,7 @@ impl<D: Disk> Store<D> {
             written_bytes: self.written_bytes.load(Relaxed),
             sync_count: self.sync_count.load(Relaxed),
             damaged_object_count,
+            is_stalled: self.detect_stall(uptime),
             has_lost_records: self.has_lost_records,
             disk_error_count: self.database.disk_error_count.load(Relaxed),
             scrubbed_bytes: scrub.scrubbed_bytes,
@@ -218,6 +228,14 @@ impl<D: Disk> Store<D> {
             default_copy_count: None,
             failure_domain: None,
         }
+    }
+
+    fn detect_stall(&self, uptime: Duration) -> bool {
+        let journal = &self.database.journal;
+        let position = journal.get_durable_prefix().map_or(0, |prefix| prefix.position);
+        let is_waiting =
+            self.running_write_count.load(Relaxed) > 0 || position < journal.get_end_position();
+        self.stall_detector.lock().add_sample(is_waiting.then_some(position), uptime)
     }
 
     /// Logs and counts a disk error. Returns the error to send, if any.

@@ -148,3 +148,28 @@ async fn growing_and_overwritten_files_leave_a_server_that_fills_up() {
     }
     cluster.run_successfully(["fsck"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_continue_without_a_disk_that_hangs_under_a_live_server() {
+    if !has_loop_devices() {
+        return;
+    }
+    let cluster = create_cluster(2);
+    let mut config = cluster.load_config().unwrap();
+    config.data_replica_count = 2;
+    config.save_file(&cluster.get_config_path()).unwrap();
+    let directory = cluster.get_server_directory(get_data_server(0));
+    let disk = LoopDisk::replace_directory(&directory, cluster.get_scratch_path("img"), 256 * MIB);
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    write_file(&client, "/file", &generate_bytes(1, 2 * MIB)).await.unwrap();
+
+    let _freeze = disk.freeze_disk();
+    let expected = generate_bytes(2, 3 * MIB);
+    let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+    file.write_at(0, &expected).await.unwrap();
+    file.close().await.unwrap();
+    assert_same_bytes(&read_file(&create_client(&cluster), "/file").await.unwrap(), &expected, 0);
+    let new_file = client.create_and_open("/new", 0o644).await.unwrap();
+    assert_eq!(get_stripe_servers(&client, &new_file).await, [get_data_server(1)]);
+}

@@ -48,6 +48,14 @@ pub(crate) struct LoopDisk {
     mount: Mount,
 }
 
+pub(crate) struct Freeze<'a>(&'a LoopDisk);
+
+impl Drop for Freeze<'_> {
+    fn drop(&mut self) {
+        let _ = Command::new("fsfreeze").arg("--unfreeze").arg(&self.0.mount.0).status();
+    }
+}
+
 impl LoopDisk {
     /// Moves the contents of `directory` to a new file system in `image`, and mounts it there.
     pub(crate) fn replace_directory(directory: &Path, image: PathBuf, byte_count: usize) -> Self {
@@ -66,6 +74,12 @@ impl LoopDisk {
         run_successfully(
             command.args(["-o", "loop,noinit_itable"]).arg(&self.image).arg(&self.mount.0),
         );
+    }
+
+    /// Blocks all changes to the file system until the result is dropped.
+    pub(crate) fn freeze_disk(&self) -> Freeze<'_> {
+        run_successfully(Command::new("fsfreeze").arg("--freeze").arg(&self.mount.0));
+        Freeze(self)
     }
 
     /// Discards everything that has not reached the device. No process may be using the disk.

@@ -92,9 +92,12 @@ impl DataEngine {
         checksum.await
     }
 
-    /// Returns whether the latest connection to `server`, or attempt at one, has failed.
+    /// Returns whether the latest connection to `server`, or attempt at one, has failed, or its
+    /// disk is stalled.
     pub(super) fn has_failed(&self, server: DataServerId) -> bool {
-        self.update_link(server, |link| !link.is_first_attempt() && link.get_status().is_err())
+        self.update_link(server, |link| {
+            !link.is_first_attempt() && link.get_status().map_or(true, |it| it.is_stalled)
+        })
     }
 
     /// Returns the status in the latest heartbeat of `server`, or why it is not connected.

@@ -57,7 +57,7 @@ pub(super) struct Link {
 
     last_tag: u64,
     reply_senders: BTreeMap<u64, ReplySender>,
-    /// Ends with each message from the server.
+    /// Ends with each message from a server whose disk is not stalled.
     pub(super) silence: Option<Silence>,
 
     /// Locked after the link.
@@ -180,7 +180,6 @@ impl Link {
         payload: Bytes,
     ) {
         let now = driver.get_time();
-        self.silence = None;
         self.silence_deadline = now + self.silence_timeout;
         if let Ok(DataOutput::Status(status)) = reply {
             self.status = status;
@@ -191,6 +190,7 @@ impl Link {
                 self.changes.notify_waiters();
             }
         }
+        self.silence.take_if(|_| !self.status.is_stalled);
         self.update_ledger(driver, tag, &reply);
         if let Some(sender) = self.reply_senders.remove(&tag) {
             // The caller may have timed out.

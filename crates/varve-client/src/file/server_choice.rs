@@ -17,6 +17,9 @@ pub(super) fn rank_servers(
     random: &mut Rng,
 ) -> Vec<Candidate> {
     servers.retain(|(_, status)| !status.is_full() && !status.is_draining);
+    if servers.iter().any(|(_, status)| !status.is_stalled) {
+        servers.retain(|(_, status)| !status.is_stalled);
+    }
     servers.sort_by_key(|(_, status)| (status.is_nearly_full(), !status.free_bytes));
     let Some(&(_, best)) = servers.first() else { return servers };
     let is_preferred = |(_, status): &Candidate| match best.is_nearly_full() {
