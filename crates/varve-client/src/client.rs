@@ -1,9 +1,7 @@
 //! The client handle, and the two calls that all others are built on.
 
 use std::fmt;
-use std::future::poll_fn;
 use std::ops::Deref;
-use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,8 +11,8 @@ use varve_proto::{
     Node, Permissions, Query, QueryOutput, ShardSet, Timestamp,
 };
 
+use crate::backend::{Backend, CallFuture, CallHandle, InProcess};
 use crate::engine::{CallRequest, CallResponse, ClientCounters, Engine, PendingCall};
-use crate::local::LocalConnection;
 use crate::{EntryRevocationListener, Error};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -94,26 +92,19 @@ impl Changed {
 }
 
 /// A call in this process's engine, or in a mount's process.
-pub(crate) type StartedCall<E> = Either<
-    PendingCall<E>,
-    Pin<Box<dyn Future<Output = Result<CallResponse, Error>> + Send + Sync>>,
->;
+pub(crate) type StartedCall<E> = Either<PendingCall<E>, CallFuture>;
 
 /// What all handles of one client share. The driver holds the engine but not this.
 pub(crate) struct Shared {
     pub(crate) engine: Arc<Engine>,
     /// Set by [`Client::attach_data_engine`].
     pub(crate) data_service: OnceLock<Arc<crate::file::DataService>>,
-    /// If set, a mount's process runs the calls, and `engine` has no driver.
-    pub(crate) local_connection: OnceLock<Arc<LocalConnection>>,
+    pub(crate) backend: Box<dyn Backend>,
 }
 
 impl Drop for Shared {
     fn drop(&mut self) {
         self.engine.start_close();
-        if let Some(connection) = self.local_connection.get() {
-            connection.close_connection();
-        }
     }
 }
 
@@ -127,7 +118,7 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) credentials: Arc<Credentials>,
     timeout: Option<Duration>,
-    call_label: u32,
+    pub(crate) call_label: u32,
 }
 
 impl fmt::Debug for Client {
@@ -141,10 +132,14 @@ impl fmt::Debug for Client {
 impl Client {
     /// Returns the client of an engine that the caller drives, with root's credentials.
     pub fn from_engine(engine: Arc<Engine>) -> Self {
+        Self::from_backend(engine, InProcess)
+    }
+
+    pub(crate) fn from_backend(engine: Arc<Engine>, backend: impl Backend + 'static) -> Self {
         Self::from_shared(Arc::new(Shared {
             engine,
             data_service: OnceLock::new(),
-            local_connection: OnceLock::new(),
+            backend: Box::new(backend),
         }))
     }
 
@@ -180,6 +175,10 @@ impl Client {
 
     pub fn get_credentials(&self) -> &Credentials {
         &self.credentials
+    }
+
+    pub fn get_config(&self) -> &crate::engine::EngineConfig {
+        self.get_engine().get_config()
     }
 
     pub fn get_timeout(&self) -> Option<Duration> {
@@ -241,17 +240,10 @@ impl Client {
     /// Call it before the process exits. Otherwise, the writes of a dropped file may be lost, and
     /// other clients' changes to what this client has cached wait up to one lease term.
     pub async fn close(&self) {
-        if let Some(connection) = self.shared.local_connection.get() {
-            return connection.close_connection();
-        }
-        if let Some(service) = self.shared.data_service.get() {
-            service.flush_files(&self.with_timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT))).await;
-        }
-        self.get_engine().start_close();
-        if let Some(service) = self.shared.data_service.get() {
-            service.engine.release_grants().await;
-        }
-        poll_fn(|context| self.get_engine().poll_closed(context.waker())).await;
+        self.shared
+            .backend
+            .close(&self.with_timeout(self.timeout.unwrap_or(DEFAULT_TIMEOUT)))
+            .await;
     }
 
     #[inline]
@@ -289,11 +281,10 @@ impl Client {
         request: CallRequest,
         deadline: MonotonicTime,
     ) -> Result<StartedCall<E>, Error> {
-        if self.is_local() {
-            return Ok(Either::Right(Box::pin(self.clone().forward_call(request, deadline))));
-        }
-        PendingCall::start_call(engine, request, &self.credentials, self.call_label, deadline)
-            .map(Either::Left)
+        Ok(match self.shared.backend.start_call(self, request, deadline)? {
+            CallHandle::Engine(index) => Either::Left(PendingCall::new(engine, index)),
+            CallHandle::Future(future) => Either::Right(future),
+        })
     }
 
     #[inline]

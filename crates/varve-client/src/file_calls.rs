@@ -9,8 +9,6 @@ use varve_proto::{
 
 use crate::data_engine::DataEngine;
 use crate::file::{self, DataService};
-use crate::file_route::FileRoute;
-use crate::local::{LocalCall, LocalFile, LocalOutput};
 use crate::{Client, Error, File, OpenOptions, Symlinks};
 
 /// Sums over the data servers that are connected.
@@ -60,12 +58,7 @@ impl Client {
         options: OpenOptions,
         link_time: Option<MonotonicTime>,
     ) -> Result<File, Error> {
-        if self.is_local() {
-            return Ok(File(FileRoute::Local(
-                Box::pin(LocalFile::open_file(self, file, options)).await?,
-            )));
-        }
-        Ok(File(FileRoute::Direct(file::open_file(self, file, options, link_time).await?)))
+        self.shared.backend.open_linked_file(self, file, options, link_time).await
     }
 
     /// Creates a regular file exclusively and opens it, in one round trip.
@@ -76,22 +69,12 @@ impl Client {
         mode: u16,
         options: OpenOptions,
     ) -> Result<(File, Attributes), Error> {
-        if self.is_local() {
-            let (file, attributes) =
-                Box::pin(LocalFile::create_file(self, parent, name, mode, options)).await?;
-            return Ok((File(FileRoute::Local(file)), attributes));
-        }
-        let (file, attributes) = file::create_file(self, parent, name, mode, options).await?;
-        Ok((File(FileRoute::Direct(file)), attributes))
+        self.shared.backend.create_open_file(self, parent, name, mode, options).await
     }
 
     /// Sets the size of a regular file, which requires write permission.
     pub async fn truncate_file(&self, file: FileHandle, size: u64) -> Result<(), Error> {
-        if self.is_local() {
-            let file = self.open_file(file, OpenOptions::WRITE).await?;
-            return file.truncate(size).await;
-        }
-        file::truncate_file(self, file, size).await
+        self.shared.backend.truncate_file(self, file, size).await
     }
 
     /// Commits this client's buffered writes to `inode`, if there are any.
@@ -123,18 +106,7 @@ impl Client {
     /// Returns each data server's status, in index order. It is current unless the server takes
     /// over 250 ms to answer.
     pub async fn get_data_server_statuses(&self) -> Vec<Result<DataServerStatus, Error>> {
-        if self.is_local() {
-            return match self
-                .run_local_call(LocalCall::GetDataServerStatuses, self.compute_deadline())
-                .await
-            {
-                Ok(LocalOutput::DataServerStatuses(statuses)) => statuses,
-                Ok(output) => vec![Err(Error::from_unexpected_reply(output))],
-                Err(error) => vec![Err(error)],
-            };
-        }
-        let Ok(service) = self.get_data_service() else { return Vec::new() };
-        service.fetch_statuses().await
+        self.shared.backend.get_data_server_statuses(self).await
     }
 
     pub async fn get_data_space(&self) -> DataSpace {

@@ -229,7 +229,7 @@ impl Client {
     }
 
     #[inline]
-    pub(crate) fn check_search_permission(&self, directory: Permissions) -> Result<(), Errno> {
+    pub fn check_search_permission(&self, directory: Permissions) -> Result<(), Errno> {
         directory.check_access(&self.get_effective_credentials(), ACCESS_EXECUTE)
     }
 }

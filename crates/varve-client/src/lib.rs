@@ -24,6 +24,7 @@
 //! All protocol logic is in [`engine`], which has no I/O and no clock of its own. [`Connector`]
 //! drives it with tokio and TLS; a simulator can drive the same code deterministically.
 
+mod backend;
 mod cache;
 mod client;
 pub mod data_engine;
@@ -31,13 +32,13 @@ mod data_transport;
 pub mod engine;
 mod error;
 mod file;
+mod file_backend;
 mod file_calls;
-mod file_route;
 mod handle;
 mod listing;
-mod local;
 mod path;
 mod path_change;
+pub mod proxy;
 mod request;
 mod status;
 mod transport;
@@ -47,17 +48,15 @@ pub use cache::{EntryRevocationListener, InodeLease};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 pub use file::{
-    CopyChecker, CopyReport, File as DirectFile, ObjectClient, OpenOptions, ShardAccess,
-    run_reclaim_worker, run_repair_worker,
+    CopyChecker, CopyReport, ObjectClient, OpenOptions, ShardAccess, run_reclaim_worker,
+    run_repair_worker,
 };
+pub use file_backend::File;
 pub use file_calls::DataSpace;
-pub use file_route::File;
 pub use listing::DirectoryReader;
-pub use local::{
-    ConnectionGrant, ConnectionRequest, LocalServer, MountConnector, SOCKET_XATTR_NAME,
-    WriteListener,
-};
 pub use path_change::PathChange;
+pub use proxy::SOCKET_XATTR_NAME;
+pub use proxy::connector::MountConnector;
 pub use request::Request;
 pub use status::FileSystemStatistics;
 pub use transport::{BootClock, Connector};

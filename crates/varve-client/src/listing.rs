@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use varve_proto::{
-    Attributes, ClientMessage, DirectoryEntry, DirectoryHandle, Errno, Listing, ListingCursor,
-    ListingId, Name, Node, Query, QueryOutput,
+    Attributes, DirectoryEntry, DirectoryHandle, Errno, Listing, ListingCursor, ListingId, Name,
+    Node, Query, QueryOutput,
 };
 
 use crate::client::StartedCall;
@@ -61,13 +61,9 @@ impl Client {
         DirectoryReader::from_output(self, self.query(Query::OpenListing { directory }).await?)
     }
 
-    pub(crate) fn close_listing(&self, listing: ListingId) {
-        match self.shared.local_connection.get() {
-            Some(connection) => connection.close_listing(listing),
-            None => self
-                .get_engine()
-                .send_message(listing.shard, &ClientMessage::CloseListing { listing }),
-        }
+    /// Releases a snapshot that `Query::OpenListing` returned. A [`DirectoryReader`] does that itself.
+    pub fn close_listing(&self, listing: ListingId) {
+        self.shared.backend.close_listing(self, listing);
     }
 }
 

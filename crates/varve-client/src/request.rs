@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use varve_proto::{Change, Credentials, RequestId};
 
 use crate::engine::{CallRequest, CallResponse};
-use crate::local::{LocalCall, LocalOutput};
 use crate::{Changed, Client, Error};
 
 /// A change with its request ID. Any process can submit it any number of times: it is applied at
@@ -36,21 +35,7 @@ pub struct Request {
 impl Client {
     /// Reserves a request ID for `change` on its coordinator. Does not send the change.
     pub async fn prepare_request(&self, change: Change) -> Result<Request, Error> {
-        if self.is_local() {
-            return match self
-                .run_local_call(LocalCall::Prepare(change), self.compute_deadline())
-                .await?
-            {
-                LocalOutput::Prepared(request) => Ok(request),
-                output => Err(Error::from_unexpected_reply(output)),
-            };
-        }
-        let call = CallRequest::Prepare(change.get_coordinator());
-        let CallResponse::Prepared(id) = self.run_call(call, self.compute_deadline(), Ok).await?
-        else {
-            unreachable!("the engine checks reply types")
-        };
-        Ok(self.create_request(id, change))
+        self.shared.backend.prepare_request(self, change).await
     }
 
     pub(crate) fn create_request(&self, id: RequestId, change: Change) -> Request {
@@ -70,13 +55,7 @@ impl Client {
     /// Lets the shard discard the stored result. Later submissions give [`Error::Expired`].
     pub async fn acknowledge_request(&self, request: &Request) -> Result<(), Error> {
         self.check_cluster(request)?;
-        if self.is_local() {
-            let call = LocalCall::Acknowledge(request.clone());
-            return self.run_local_call(call, self.compute_deadline()).await.map(drop);
-        }
-        let call =
-            CallRequest::Acknowledge { shard: request.change.get_coordinator(), id: request.id };
-        self.run_call(call, self.compute_deadline(), |_| Ok(())).await
+        self.shared.backend.acknowledge_request(self, request).await
     }
 
     fn check_cluster(&self, request: &Request) -> Result<(), Error> {

@@ -74,7 +74,8 @@ impl Client {
         results
     }
 
-    pub(crate) async fn probe_shard(&self, shard: ShardId) -> Result<ShardStatus, Error> {
+    /// Returns one result of [`Self::get_cluster_status`].
+    pub async fn probe_shard(&self, shard: ShardId) -> Result<ShardStatus, Error> {
         let now = self.get_engine().get_time();
         let deadline = self.compute_deadline_from(now).min(now + PROBE_TIMEOUT);
         self.run_call(CallRequest::Probe(shard), deadline, |response| {

@@ -11,7 +11,6 @@ use varve_proto::{
 };
 
 use crate::handle::{extract_attributes, extract_bytes, extract_permissions};
-use crate::local::{LocalCall, LocalConnection, LocalOutput};
 use crate::{Client, Error};
 
 /// Whether a symbolic link in the last component of a path is followed. Others always are.
@@ -170,26 +169,23 @@ impl<'a> Walk<'a> {
         })
     }
 
-    /// Lets the mount's process advance over several directories in one exchange. Returns whether
+    /// Lets the backend advance over several directories in one exchange. Returns whether
     /// it has advanced.
-    async fn skip_components_in_mount(&mut self) -> Result<bool, Error> {
+    async fn skip_components_in_backend(&mut self) -> Result<bool, Error> {
+        let (client, deadline) = (self.client, self.get_deadline());
         let path = &self.path;
         let components = std::iter::successors(Some(self.component.clone()), |component| {
             Some(find_component(path, component.end))
         });
-        let names: Vec<_> = components
+        let mut names = components
             .take_while(|component| !find_component(path, component.end).is_empty())
-            .map_while(|component| Name::new(&path[component]).ok())
-            .take(LocalConnection::MAX_WALK_NAME_COUNT)
-            .collect();
-        if names.is_empty() {
+            .map_while(|component| Name::new(&path[component]).ok());
+        let Some(walk) =
+            client.shared.backend.walk_directories(client, self.directory, &mut names, deadline)
+        else {
             return Ok(false);
-        }
-        let call = LocalCall::Walk { directory: self.directory, names };
-        let directories = match self.client.run_local_call(call, self.get_deadline()).await? {
-            LocalOutput::Directories(directories) => directories,
-            output => return Err(Error::from_unexpected_reply(output)),
         };
+        let directories = walk.await?;
         for &directory in &directories {
             self.enter_directory(directory);
             self.component = find_component(&self.path, self.component.end);
@@ -198,7 +194,7 @@ impl<'a> Walk<'a> {
     }
 
     async fn resolve_inner_component(&mut self) -> Result<(), Error> {
-        if self.client.is_local() && self.skip_components_in_mount().await? {
+        if self.skip_components_in_backend().await? {
             return Ok(());
         }
         match self.parse_component()? {

@@ -17,7 +17,8 @@ use fuser::{
 };
 use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
-use varve_client::{BootClock, ConnectionRequest, Error, SOCKET_XATTR_NAME};
+use varve_client::proxy::ConnectionRequest;
+use varve_client::{BootClock, Error, SOCKET_XATTR_NAME};
 use varve_proto::{Errno, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
 
 use crate::attributes::ReplyAttributes;
@@ -325,7 +326,7 @@ impl Filesystem for Adapter {
         &self, request: &Request, number: INodeNo, name: &OsStr, buffer_size: u32,
         reply: ReplyXattr,
     ) {
-        let FileSystem { client, namespace, local_server, .. } = self.file_system;
+        let FileSystem { client, namespace, proxy_server, .. } = self.file_system;
         let caller = Caller::from(request);
         let name = name.as_bytes().to_vec();
         let operation = async move {
@@ -333,7 +334,7 @@ impl Filesystem for Adapter {
                 return Ok(WIRE_VERSION.to_string().into());
             } else if let Some(connection) = ConnectionRequest::from_xattr_name(&name) {
                 let directory = namespace.get_directory(number)?;
-                connect_caller(local_server, caller, connection, directory, false).await?;
+                connect_caller(proxy_server, caller, connection, directory, false).await?;
                 return Ok(Vec::new());
             }
             let read_value = |node| get_xattr(client, caller, node, &name);
@@ -357,11 +358,11 @@ impl Filesystem for Adapter {
         _: u32, _: bool, reply: ReplyEmpty,
     ) {
         if let Some(connection) = ConnectionRequest::from_xattr_name(name.as_bytes()) {
-            let FileSystem { namespace, local_server, .. } = self.file_system;
+            let FileSystem { namespace, proxy_server, .. } = self.file_system;
             let caller = self.end_lookups(request, number);
             return self.dispatcher.run_operation(request, MetadataRead, reply, async move {
                 let directory = namespace.get_directory(number)?;
-                connect_caller(local_server, caller, connection, directory, true).await
+                connect_caller(proxy_server, caller, connection, directory, true).await
             });
         }
         self.run_xattr_change(request, number, name, convert_xattr_change(value, flags), reply);

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle as HandleNumber, FileType, INodeNo};
-use varve_client::{Client, Error, LocalServer};
+use varve_client::{Client, Error};
 use varve_proto::{AttributeChanges, ShardSet};
+use varve_proxy::ProxyServer;
 
 use crate::attributes::ReplyAttributes;
 use crate::call_stack::{CallClassifier, KernelLock, StackClassifier};
@@ -25,7 +26,7 @@ const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The parts of a mount. Each owns its state, and none refers to another.
 pub(crate) struct FileSystem {
     pub(crate) client: Client,
-    pub(crate) local_server: Arc<LocalServer>,
+    pub(crate) proxy_server: Arc<ProxyServer>,
     pub(crate) classifier: Arc<StackClassifier>,
     pub(crate) namespace: Namespace,
     pub(crate) directories: OpenDirectories,

@@ -9,7 +9,8 @@ use anyhow::{Context, anyhow};
 use fuser::{MountOption, SessionACL, SessionUnmounter};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use varve_client::{Client, Connector, LocalServer};
+use varve_client::{Client, Connector};
+use varve_proxy::ProxyServer;
 
 use crate::adapter::Adapter;
 use crate::call_stack::StackClassifier;
@@ -51,7 +52,7 @@ impl Session {
         let page_cache = files.page_cache.clone();
         let write_listener =
             Box::new(move |inode| page_cache.record_socket_write(convert_inode(inode)));
-        let local_server = LocalServer::new(client.clone(), connector, write_listener)
+        let proxy_server = ProxyServer::new(client.clone(), connector, write_listener)
             .context("cannot read the client credentials")?;
         // Requests borrow the file system for the life of the process.
         let file_system = &*Box::leak(Box::new(FileSystem {
@@ -61,7 +62,7 @@ impl Session {
             files,
             outage_monitor: (!has_explicit_timeout).then(|| OutageMonitor::new(client.clone())),
             client,
-            local_server,
+            proxy_server,
         }));
         let readers = Arc::new(ReaderPool::default());
         let dispatcher = Dispatcher::new(Handle::current(), readers.clone(), has_explicit_timeout);

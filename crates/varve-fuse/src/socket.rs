@@ -11,14 +11,16 @@ use std::sync::Arc;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use tokio::net::UnixStream;
-use varve_client::{ConnectionGrant, ConnectionRequest, Error, LocalServer};
+use varve_client::Error;
+use varve_client::proxy::ConnectionRequest;
 use varve_proto::{Capabilities, DirectoryHandle, Errno};
+use varve_proxy::{ConnectionGrant, ProxyServer};
 
 use crate::caller::Caller;
 
 /// Serves `request`, which `caller` has made on `directory`.
 pub(crate) async fn connect_caller(
-    server: &Arc<LocalServer>,
+    server: &Arc<ProxyServer>,
     caller: Caller,
     request: ConnectionRequest,
     directory: DirectoryHandle,

@@ -18,18 +18,25 @@ pub(crate) struct PendingCall<E: Deref<Target = Engine>> {
     index: Option<usize>,
 }
 
-impl<E: Deref<Target = Engine>> PendingCall<E> {
+impl Engine {
+    /// Returns the index of the call, which the caller must pass to [`PendingCall::new`].
     #[inline]
     pub(crate) fn start_call(
-        engine: E,
+        &self,
         request: CallRequest,
         credentials: &Arc<Credentials>,
         label: u32,
         deadline: MonotonicTime,
-    ) -> Result<Self, Error> {
+    ) -> Result<usize, Error> {
         let call = Call::new(request, credentials, label, deadline)?;
-        let index = engine.update_state(|state| state.start_call(call, || engine.get_time()));
-        Ok(Self { engine, index: Some(index) })
+        Ok(self.update_state(|state| state.start_call(call, || self.get_time())))
+    }
+}
+
+impl<E: Deref<Target = Engine>> PendingCall<E> {
+    #[inline]
+    pub(crate) fn new(engine: E, index: usize) -> Self {
+        Self { engine, index: Some(index) }
     }
 }
 

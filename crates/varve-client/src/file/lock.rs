@@ -16,9 +16,9 @@ use varve_proto::{
 
 use self::deadlock::DeadlockDetector;
 pub(super) use self::owners::LockOwners;
-use super::File;
 use super::home::FileHome;
-use crate::Error;
+use super::open_file::OpenFile;
+use crate::{Client, Error};
 
 const MIN_POLL_DELAY: Duration = Duration::from_millis(1);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(500);
@@ -28,20 +28,25 @@ const POLL_DELAY_DIVISOR: u32 = 8;
 /// A descriptor was not the last one of its `File` if that is still open after this time.
 const LAST_CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 
-impl File {
-    /// Locks, converts or unlocks, after syncing this client's writes. A conflict gives `EAGAIN`.
-    ///
-    /// An unlock that times out or is dropped continues in the background. A lock that does so is
-    /// released again, unless its owner has other locks on the file.
-    pub async fn set_lock(&self, request: LockRequest) -> Result<(), Error> {
+/// The lock calls of one [`crate::File`], which documents them.
+#[derive(Clone, Copy)]
+pub(crate) struct FileLocks<'a> {
+    pub(super) client: &'a Client,
+    pub(super) shared: &'a Arc<OpenFile>,
+    /// Identifies the `File` within its client.
+    pub(super) number: u64,
+}
+
+impl FileLocks<'_> {
+    pub(crate) async fn set_lock(self, request: LockRequest) -> Result<(), Error> {
         if request.start > request.end {
             return Err(Errno::EINVAL.into());
         } else if request.mode.is_none() {
-            return self.shared.start_unlock(request).wait_for_result(&self.client).await;
+            return self.shared.start_unlock(request).wait_for_result(self.client).await;
         }
-        self.shared.wait_for_flush(&self.client).await?;
+        self.shared.wait_for_flush(self.client).await?;
         loop {
-            match self.shared.start_lock(request, self.number).wait_for_result(&self.client).await {
+            match self.shared.start_lock(request, self.number).wait_for_result(self.client).await {
                 Err(error) if error == Errno::EBUSY => {}
                 result => return result,
             }
@@ -51,13 +56,8 @@ impl File {
         }
     }
 
-    /// Waits for the lock. If `cancel` completes first, fails with `EINTR` and holds no new lock.
-    /// Waiters poll, so they are served in no particular order.
-    ///
-    /// If owners of `LockClass::Range` wait for each other, on any files, the last one to start
-    /// waiting fails with `EDEADLK`.
-    pub async fn wait_for_lock(
-        &self,
+    pub(crate) async fn wait_for_lock(
+        self,
         request: LockRequest,
         cancel: impl Future<Output = ()> + Send,
     ) -> Result<(), Error> {
@@ -68,7 +68,7 @@ impl File {
     }
 
     async fn poll_for_lock(
-        &self,
+        self,
         request: LockRequest,
         cancel: impl Future<Output = ()>,
         detector: &mut DeadlockDetector<'_>,
@@ -103,15 +103,14 @@ impl File {
         }
     }
 
-    async fn sleep_before_poll(&self, start_time: MonotonicTime) {
+    async fn sleep_before_poll(self, start_time: MonotonicTime) {
         let engine = &self.shared.service.engine;
         let delay = (engine.get_time() - start_time) / POLL_DELAY_DIVISOR;
         engine.sleep(engine.add_jitter(delay.clamp(MIN_POLL_DELAY, MAX_POLL_DELAY))).await;
     }
 
-    /// Returns a lock that prevents `request`, like `F_GETLK`.
-    pub async fn find_lock_conflict(
-        &self,
+    pub(crate) async fn find_lock_conflict(
+        self,
         mut request: LockRequest,
     ) -> Result<Option<FileLock>, Error> {
         let holder = self.shared.service.holder;
@@ -126,25 +125,22 @@ impl File {
             // By then, every `BeginClose` that preceded this call has expired.
             let ignores_closes = self.shared.get_time() - start_time >= LOCK_HINT_TERM;
             let query = LockQuery::FindConflict { holder, request, ignores_closes };
-            match self.shared.get_home(&self.client).find_lock(query).await {
+            match self.shared.get_home(self.client).find_lock(query).await {
                 Err(error) if error == Errno::EBUSY => self.sleep_before_poll(start_time).await,
                 result => return result,
             }
         }
     }
 
-    /// Releases all locks of `owner`. Sends nothing if it has none.
-    pub async fn release_locks(&self, class: LockClass, owner: u64) -> Result<(), Error> {
+    pub(crate) async fn release_locks(self, class: LockClass, owner: u64) -> Result<(), Error> {
         let owner = LockOwner { holder: self.shared.service.holder, class, number: owner };
         self.set_lock(LockRequest::create_release(owner)).await
     }
 
-    /// Serves the `close` of a descriptor by the process `owner`, whose range locks it releases.
-    /// That release continues if the returned future is dropped.
-    ///
-    /// The kernel tells only after `close` has returned whether the descriptor was the last one.
-    /// Until then, requests that conflict with this `File`'s other locks wait instead of failing.
-    pub fn release_descriptor_locks(&self, owner: u64) -> impl Future<Output = Result<(), Error>> {
+    pub(crate) fn release_descriptor_locks(
+        self,
+        owner: u64,
+    ) -> impl Future<Output = Result<(), Error>> {
         let owner = LockOwner {
             holder: self.shared.service.holder,
             class: LockClass::Range,
@@ -152,7 +148,7 @@ impl File {
         };
         let unlock = self.shared.start_unlock(LockRequest::create_release(owner));
         async move {
-            unlock.wait_for_result(&self.client).await?;
+            unlock.wait_for_result(self.client).await?;
             let owners = self.shared.lock_owners.lock().list_file_owners(self.number);
             join_all(owners.into_iter().map(|owner| self.announce_close(owner))).await;
             Ok(())
@@ -160,14 +156,14 @@ impl File {
     }
 
     /// Ignores errors: without the hint, a conflicting request merely fails until the release.
-    async fn announce_close(&self, owner: LockOwner) {
+    async fn announce_close(self, owner: LockOwner) {
         let owner = self.shared.lock_owners.lock().get_home_owner(owner);
         let service = &self.shared.service;
         let sequence = service.allocate_sequence();
         let client = self.client.with_timeout(LOCK_HINT_TERM);
         let query = LockQuery::BeginClose { owner, sequence };
         let _ = self.shared.get_home(&client).query_locks(query).await;
-        let file = Arc::downgrade(&self.shared);
+        let file = Arc::downgrade(self.shared);
         let (service, inode) = (service.clone(), self.shared.inode);
         self.shared.service.engine.spawn_task(async move {
             service.engine.sleep(LAST_CLOSE_TIMEOUT).await;
@@ -180,12 +176,12 @@ impl File {
 
     /// Starts to release the locks that were taken through this `File`. That continues if the
     /// returned future is dropped.
-    pub(super) fn release_file_locks(&self) -> impl Future<Output = Result<(), Error>> {
+    pub(super) fn release_file_locks(self) -> impl Future<Output = Result<(), Error>> {
         let owners = self.shared.lock_owners.lock().close_file(self.number);
         let start_release = |owner| self.shared.start_unlock(LockRequest::create_release(owner));
         let releases: Vec<_> = owners.into_iter().map(start_release).collect();
         async move {
-            try_join_all(releases.into_iter().map(|release| release.wait_for_result(&self.client)))
+            try_join_all(releases.into_iter().map(|release| release.wait_for_result(self.client)))
                 .await?;
             Ok(())
         }

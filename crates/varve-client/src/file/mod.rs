@@ -31,12 +31,12 @@ mod stripe;
 mod truncate;
 mod write;
 
-use std::fmt;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use varve_proto::{
@@ -47,6 +47,7 @@ pub(crate) use self::attributes::{
     change_attributes, fetch_uncommitted_writes, overlay_own_writes, try_complete_attributes,
 };
 pub use self::copy_check::{CopyChecker, CopyReport};
+pub(crate) use self::lock::FileLocks;
 pub use self::objects::ObjectClient;
 pub use self::open::OpenOptions;
 pub(crate) use self::open::{create_file, open_file, truncate_file};
@@ -55,18 +56,13 @@ use self::read_ahead::ReadPattern;
 pub use self::reclaim::run_reclaim_worker;
 pub use self::repair::{ShardAccess, run_repair_worker};
 pub(crate) use self::service::DataService;
+use crate::file_backend::FileBackend;
 use crate::{Client, Error};
 
 /// A longer write is done in parts, so that the buffers stay bounded.
 const MAX_WRITE_PART_BYTES: usize = 4 << 20;
 
-/// An open regular file. A client's `File`s of one inode share their buffers and size.
-///
-/// A read sees every write and truncation that returned before it started, on any client. Writes
-/// are durable once [`File::sync`] or [`File::close`] has succeeded. Dropping a `File` flushes its
-/// writes and releases its locks in the background, without reporting errors; [`Client::close`]
-/// waits for that flush.
-pub struct File {
+pub(crate) struct InProcessFile {
     client: Client,
     shared: Arc<OpenFile>,
     options: OpenOptions,
@@ -81,22 +77,16 @@ pub struct File {
     read_pattern: Mutex<ReadPattern>,
 }
 
-impl fmt::Debug for File {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("File").field("inode", &self.shared.inode).finish_non_exhaustive()
-    }
-}
-
-impl Drop for File {
+impl Drop for InProcessFile {
     fn drop(&mut self) {
         self.stop_writing();
         let shared = &self.shared;
         shared.state.lock().read_ahead.clear();
-        drop(self.release_file_locks());
+        drop(self.get_file_locks().release_file_locks());
     }
 }
 
-impl File {
+impl InProcessFile {
     fn new(client: Client, shared: Arc<OpenFile>, options: OpenOptions) -> Self {
         let mut state = shared.state.lock();
         if options.write {
@@ -117,138 +107,6 @@ impl File {
         }
     }
 
-    pub fn get_handle(&self) -> FileHandle {
-        FileHandle { inode: self.shared.inode, kind: FileKind::Regular }
-    }
-
-    /// Returns the size as last seen, with this client's uncommitted writes.
-    pub fn get_size(&self) -> u64 {
-        self.shared.state.lock().get_size()
-    }
-
-    /// Returns the state of the contents as last seen, which is no earlier than the open.
-    pub fn get_content_state(&self) -> ContentState {
-        attributes::get_content_state(&self.shared.get_data(), self.shared.get_home(&self.client))
-    }
-
-    /// Returns whether any client had a lease or shared access to write the file, as last seen.
-    pub fn has_writer(&self) -> bool {
-        self.shared.get_data().sharing != Sharing::None
-    }
-
-    /// Returns whether this client has learned that another may have written the file while it was
-    /// open here. Writes that precede this client's latest truncation may be missed.
-    pub fn has_seen_other_writer(&self) -> bool {
-        self.shared.state.lock().has_seen_other_writer()
-    }
-
-    /// Reads `length` bytes, or fewer at the end of the file.
-    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
-        if !self.options.read && !self.options.execute {
-            return Err(Errno::EBADF.into());
-        }
-        let start = offset.min(MAX_FILE_BYTES);
-        let end = offset.saturating_add(length as u64).min(MAX_FILE_BYTES);
-        let window_bytes = self.read_pattern.lock().record_read(start, end - start);
-        let bytes = self.shared.read_range(&self.client, start..end, window_bytes).await?;
-        if bytes.is_empty() {
-            // Under a lease, a caller that polls the end of the file would never let a recall run.
-            yield_once().await;
-        }
-        Ok(bytes)
-    }
-
-    /// Buffers `data` if no other client uses the file. Otherwise writes it to the data servers;
-    /// after an error, it may then have been applied in part or in full.
-    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
-        self.check_writable()?;
-        check_range(offset, data.len())?;
-        let offsets = (offset..).step_by(MAX_WRITE_PART_BYTES);
-        for (part, offset) in data.chunks(MAX_WRITE_PART_BYTES).zip(offsets) {
-            if self.shared.try_buffer_write(&self.client, Some(offset), part)?.is_none() {
-                Box::pin(self.shared.write_data(&self.client, Some(offset), part)).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Like [`Self::write_at`], but returns false and changes nothing if that would have to wait.
-    pub fn try_write_at(&self, offset: u64, data: &[u8]) -> Result<bool, Error> {
-        self.check_writable()?;
-        Ok(data.len() <= MAX_WRITE_PART_BYTES
-            && self.shared.try_buffer_write(&self.client, Some(offset), data)?.is_some())
-    }
-
-    /// Writes `data` at the end of the file, and returns its offset. Appends from all clients get
-    /// disjoint ranges, and their readers wait until the ranges are written.
-    pub async fn append(&self, data: &[u8]) -> Result<u64, Error> {
-        match self.try_append(data)? {
-            Some(offset) => Ok(offset),
-            None => Box::pin(self.shared.write_data(&self.client, None, data)).await,
-        }
-    }
-
-    /// Like [`Self::append`], but returns `None` and changes nothing if that would have to wait.
-    pub fn try_append(&self, data: &[u8]) -> Result<Option<u64>, Error> {
-        self.check_writable()?;
-        self.shared.try_buffer_write(&self.client, None, data)
-    }
-
-    /// Makes the next commit clear setuid and setgid as a write by `writer` would. It serves a
-    /// descriptor that a process with fewer privileges than its opener writes to.
-    pub fn record_unprivileged_write(&self, writer: &Arc<Credentials>) {
-        self.shared.state.lock().flush_queue.record_writer(writer);
-    }
-
-    /// Sets the size, after all earlier writes.
-    pub async fn truncate(&self, size: u64) -> Result<(), Error> {
-        if !self.options.write {
-            return Err(Errno::EINVAL.into());
-        }
-        Box::pin(self.shared.truncate_file(&self.client, size)).await
-    }
-
-    /// Makes this client's earlier writes to the file durable.
-    ///
-    /// After a retryable error the writes stay buffered. Any other error means that they were
-    /// discarded. Each `File` of the inode reports that once, and its writes fail until then.
-    pub async fn sync(&self) -> Result<(), Error> {
-        self.shared.wait_for_flush(&self.client).await?;
-        let mut state = self.shared.state.lock();
-        let loss_count = state.losses.mark_reported();
-        state.losses.get_errors().check_since(self.reported_loss_count.swap(loss_count, Relaxed))
-    }
-
-    /// Serves the `close` of a descriptor, which may have duplicates and whose result may be
-    /// ignored. It is like [`Self::sync`], but discarded writes remain to be reported.
-    pub async fn flush(&self) -> Result<(), Error> {
-        if !self.options.write {
-            return Ok(());
-        }
-        self.shared.state.lock().release_before_close();
-        self.shared.wait_for_flush(&self.client).await?;
-        self.check_writable()
-    }
-
-    /// Syncs, and releases the locks that were taken through this `File`.
-    pub async fn close(mut self) -> Result<(), Error> {
-        self.stop_writing();
-        let lock_release = self.release_file_locks();
-        self.flush().await?;
-        lock_release.await?;
-        if self.options.write {
-            // The writes are durable, and the release continues in the background after an error.
-            let _ = self.shared.wait_for_release(&self.client).await;
-        }
-        Ok(())
-    }
-
-    /// Returns whether this client may create shared writable mappings of the file, which only one
-    /// client at a time may. That lasts until its last writable `File` of the inode is closed.
-    pub async fn claim_mapping(&self) -> Result<bool, Error> {
-        Ok(self.options.write && self.shared.claim_mapping(&self.client).await?)
-    }
-
     fn check_writable(&self) -> Result<(), Error> {
         if !self.options.write {
             return Err(Errno::EBADF.into());
@@ -263,6 +121,125 @@ impl File {
             state.remove_writer();
             self.shared.request_flush(&mut state);
         }
+    }
+
+    fn get_file_locks(&self) -> FileLocks<'_> {
+        FileLocks { client: &self.client, shared: &self.shared, number: self.number }
+    }
+}
+
+#[async_trait]
+impl FileBackend for InProcessFile {
+    fn get_locks(&self) -> Result<FileLocks<'_>, Errno> {
+        Ok(self.get_file_locks())
+    }
+
+    fn get_handle(&self) -> FileHandle {
+        FileHandle { inode: self.shared.inode, kind: FileKind::Regular }
+    }
+
+    fn get_size(&self) -> u64 {
+        self.shared.state.lock().get_size()
+    }
+
+    fn get_content_state(&self) -> ContentState {
+        attributes::get_content_state(&self.shared.get_data(), self.shared.get_home(&self.client))
+    }
+
+    fn has_writer(&self) -> bool {
+        self.shared.get_data().sharing != Sharing::None
+    }
+
+    fn has_seen_other_writer(&self) -> bool {
+        self.shared.state.lock().has_seen_other_writer()
+    }
+
+    async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        if !self.options.read && !self.options.execute {
+            return Err(Errno::EBADF.into());
+        }
+        let start = offset.min(MAX_FILE_BYTES);
+        let end = offset.saturating_add(length as u64).min(MAX_FILE_BYTES);
+        let window_bytes = self.read_pattern.lock().record_read(start, end - start);
+        let bytes = self.shared.read_range(&self.client, start..end, window_bytes).await?;
+        if bytes.is_empty() {
+            // Under a lease, a caller that polls the end of the file would never let a recall run.
+            yield_once().await;
+        }
+        Ok(bytes)
+    }
+
+    async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        self.check_writable()?;
+        check_range(offset, data.len())?;
+        let offsets = (offset..).step_by(MAX_WRITE_PART_BYTES);
+        for (part, offset) in data.chunks(MAX_WRITE_PART_BYTES).zip(offsets) {
+            if self.shared.try_buffer_write(&self.client, Some(offset), part)?.is_none() {
+                Box::pin(self.shared.write_data(&self.client, Some(offset), part)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn try_write_at(&self, offset: u64, data: &[u8]) -> Result<bool, Error> {
+        self.check_writable()?;
+        Ok(data.len() <= MAX_WRITE_PART_BYTES
+            && self.shared.try_buffer_write(&self.client, Some(offset), data)?.is_some())
+    }
+
+    async fn append(&self, data: &[u8]) -> Result<u64, Error> {
+        match self.try_append(data)? {
+            Some(offset) => Ok(offset),
+            None => Box::pin(self.shared.write_data(&self.client, None, data)).await,
+        }
+    }
+
+    fn try_append(&self, data: &[u8]) -> Result<Option<u64>, Error> {
+        self.check_writable()?;
+        self.shared.try_buffer_write(&self.client, None, data)
+    }
+
+    fn record_unprivileged_write(&self, writer: &Arc<Credentials>) {
+        self.shared.state.lock().flush_queue.record_writer(writer);
+    }
+
+    async fn truncate(&self, size: u64) -> Result<(), Error> {
+        if !self.options.write {
+            return Err(Errno::EINVAL.into());
+        }
+        Box::pin(self.shared.truncate_file(&self.client, size)).await
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        self.shared.wait_for_flush(&self.client).await?;
+        let mut state = self.shared.state.lock();
+        let loss_count = state.losses.mark_reported();
+        state.losses.get_errors().check_since(self.reported_loss_count.swap(loss_count, Relaxed))
+    }
+
+    async fn flush(&self) -> Result<(), Error> {
+        if !self.options.write {
+            return Ok(());
+        }
+        self.shared.state.lock().release_before_close();
+        self.shared.wait_for_flush(&self.client).await?;
+        self.check_writable()
+    }
+
+    async fn close(mut self: Box<Self>) -> Result<(), Error> {
+        self.stop_writing();
+        let lock_release = self.get_file_locks().release_file_locks();
+        self.flush().await?;
+        lock_release.await?;
+        if self.options.write {
+            // The writes are durable, and the release continues in the background after an error.
+            let _ = self.shared.wait_for_release(&self.client).await;
+        }
+        Ok(())
+    }
+
+    async fn claim_mapping(&self) -> Result<bool, Error> {
+        Ok(self.options.write && self.shared.claim_mapping(&self.client).await?)
     }
 }
 

@@ -8,7 +8,7 @@ use varve_proto::{
     FileState, MonotonicTime, Name, NewFile, Node,
 };
 
-use super::File;
+use super::InProcessFile;
 use super::home::FileHome;
 use super::open_file::OpenFile;
 use super::placement::choose_layout;
@@ -43,7 +43,7 @@ pub(crate) async fn open_file(
     file: FileHandle,
     options: OpenOptions,
     link_time: Option<MonotonicTime>,
-) -> Result<File, Error> {
+) -> Result<InProcessFile, Error> {
     let shared = open_inode(client, file, options.get_access(), link_time).await?;
     if options.write {
         let data = shared.get_data();
@@ -54,7 +54,7 @@ pub(crate) async fn open_file(
         // A mount's caller holds no kernel lock in `open`, but would in its first `write`.
         Box::pin(shared.wait_for_silent_holder(client)).await?;
     }
-    let file = File::new(client.clone(), shared, options);
+    let file = InProcessFile::new(client.clone(), shared, options);
     if options.truncate {
         Box::pin(file.shared.truncate_file(client, 0)).await?;
     }
@@ -111,7 +111,7 @@ pub(crate) async fn create_file(
     name: Name,
     mode: u16,
     options: OpenOptions,
-) -> Result<(File, Attributes), Error> {
+) -> Result<(InProcessFile, Attributes), Error> {
     let service = client.get_data_service()?;
     // Without a usable data server, the layout is left to the first flush.
     let layout = choose_layout(&service.engine).await.unwrap_or_default();
@@ -140,7 +140,7 @@ pub(crate) async fn create_file(
         FileState { size: 0, link_count: 1, modify_time: time, change_time: time, data };
     let inode = created.handle.inode;
     let shared = service.register_file(client, inode, file_state, send_time);
-    let file = File::new(client.clone(), shared, options);
+    let file = InProcessFile::new(client.clone(), shared, options);
     if options.write {
         // Another task of this client may already have opened the file and replaced the lease.
         let _order = file.shared.lease_order.write().await;

@@ -16,7 +16,7 @@ use varve_proto::{
 
 use crate::Client;
 use crate::file::home::FileHome;
-use crate::file::{DataService, File};
+use crate::file::{DataService, FileLocks};
 
 /// Most waits end sooner. The delay doubles after each search.
 const FIRST_SEARCH_DELAY: Duration = Duration::from_millis(20);
@@ -35,7 +35,7 @@ pub(super) struct DeadlockDetector<'a> {
 }
 
 impl<'a> DeadlockDetector<'a> {
-    pub(super) fn new(file: &'a File, request: LockRequest) -> Self {
+    pub(super) fn new(file: FileLocks<'a>, request: LockRequest) -> Self {
         let service = &*file.shared.service;
         let id = LockWaitId {
             start_time: service.engine.get_driver().get_wall_time(),

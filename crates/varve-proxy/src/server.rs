@@ -11,25 +11,25 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
+use varve_client::proxy::{
+    ClusterDescription, ConnectionRequest, MAX_REQUEST_BYTES, ProxyReply, ProxyRequest,
+    append_message,
+};
+use varve_client::{Client, Connector, Error};
 use varve_net::{FrameDecoder, Role};
 use varve_proto::codec::decode_value;
 use varve_proto::{Credentials, Errno, InodeId};
 
-use super::authority::RequestAuthority;
-use super::executor::Executor;
-use super::message::{
-    ClusterDescription, ConnectionRequest, LocalReply, LocalRequest, MAX_REQUEST_BYTES,
-    append_message,
-};
-use super::scope::Scope;
-use super::user_limits::UserLimits;
-use crate::{Client, Connector, Error};
+use crate::authority::RequestAuthority;
+use crate::executor::Executor;
+use crate::scope::Scope;
+use crate::user_limits::UserLimits;
 
 /// With this much unsent, a connection's requests are not read and its results stay uncollected.
 const MAX_OUTPUT_BYTES: usize = 64 << 10;
 const USER_CLEANUP_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Receives each file whose contents a call has changed, so that the mount drops its cached pages.
+/// Receives a file before and after each call that changes it, so that the mount drops its pages.
 pub type WriteListener = Box<dyn Fn(InodeId) + Send + Sync>;
 
 /// What a connection may do.
@@ -41,15 +41,15 @@ pub struct ConnectionGrant {
 }
 
 /// Serves a client's calls to the other processes of this machine.
-pub struct LocalServer {
+pub struct ProxyServer {
     client: Client,
-    pub(super) connector: Connector,
-    pub(super) request_authority: RequestAuthority,
-    pub(super) write_listener: WriteListener,
+    pub(crate) connector: Connector,
+    pub(crate) request_authority: RequestAuthority,
+    pub(crate) write_listener: WriteListener,
     users: Mutex<FxHashMap<u32, Arc<UserLimits>>>,
 }
 
-impl LocalServer {
+impl ProxyServer {
     /// Returns a server for `client`, which `connector` created.
     pub fn new(
         client: Client,
@@ -86,7 +86,7 @@ impl LocalServer {
             let client = server.client.with_credentials(credentials);
             let executor = Executor::new(client, &server, scope, grant.is_writable, &limits);
             if let Err(error) = serve_calls(stream, &executor, &limits).await {
-                tracing::debug!(uid, %error, "local connection ended");
+                tracing::debug!(uid, %error, "proxy connection ended");
             }
         });
         Ok(())
@@ -112,11 +112,11 @@ impl LocalServer {
     }
 
     fn describe_cluster(&self, credentials: Credentials, token: u128) -> ClusterDescription {
-        let config = self.client.get_engine().get_config();
+        let config = self.client.get_config();
         ClusterDescription {
             cluster_id: config.cluster_id,
             initial_server_count: config.initial_server_count,
-            server_count: self.client.get_shard_count(),
+            shard_count: self.client.get_shard_count(),
             root_squash: config.root_squash,
             credentials,
             token,
@@ -152,17 +152,17 @@ async fn serve_calls(
     let mut abort_handles = std::collections::HashMap::<u64, futures::future::AbortHandle>::new();
     loop {
         while let Some(frame) = decoder.pop_frame()? {
-            match decode_value::<LocalRequest>(frame).map_err(io::Error::other)? {
-                LocalRequest::Call { call, proofs, .. }
+            match decode_value::<ProxyRequest>(frame).map_err(io::Error::other)? {
+                ProxyRequest::Call { call, proofs, .. }
                     if frame.len() > call.get_max_request_bytes()
                         || !executor.handle_authority.is_authorized(&call, &proofs) =>
                 {
                     return Err(io::Error::other("a call is too large or not authorized"));
                 }
-                LocalRequest::Call { tag, timeout, call, .. } => {
+                ProxyRequest::Call { tag, timeout, call, .. } => {
                     let Some(permit) = limits.admit_call(&call, frame.len()) else {
                         append_message(
-                            &LocalReply { tag, result: None, proofs: Vec::new() },
+                            &ProxyReply { tag, result: None, proofs: Vec::new() },
                             &mut output,
                         );
                         continue;
@@ -171,11 +171,11 @@ async fn serve_calls(
                     abort_handles.insert(tag, abort_handle);
                     calls.push(reply.inspect(move |_| drop(permit)));
                 }
-                LocalRequest::Cancel { tag } => {
+                ProxyRequest::Cancel { tag } => {
                     abort_handles.remove(&tag).inspect(|handle| handle.abort());
                 }
-                LocalRequest::CloseListing(listing) => executor.close_listing(listing),
-                LocalRequest::DropFile { number } => executor.files.remove_file(number),
+                ProxyRequest::CloseListing(listing) => executor.close_listing(listing),
+                ProxyRequest::DropFile { number } => executor.files.remove_file(number),
             }
         }
         let has_space = output.len() < MAX_OUTPUT_BYTES;

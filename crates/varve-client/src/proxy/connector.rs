@@ -11,7 +11,8 @@ use varve_net::FrameDecoder;
 use varve_proto::WIRE_VERSION;
 use varve_proto::codec::decode_value;
 
-use super::LocalConnection;
+use super::backend::Proxied;
+use super::connection::ProxyConnection;
 use super::message::{ClusterDescription, ConnectionRequest, SOCKET_XATTR_NAME};
 use crate::engine::{Engine, EngineConfig};
 use crate::{BootClock, Client, ClientOptions};
@@ -66,17 +67,15 @@ impl MountConnector {
         })?;
         let config = EngineConfig {
             cluster_id: cluster.cluster_id,
-            shard_count: cluster.server_count,
+            shard_count: cluster.shard_count,
             root_squash: cluster.root_squash,
             options: ClientOptions { cache_capacity: 0, ..options },
             ..EngineConfig::new(cluster.initial_server_count, 0)
         };
         // The engine has no driver. It supplies the configuration and the clock.
-        let client = Client::from_engine(Engine::new(config, BootClock))
-            .with_credentials(cluster.credentials.clone());
-        let connection = LocalConnection::start(stream.try_into()?, cluster.credentials);
-        client.shared.local_connection.get_or_init(|| connection);
-        Ok(client)
+        let engine = Engine::new(config, BootClock);
+        let connection = ProxyConnection::start(stream.try_into()?, cluster.credentials.clone());
+        Ok(Client::from_backend(engine, Proxied(connection)).with_credentials(cluster.credentials))
     }
 
     fn request_connection(&self) -> io::Result<(UnixStream, ClusterDescription)> {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use varve_client::proxy::{FileCall, ProxyOutput};
+use varve_client::{Error, File};
 use varve_proto::{Attributes, Errno, InodeId};
 
-use super::WriteListener;
-use super::message::{FileCall, LocalOutput};
-use crate::{Error, File};
+use crate::WriteListener;
 
-pub(super) struct FileTable<'a> {
+pub(crate) struct FileTable<'a> {
     /// The user's share of open files.
     permits: &'a Semaphore,
     write_listener: &'a WriteListener,
@@ -21,7 +21,7 @@ pub(super) struct FileTable<'a> {
 }
 
 /// Reports a write when it ends, also by an error or a cancellation, which may follow its effect.
-pub(super) struct WriteGuard<'a> {
+pub(crate) struct WriteGuard<'a> {
     listener: &'a WriteListener,
     inode: InodeId,
 }
@@ -33,33 +33,34 @@ impl Drop for WriteGuard<'_> {
 }
 
 impl<'a> FileTable<'a> {
-    pub(super) fn new(permits: &'a Semaphore, write_listener: &'a WriteListener) -> Self {
+    pub(crate) fn new(permits: &'a Semaphore, write_listener: &'a WriteListener) -> Self {
         Self { permits, write_listener, files: Mutex::default() }
     }
 
-    pub(super) fn begin_write(&self, inode: InodeId) -> WriteGuard<'a> {
+    pub(crate) fn begin_write(&self, inode: InodeId) -> WriteGuard<'a> {
+        (self.write_listener)(inode);
         WriteGuard { listener: self.write_listener, inode }
     }
 
     /// Runs `open` if the user may have another file, and stores its result as `number`.
-    pub(super) async fn insert_file(
+    pub(crate) async fn insert_file(
         &self,
         number: u64,
         open: impl Future<Output = Result<(File, Option<Attributes>), Error>>,
-    ) -> Result<LocalOutput, Error> {
+    ) -> Result<ProxyOutput, Error> {
         let permit = self.permits.try_acquire().map_err(|_| Errno(libc::EMFILE as u8))?;
         let (file, attributes) = open.await?;
         let output =
-            LocalOutput::Opened { handle: file.get_handle(), size: file.get_size(), attributes };
+            ProxyOutput::Opened { handle: file.get_handle(), size: file.get_size(), attributes };
         self.files.lock().insert(number, (Arc::new(file), permit));
         Ok(output)
     }
 
-    pub(super) fn remove_file(&self, number: u64) {
+    pub(crate) fn remove_file(&self, number: u64) {
         self.files.lock().remove(&number);
     }
 
-    pub(super) async fn run_call(&self, number: u64, call: FileCall) -> Result<LocalOutput, Error> {
+    pub(crate) async fn run_call(&self, number: u64, call: FileCall) -> Result<ProxyOutput, Error> {
         let file = self.files.lock().get(&number).ok_or(Errno::EBADF)?.0.clone();
         let is_write =
             matches!(call, FileCall::Write { .. } | FileCall::Append(_) | FileCall::Truncate(_));
@@ -80,9 +81,9 @@ impl<'a> FileTable<'a> {
                     // A cancelled call has not been dropped yet.
                     Err(file) => file.flush().await?,
                 }
-                return Ok(LocalOutput::File { size: 0, offset: 0, data: read_data });
+                return Ok(ProxyOutput::File { size: 0, offset: 0, data: read_data });
             }
         }
-        Ok(LocalOutput::File { size: file.get_size(), offset: append_offset, data: read_data })
+        Ok(ProxyOutput::File { size: file.get_size(), offset: append_offset, data: read_data })
     }
 }

@@ -3,18 +3,17 @@
 //! A container may have only a subdirectory of the mount. Its paths still start at the file system's
 //! root, so it may pass through that directory's ancestors, but do nothing else in them.
 
+use varve_client::proxy::{ProxyCall, ProxyOutput};
+use varve_client::{Client, Error};
 use varve_proto::{Change, Errno, InodeId, Node, Query};
 
-use super::message::{LocalCall, LocalOutput};
-use crate::{Client, Error};
-
-pub(super) struct Scope {
+pub(crate) struct Scope {
     directory: InodeId,
     ancestors: Vec<InodeId>,
 }
 
 impl Scope {
-    pub(super) async fn locate_directory(
+    pub(crate) async fn locate_directory(
         client: &Client,
         directory: InodeId,
     ) -> Result<Self, Error> {
@@ -28,28 +27,28 @@ impl Scope {
     }
 
     /// Returns whether `call` must go through [`Self::run_ancestor_call`].
-    pub(super) fn uses_ancestor(&self, call: &LocalCall) -> bool {
+    pub(crate) fn uses_ancestor(&self, call: &ProxyCall) -> bool {
         let is_ancestor = |node: Node| self.ancestors.contains(&node.get_inode());
         !self.ancestors.is_empty() && call.list_nodes().into_iter().flatten().any(is_ancestor)
     }
 
     /// Gives `EACCES` unless `call` is a step toward the scope's directory.
-    pub(super) async fn run_ancestor_call<F: Future<Output = Result<LocalOutput, Error>>>(
+    pub(crate) async fn run_ancestor_call<F: Future<Output = Result<ProxyOutput, Error>>>(
         &self,
-        call: LocalCall,
-        run_call: impl FnOnce(LocalCall) -> F,
-    ) -> Result<LocalOutput, Error> {
+        call: ProxyCall,
+        run_call: impl FnOnce(ProxyCall) -> F,
+    ) -> Result<ProxyOutput, Error> {
         use Query::{GetPermissions, Lookup, Stat};
         let is_change = call.is_change();
         let step = match call {
-            LocalCall::Query(Lookup { .. } | Stat { .. } | GetPermissions { .. }) => call,
-            LocalCall::Walk { directory, mut names } => {
+            ProxyCall::Query(Lookup { .. } | Stat { .. } | GetPermissions { .. }) => call,
+            ProxyCall::Walk { directory, mut names } => {
                 names.truncate(1);
-                LocalCall::Walk { directory, names }
+                ProxyCall::Walk { directory, names }
             }
             // `mkdir_all` expects `EEXIST` for each existing component.
-            LocalCall::Change(Change::Mkdir { parent, name, .. }) => {
-                LocalCall::Walk { directory: parent, names: vec![name] }
+            ProxyCall::Change(Change::Mkdir { parent, name, .. }) => {
+                ProxyCall::Walk { directory: parent, names: vec![name] }
             }
             _ => return Err(Errno::EACCES.into()),
         };

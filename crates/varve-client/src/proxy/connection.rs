@@ -12,13 +12,11 @@ use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use varve_net::FrameDecoder;
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{Credentials, Errno, InodeId, ListingId, MetadataServerId, MonotonicTime, Node};
+use varve_proto::{Credentials, Errno, InodeId, ListingId, MonotonicTime, Node};
 
-use super::message::{
-    LocalCall, LocalOutput, LocalReply, LocalRequest, MAX_WALK_NAME_COUNT, Proof, append_message,
-};
+use super::message::{Proof, ProxyCall, ProxyOutput, ProxyReply, ProxyRequest, append_message};
 use crate::engine::Clock;
-use crate::{BootClock, Cause, Error};
+use crate::{BootClock, Cause, Client, Error};
 
 /// How long after a call's deadline the mount's own report of the timeout may arrive.
 const REPLY_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -27,9 +25,9 @@ const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(200);
 /// A file's handle stays usable until this many other files have been received after its last use.
 const FILE_GENERATION_CAPACITY: usize = 1 << 23;
 
-type ReplySender = oneshot::Sender<Option<Result<LocalOutput, Error>>>;
+type ReplySender = oneshot::Sender<Option<Result<ProxyOutput, Error>>>;
 
-pub(crate) struct LocalConnection {
+pub(super) struct ProxyConnection {
     /// What the kernel reported to the mount.
     credentials: Credentials,
     state: Mutex<State>,
@@ -76,7 +74,7 @@ impl ProofTable {
 
 /// Cancels a call that has no reply yet.
 struct CallGuard<'a> {
-    connection: &'a LocalConnection,
+    connection: &'a ProxyConnection,
     tag: u64,
 }
 
@@ -84,14 +82,12 @@ impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
         let sender = self.connection.state.lock().calls.remove(&self.tag);
         if sender.is_some() {
-            self.connection.send_request(&LocalRequest::Cancel { tag: self.tag });
+            self.connection.send_request(&ProxyRequest::Cancel { tag: self.tag });
         }
     }
 }
 
-impl LocalConnection {
-    pub(crate) const MAX_WALK_NAME_COUNT: usize = MAX_WALK_NAME_COUNT;
-
+impl ProxyConnection {
     pub(super) fn start(mut stream: UnixStream, credentials: Credentials) -> Arc<Self> {
         let connection =
             Arc::new(Self { credentials, state: Mutex::default(), output_signal: Notify::new() });
@@ -108,7 +104,7 @@ impl LocalConnection {
         connection
     }
 
-    pub(crate) fn close_connection(&self) {
+    pub(super) fn close_connection(&self) {
         let mut state = self.state.lock();
         state.is_closed = true;
         let _failed_calls = std::mem::take(&mut state.calls);
@@ -116,8 +112,8 @@ impl LocalConnection {
         self.output_signal.notify_one();
     }
 
-    pub(crate) fn close_listing(&self, listing: ListingId) {
-        self.send_request(&LocalRequest::CloseListing(listing));
+    pub(super) fn close_listing(&self, listing: ListingId) {
+        self.send_request(&ProxyRequest::CloseListing(listing));
     }
 
     pub(super) fn allocate_number(&self) -> u64 {
@@ -127,29 +123,38 @@ impl LocalConnection {
     }
 
     pub(super) fn drop_file(&self, number: u64) {
-        self.send_request(&LocalRequest::DropFile { number });
+        self.send_request(&ProxyRequest::DropFile { number });
+    }
+
+    pub(super) async fn run_call(
+        &self,
+        client: &Client,
+        call: ProxyCall,
+    ) -> Result<ProxyOutput, Error> {
+        self.run_call_until(client, call, client.compute_deadline()).await
     }
 
     /// `server` is named by the errors that the mount's process does not report itself.
-    pub(crate) async fn run_call(
+    pub(super) async fn run_call_until(
         &self,
-        call: LocalCall,
-        server: MetadataServerId,
-        credentials: &Credentials,
+        client: &Client,
+        call: ProxyCall,
         deadline: MonotonicTime,
-    ) -> Result<LocalOutput, Error> {
+    ) -> Result<ProxyOutput, Error> {
+        let credentials = client.get_credentials();
         let Credentials { uid, gid, groups, capabilities, job_id: _ } = &self.credentials;
         let is_other_identity = credentials.uid != *uid
             || credentials.gid != *gid
             || credentials.groups != *groups
             || credentials.capabilities != *capabilities;
         // A saved request has credentials of its own, which the mount verifies.
-        if is_other_identity && !matches!(call, LocalCall::Submit(_)) {
+        if is_other_identity && !matches!(call, ProxyCall::Submit(_)) {
             return Err(Error::Rejected(
                 "a client of a mount acts only as its process's user and groups".into(),
             ));
         }
         let shard = call.get_shard();
+        let server = client.get_engine().get_leader(shard);
         let mut admission_delay = MIN_ADMISSION_DELAY;
         loop {
             let timeout =
@@ -182,7 +187,7 @@ impl LocalConnection {
 
     fn send_call(
         &self,
-        call: &LocalCall,
+        call: &ProxyCall,
         timeout: Option<Duration>,
         sender: ReplySender,
     ) -> Result<u64, Error> {
@@ -195,7 +200,7 @@ impl LocalConnection {
         let proofs = proofs.collect::<Option<_>>().ok_or(Errno::EACCES)?;
         state.last_tag += 1;
         let tag = state.last_tag;
-        let request = encode_value(&LocalRequest::Call { tag, timeout, call, proofs });
+        let request = encode_value(&ProxyRequest::Call { tag, timeout, call, proofs });
         if request.len() + varve_net::FRAME_HEADER_BYTES > call.get_max_request_bytes() {
             return Err(Errno::E2BIG.into());
         }
@@ -205,7 +210,7 @@ impl LocalConnection {
         Ok(tag)
     }
 
-    fn send_request(&self, request: &LocalRequest) {
+    fn send_request(&self, request: &ProxyRequest) {
         append_message(request, &mut self.state.lock().output);
         self.output_signal.notify_one();
     }
@@ -234,7 +239,7 @@ impl LocalConnection {
         }
     }
 
-    fn deliver_reply(&self, reply: LocalReply) {
+    fn deliver_reply(&self, reply: ProxyReply) {
         let mut state = self.state.lock();
         let Some(sender) = state.calls.remove(&reply.tag) else { return };
         if let Some(Ok(output)) = &reply.result {

@@ -6,11 +6,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use varve_client::proxy::ProxyCall;
+use varve_client::{Client, ClientOptions, Connector, Error, Request};
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{Change, Credentials, Query, RequestId, ShardId};
-
-use super::message::LocalCall;
-use crate::{Client, ClientOptions, Connector, Error, Request};
 
 const MAX_CONNECTION_COUNT: usize = 512;
 const MAX_FILE_COUNT: usize = 1 << 16;
@@ -29,10 +28,10 @@ const MAX_SAVED_REQUEST_COUNT: usize = 1 << 16;
 /// A session in use never expires, and keeps each unacknowledged result. So it is used this long.
 const SESSION_DURATION: Duration = Duration::from_secs(600);
 
-pub(super) struct UserLimits {
-    pub(super) connection_permits: Arc<Semaphore>,
-    pub(super) snapshot_permits: Semaphore,
-    pub(super) file_permits: Semaphore,
+pub(crate) struct UserLimits {
+    pub(crate) connection_permits: Arc<Semaphore>,
+    pub(crate) snapshot_permits: Semaphore,
+    pub(crate) file_permits: Semaphore,
     transfer_permits: Semaphore,
     /// Indexed by shard.
     call_permits: [Semaphore; MAX_SHARD_COUNT],
@@ -62,19 +61,19 @@ impl Default for UserLimits {
 
 impl UserLimits {
     /// Returns `None` if the user has too many calls in progress on the shard of `call`.
-    pub(super) fn admit_call(
+    pub(crate) fn admit_call(
         &self,
-        call: &LocalCall,
+        call: &ProxyCall,
         request_bytes: usize,
     ) -> Option<SemaphorePermit<'_>> {
         use Query::{GetXattr, ListXattrs, OpenListing, ReadListing};
-        if let LocalCall::File { call, .. } = call {
+        if let ProxyCall::File { call, .. } = call {
             let byte_count = call.get_byte_count().max(MIN_FILE_CALL_BYTES);
             return self.transfer_permits.try_acquire_many(byte_count as u32).ok();
         }
         let has_large_reply = matches!(
             call,
-            LocalCall::Query(
+            ProxyCall::Query(
                 GetXattr { .. } | ListXattrs { .. } | OpenListing { .. } | ReadListing { .. }
             )
         );
@@ -83,7 +82,7 @@ impl UserLimits {
         self.call_permits.get(call.get_shard().to_index())?.try_acquire_many(weight).ok()
     }
 
-    pub(super) async fn prepare_request(
+    pub(crate) async fn prepare_request(
         &self,
         connector: &Connector,
         credentials: Credentials,
@@ -103,7 +102,7 @@ impl UserLimits {
         Ok(request)
     }
 
-    pub(super) async fn acknowledge_request(
+    pub(crate) async fn acknowledge_request(
         &self,
         connector: &Connector,
         timeout: Option<Duration>,
@@ -129,7 +128,7 @@ impl UserLimits {
     }
 
     /// Stops using sessions that are older than `SESSION_DURATION`. Returns whether any remain.
-    pub(super) fn retire_sessions(&self) -> bool {
+    pub(crate) fn retire_sessions(&self) -> bool {
         let mut sessions = self.sessions.lock();
         sessions.take_if(|sessions| sessions.start_time.elapsed() >= SESSION_DURATION);
         sessions.is_some()

@@ -5,31 +5,30 @@
 
 use ring::hmac::{self, HMAC_SHA256};
 use ring::rand::SystemRandom;
+use varve_client::Request;
+use varve_client::proxy::{Proof, ProxyCall};
 use varve_proto::codec::encode_value;
 use varve_proto::{DirectoryHandle, Errno, Node};
-
-use super::message::{LocalCall, Proof};
-use crate::Request;
 
 /// A signature's length in the `u32` elements of `Credentials::groups`. It is appended to them so
 /// that `Request` keeps its stored format.
 const SIGNATURE_WORD_COUNT: usize = 8;
 
 /// Has a key per connection. A wrong proof ends the connection, so each key allows one guess.
-pub(super) struct HandleAuthority {
+pub(crate) struct HandleAuthority {
     key: hmac::Key,
     /// The one handle that needs no proof.
     root: Node,
 }
 
 impl HandleAuthority {
-    pub(super) fn new(root: DirectoryHandle) -> Self {
+    pub(crate) fn new(root: DirectoryHandle) -> Self {
         let key = hmac::Key::generate(HMAC_SHA256, &SystemRandom::new()).expect("getrandom works");
         Self { key, root: Node::Directory(root) }
     }
 
     /// Returns whether users may make `call`, and this connection has received its handles.
-    pub(super) fn is_authorized(&self, call: &LocalCall, proofs: &[Proof]) -> bool {
+    pub(crate) fn is_authorized(&self, call: &ProxyCall, proofs: &[Proof]) -> bool {
         let is_proven = |(node, proof): (&Node, &Proof)| {
             *node == self.root || self.create_proof(node) == *proof
         };
@@ -38,21 +37,21 @@ impl HandleAuthority {
         })
     }
 
-    pub(super) fn create_proof(&self, node: &Node) -> Proof {
+    pub(crate) fn create_proof(&self, node: &Node) -> Proof {
         let tag = hmac::sign(&self.key, &encode_value(node));
         *tag.as_ref().first_chunk().expect("a tag has 32 bytes")
     }
 }
 
 /// Has the same key on all nodes, so a request can be submitted through any mount.
-pub(super) struct RequestAuthority(hmac::Key);
+pub(crate) struct RequestAuthority(hmac::Key);
 
 impl RequestAuthority {
-    pub(super) fn new(cluster_secret: &[u8]) -> Self {
+    pub(crate) fn new(cluster_secret: &[u8]) -> Self {
         Self(hmac::Key::new(HMAC_SHA256, cluster_secret))
     }
 
-    pub(super) fn sign_request(&self, mut request: Request) -> Request {
+    pub(crate) fn sign_request(&self, mut request: Request) -> Request {
         let tag = hmac::sign(&self.0, &encode_value(&request));
         let words = tag.as_ref().as_chunks().0.iter().copied().map(u32::from_le_bytes);
         request.credentials.groups.extend(words);
@@ -60,7 +59,7 @@ impl RequestAuthority {
     }
 
     /// Returns `request` without its signature. Fails with `EPERM` unless the user `uid` prepared it.
-    pub(super) fn verify_request(&self, mut request: Request, uid: u32) -> Result<Request, Errno> {
+    pub(crate) fn verify_request(&self, mut request: Request, uid: u32) -> Result<Request, Errno> {
         let groups = &mut request.credentials.groups;
         let group_count = groups.len().checked_sub(SIGNATURE_WORD_COUNT).ok_or(Errno::EPERM)?;
         let tag: Vec<u8> = groups.drain(group_count..).flat_map(u32::to_le_bytes).collect();
@@ -81,7 +80,7 @@ mod tests {
         let [authority, other_authority] = [root; 2].map(HandleAuthority::new);
         let directory = DirectoryHandle { inode: InodeId(1 << 20), ..root };
         let proof = authority.create_proof(&Node::Directory(directory));
-        let create_call = |directory| LocalCall::Query(Query::OpenListing { directory });
+        let create_call = |directory| ProxyCall::Query(Query::OpenListing { directory });
         assert!(authority.is_authorized(&create_call(directory), &[proof]));
         assert!(authority.is_authorized(&create_call(root), &[Proof::default()]));
         assert!(!authority.is_authorized(&create_call(directory), &[]));
@@ -92,6 +91,6 @@ mod tests {
             assert!(!authority.is_authorized(&create_call(altered), &[proof]));
         }
         let query = Query::LocateDirectory { inode: directory.inode };
-        assert!(!authority.is_authorized(&LocalCall::Query(query), &[]));
+        assert!(!authority.is_authorized(&ProxyCall::Query(query), &[]));
     }
 }

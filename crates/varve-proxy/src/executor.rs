@@ -5,39 +5,33 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
+use varve_client::proxy::{ProxyCall, ProxyOutput, ProxyReply};
+use varve_client::{Client, Error};
 use varve_proto::{Change, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput};
 
-use super::LocalServer;
-use super::authority::HandleAuthority;
-use super::file_table::FileTable;
-use super::message::{LocalCall, LocalOutput, LocalReply};
-use super::scope::Scope;
-use super::user_limits::UserLimits;
-use crate::{Changed, Client, Error};
+use crate::ProxyServer;
+use crate::authority::HandleAuthority;
+use crate::file_table::FileTable;
+use crate::scope::Scope;
+use crate::user_limits::UserLimits;
 
-pub(super) struct Executor<'a> {
+pub(crate) struct Executor<'a> {
     /// Acts as the connection's user.
     client: Client,
-    server: &'a LocalServer,
+    server: &'a ProxyServer,
     scope: Scope,
     is_writable: bool,
-    pub(super) files: FileTable<'a>,
+    pub(crate) files: FileTable<'a>,
     limits: &'a UserLimits,
-    pub(super) handle_authority: HandleAuthority,
+    pub(crate) handle_authority: HandleAuthority,
     /// Readers share a snapshot, so a connection may release only what it has opened.
     snapshots: Mutex<Vec<(ListingId, SemaphorePermit<'a>)>>,
 }
 
-impl From<Changed> for LocalOutput {
-    fn from(Changed { output, participant_count }: Changed) -> Self {
-        Self::Changed { output, participant_count }
-    }
-}
-
 impl<'a> Executor<'a> {
-    pub(super) fn new(
+    pub(crate) fn new(
         client: Client,
-        server: &'a LocalServer,
+        server: &'a ProxyServer,
         scope: Scope,
         is_writable: bool,
         limits: &'a UserLimits,
@@ -55,12 +49,12 @@ impl<'a> Executor<'a> {
         }
     }
 
-    pub(super) async fn answer_call(
+    pub(crate) async fn answer_call(
         &self,
         tag: u64,
-        call: LocalCall,
+        call: ProxyCall,
         timeout: Option<Duration>,
-    ) -> LocalReply {
+    ) -> ProxyReply {
         let client = self.client.with_timeout(timeout);
         let mut proofs = Vec::new();
         let result = async {
@@ -76,30 +70,30 @@ impl<'a> Executor<'a> {
             }
             Ok(output)
         };
-        LocalReply { tag, result: Some(result.await), proofs }
+        ProxyReply { tag, result: Some(result.await), proofs }
     }
 
-    async fn run_call(&self, client: &Client, call: LocalCall) -> Result<LocalOutput, Error> {
+    async fn run_call(&self, client: &Client, call: ProxyCall) -> Result<ProxyOutput, Error> {
         if call.is_change() && !self.is_writable {
             return Err(Errno(libc::EROFS as u8).into());
         }
-        let LocalServer { connector, request_authority, .. } = self.server;
+        let ProxyServer { connector, request_authority, .. } = self.server;
         let credentials = client.get_credentials();
         let timeout = client.get_timeout();
         Ok(match call {
-            LocalCall::Change(change) => {
+            ProxyCall::Change(change) => {
                 if let Change::SetAttributes { node, .. } = &change {
                     // A later commit of the mount's writes would overwrite the time or the mode.
                     Box::pin(client.sync_file(node.get_inode())).await?;
                 }
                 client.change(change).await?.into()
             }
-            LocalCall::Probe(server) | LocalCall::Query(Query::GetStatus { shard: server })
-                if server.to_index() >= client.get_shard_count() =>
+            ProxyCall::Probe(shard) | ProxyCall::Query(Query::GetStatus { shard })
+                if shard.to_index() >= client.get_shard_count() =>
             {
                 return Err(Errno::EINVAL.into());
             }
-            LocalCall::Query(query) => {
+            ProxyCall::Query(query) => {
                 let mut output = client.query(query).await?;
                 match &mut output {
                     QueryOutput::Attributes(attributes) => {
@@ -108,41 +102,41 @@ impl<'a> Executor<'a> {
                     QueryOutput::Listing(listing) => self.register_snapshots(&listing.listings),
                     _ => {}
                 }
-                LocalOutput::Query(output)
+                ProxyOutput::Query(output)
             }
-            LocalCall::Probe(server) => {
-                LocalOutput::Query(QueryOutput::Status(client.probe_shard(server).await?.into()))
+            ProxyCall::Probe(shard) => {
+                ProxyOutput::Query(QueryOutput::Status(client.probe_shard(shard).await?.into()))
             }
-            LocalCall::Walk { directory, names } => {
-                LocalOutput::Directories(walk_directories(client, directory, names).await?)
+            ProxyCall::Walk { directory, names } => {
+                ProxyOutput::Directories(walk_directories(client, directory, names).await?)
             }
-            LocalCall::Open { number, file, options } => {
+            ProxyCall::Open { number, file, options } => {
                 let _write_guard = options.truncate.then(|| self.files.begin_write(file.inode));
                 let open = async { Ok((client.open_file(file, options).await?, None)) };
                 Box::pin(self.files.insert_file(number, open)).await?
             }
-            LocalCall::Create { number, parent, name, mode, options } => {
+            ProxyCall::Create { number, parent, name, mode, options } => {
                 let open = client.create_open_file(parent, name, mode, options);
                 let open = open.map_ok(|(file, attributes)| (file, Some(attributes)));
                 Box::pin(self.files.insert_file(number, open)).await?
             }
-            LocalCall::File { number, call } => Box::pin(self.files.run_call(number, call)).await?,
-            LocalCall::GetDataServerStatuses => {
-                LocalOutput::DataServerStatuses(Box::pin(client.get_data_server_statuses()).await)
+            ProxyCall::File { number, call } => Box::pin(self.files.run_call(number, call)).await?,
+            ProxyCall::GetDataServerStatuses => {
+                ProxyOutput::DataServerStatuses(Box::pin(client.get_data_server_statuses()).await)
             }
-            LocalCall::Prepare(change) => {
+            ProxyCall::Prepare(change) => {
                 let request =
                     self.limits.prepare_request(connector, credentials.clone(), timeout, change);
-                LocalOutput::Prepared(request_authority.sign_request(Box::pin(request).await?))
+                ProxyOutput::Prepared(request_authority.sign_request(Box::pin(request).await?))
             }
-            LocalCall::Submit(request) => {
+            ProxyCall::Submit(request) => {
                 let request = request_authority.verify_request(request, credentials.uid)?;
                 Box::pin(client.submit_request(&request)).await?.into()
             }
-            LocalCall::Acknowledge(request) => {
+            ProxyCall::Acknowledge(request) => {
                 let request = request_authority.verify_request(request, credentials.uid)?;
                 Box::pin(self.limits.acknowledge_request(connector, timeout, &request)).await?;
-                LocalOutput::Acknowledged
+                ProxyOutput::Acknowledged
             }
         })
     }
@@ -156,7 +150,7 @@ impl<'a> Executor<'a> {
         }
     }
 
-    pub(super) fn close_listing(&self, listing: ListingId) {
+    pub(crate) fn close_listing(&self, listing: ListingId) {
         let mut snapshots = self.snapshots.lock();
         if snapshots.extract_if(.., |(open, _)| *open == listing).next().is_some() {
             self.client.close_listing(listing);
@@ -173,10 +167,10 @@ impl Drop for Executor<'_> {
 }
 
 /// Listing a directory needs only read permission, but using its entries needs search permission.
-async fn has_search_permission(client: &Client, call: &LocalCall) -> Result<bool, Error> {
+async fn has_search_permission(client: &Client, call: &ProxyCall) -> Result<bool, Error> {
     let directory = match call {
-        LocalCall::Query(Query::OpenListing { directory }) => *directory,
-        LocalCall::Query(Query::ReadListing { listing, .. }) => listing.directory,
+        ProxyCall::Query(Query::OpenListing { directory }) => *directory,
+        ProxyCall::Query(Query::ReadListing { listing, .. }) => listing.directory,
         _ => return Ok(true),
     };
     match client.get_permissions_of(Node::Directory(directory)).await {
@@ -186,7 +180,7 @@ async fn has_search_permission(client: &Client, call: &LocalCall) -> Result<bool
     }
 }
 
-/// Only the first lookup may wait, because the call counts against that server's limit.
+/// Only the first lookup may wait, because the call counts against that shard's limit.
 async fn walk_directories(
     client: &Client,
     mut parent: DirectoryHandle,

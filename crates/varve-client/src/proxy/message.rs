@@ -12,20 +12,20 @@ use varve_proto::{
     ListingId, Name, NewFile, Node, Query, QueryOutput, ShardId,
 };
 
-use crate::{Error, OpenOptions, Request};
+use crate::{Changed, Error, OpenOptions, Request};
 
 /// On each directory of a mount: the wire version. Also the prefix of a [`ConnectionRequest`].
 pub const SOCKET_XATTR_NAME: &str = "system.varve.socket";
 /// The most that one call reads or writes.
-pub(super) const MAX_DATA_BYTES: usize = 1 << 20;
-pub(super) const MAX_REQUEST_BYTES: usize = MAX_DATA_BYTES + 128;
+pub const MAX_DATA_BYTES: usize = 1 << 20;
+pub const MAX_REQUEST_BYTES: usize = MAX_DATA_BYTES + 128;
 /// Holds the largest extended attribute with a saved request's credentials.
 const MAX_METADATA_REQUEST_BYTES: usize = 80 << 10;
-pub(super) const MAX_WALK_NAME_COUNT: usize = 16;
+pub const MAX_WALK_NAME_COUNT: usize = 16;
 
 /// Shows that this connection has received a handle.
-pub(super) type Proof = [u8; 8];
-pub(super) type NodeList = SmallVec<[Node; 2]>;
+pub type Proof = [u8; 8];
+pub type NodeList = SmallVec<[Node; 2]>;
 
 /// Asks a mount to connect to the caller's abstract socket. It is the name of an extended attribute
 /// of a directory. Reading that gives a read-only connection. Setting it, which the kernel refuses
@@ -34,12 +34,12 @@ pub(super) type NodeList = SmallVec<[Node; 2]>;
 pub struct ConnectionRequest {
     pub(super) socket_id: u128,
     /// The mount proves its identity with this. Any process can see `socket_id`.
-    pub(super) token: u128,
-    pub(super) job_id: u32,
+    pub token: u128,
+    pub job_id: u32,
 }
 
 impl ConnectionRequest {
-    pub(super) fn get_xattr_name(&self) -> String {
+    pub fn get_xattr_name(&self) -> String {
         format!("{SOCKET_XATTR_NAME}.{}.{}.{}", self.socket_id, self.token, self.job_id)
     }
 
@@ -62,19 +62,19 @@ impl ConnectionRequest {
 
 /// The mount's first message.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ClusterDescription {
-    pub(super) cluster_id: u64,
-    pub(super) initial_server_count: usize,
-    pub(super) server_count: usize,
-    pub(super) root_squash: bool,
+pub struct ClusterDescription {
+    pub cluster_id: u64,
+    pub initial_server_count: usize,
+    pub shard_count: usize,
+    pub root_squash: bool,
     /// What the kernel reported for the connection.
-    pub(super) credentials: Credentials,
+    pub credentials: Credentials,
     /// From the `ConnectionRequest`.
-    pub(super) token: u128,
+    pub token: u128,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum LocalRequest<Call = LocalCall> {
+pub enum ProxyRequest<Call = ProxyCall> {
     /// `proofs` are for `call.list_nodes()`. Tags increase.
     Call {
         tag: u64,
@@ -93,16 +93,16 @@ pub(super) enum LocalRequest<Call = LocalCall> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct LocalReply {
-    pub(super) tag: u64,
+pub struct ProxyReply {
+    pub tag: u64,
     /// `None` if the call was not started, because its user has too many in progress.
-    pub(super) result: Option<Result<LocalOutput, Error>>,
+    pub result: Option<Result<ProxyOutput, Error>>,
     /// For the output's `list_nodes()`.
-    pub(super) proofs: Vec<Proof>,
+    pub proofs: Vec<Proof>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum LocalCall {
+pub enum ProxyCall {
     Change(Change),
     Query(Query),
     Probe(ShardId),
@@ -135,7 +135,7 @@ pub(crate) enum LocalCall {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum FileCall {
+pub enum FileCall {
     Read { offset: u64, length: usize },
     Write { offset: u64, data: Bytes },
     Append(Bytes),
@@ -146,7 +146,7 @@ pub(crate) enum FileCall {
 }
 
 impl FileCall {
-    pub(super) fn get_byte_count(&self) -> usize {
+    pub fn get_byte_count(&self) -> usize {
         match self {
             Self::Read { length, .. } => *length,
             Self::Write { data, .. } | Self::Append(data) => data.len(),
@@ -156,7 +156,7 @@ impl FileCall {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum LocalOutput {
+pub enum ProxyOutput {
     Changed {
         output: ChangeOutput,
         participant_count: u8,
@@ -180,13 +180,19 @@ pub(crate) enum LocalOutput {
     DataServerStatuses(Vec<Result<DataServerStatus, Error>>),
 }
 
-pub(super) fn append_message(message: &impl Serialize, output: &mut Vec<u8>) {
+impl From<Changed> for ProxyOutput {
+    fn from(Changed { output, participant_count }: Changed) -> Self {
+        Self::Changed { output, participant_count }
+    }
+}
+
+pub fn append_message(message: &impl Serialize, output: &mut Vec<u8>) {
     append_frame_with(output, |output| append_encoded(message, output));
 }
 
-impl LocalCall {
+impl ProxyCall {
     /// Returns whether the call can change the file system, or gives the means to.
-    pub(super) fn is_change(&self) -> bool {
+    pub fn is_change(&self) -> bool {
         match self {
             Self::Change(_) | Self::Prepare(_) | Self::Submit(_) | Self::Create { .. } => true,
             Self::Open { options, .. } => options.write || options.truncate,
@@ -197,7 +203,7 @@ impl LocalCall {
         }
     }
 
-    pub(super) fn get_max_request_bytes(&self) -> usize {
+    pub fn get_max_request_bytes(&self) -> usize {
         if matches!(self, Self::File { .. }) {
             MAX_REQUEST_BYTES
         } else {
@@ -205,13 +211,13 @@ impl LocalCall {
         }
     }
 
-    /// Returns the server that the call waits for first.
-    pub(super) fn get_shard(&self) -> ShardId {
+    /// Returns the shard that the call waits for first.
+    pub fn get_shard(&self) -> ShardId {
         match self {
             Self::Change(change) | Self::Prepare(change) => change.get_coordinator(),
             Self::Submit(request) | Self::Acknowledge(request) => request.change.get_coordinator(),
             Self::Query(query) => query.get_shards().get_first().unwrap_or_default(),
-            Self::Probe(server) => *server,
+            Self::Probe(shard) => *shard,
             Self::Open { file, .. } => file.inode.get_home(),
             Self::Create { parent, name, .. } => parent.get_entry_shard(name),
             Self::File { .. } | Self::GetDataServerStatuses => ShardId(0),
@@ -223,7 +229,7 @@ impl LocalCall {
 
     /// Returns the handles that need a proof, or `None` if users may not make this call. Servers
     /// trust a client to have checked the calls on file data and leases.
-    pub(super) fn list_nodes(&self) -> Option<NodeList> {
+    pub fn list_nodes(&self) -> Option<NodeList> {
         match self {
             Self::Change(change) | Self::Prepare(change) => list_change_nodes(change),
             Self::Query(query) => list_query_nodes(query),
@@ -283,9 +289,9 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
     Some(smallvec![node])
 }
 
-impl LocalOutput {
+impl ProxyOutput {
     /// Returns the handles that the caller learns.
-    pub(super) fn list_nodes(&self) -> NodeList {
+    pub fn list_nodes(&self) -> NodeList {
         match self {
             Self::Changed {
                 output: ChangeOutput::Created { node, .. } | ChangeOutput::SourceFound { node },

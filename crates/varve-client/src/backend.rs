@@ -1,0 +1,87 @@
+//! What runs a client's calls, below path resolution: this process, or a mount's process.
+
+mod in_process;
+
+use std::pin::Pin;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use varve_proto::{
+    Attributes, Change, DataServerStatus, DirectoryHandle, FileHandle, ListingId, MonotonicTime,
+    Name,
+};
+
+pub(crate) use self::in_process::InProcess;
+use crate::engine::{CallRequest, CallResponse};
+use crate::{Client, Error, File, OpenOptions, Request};
+
+pub(crate) type CallFuture =
+    Pin<Box<dyn Future<Output = Result<CallResponse, Error>> + Send + Sync>>;
+
+/// Where the result of a started call will be.
+pub(crate) enum CallHandle {
+    /// In the client's engine, at this index. Such a call needs no allocation.
+    Engine(usize),
+    Future(CallFuture),
+}
+
+/// In each method, `client` has this backend, and supplies the credentials and the timeout. Methods
+/// without a comment implement the method of [`Client`] with that name.
+#[async_trait]
+pub(crate) trait Backend: Send + Sync {
+    /// Starts a change or a query.
+    fn start_call(
+        &self,
+        client: &Client,
+        request: CallRequest,
+        deadline: MonotonicTime,
+    ) -> Result<CallHandle, Error>;
+
+    /// Looks up a prefix of `names`, each in the directory before it. Returns `None` if that would
+    /// save nothing over single lookups.
+    fn walk_directories<'a>(
+        &'a self,
+        client: &'a Client,
+        directory: DirectoryHandle,
+        names: &mut dyn Iterator<Item = Name>,
+        deadline: MonotonicTime,
+    ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>>;
+
+    /// Releases the snapshot of `listing`, without waiting.
+    fn close_listing(&self, client: &Client, listing: ListingId);
+
+    async fn prepare_request(&self, client: &Client, change: Change) -> Result<Request, Error>;
+
+    async fn acknowledge_request(&self, client: &Client, request: &Request) -> Result<(), Error>;
+
+    async fn open_linked_file(
+        &self,
+        client: &Client,
+        file: FileHandle,
+        options: OpenOptions,
+        link_time: Option<MonotonicTime>,
+    ) -> Result<File, Error>;
+
+    async fn create_open_file(
+        &self,
+        client: &Client,
+        parent: DirectoryHandle,
+        name: Name,
+        mode: u16,
+        options: OpenOptions,
+    ) -> Result<(File, Attributes), Error>;
+
+    async fn truncate_file(
+        &self,
+        client: &Client,
+        file: FileHandle,
+        size: u64,
+    ) -> Result<(), Error>;
+
+    async fn get_data_server_statuses(
+        &self,
+        client: &Client,
+    ) -> Vec<Result<DataServerStatus, Error>>;
+
+    async fn close(&self, client: &Client);
+}

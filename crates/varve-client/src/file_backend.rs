@@ -1,0 +1,212 @@
+//! An open file, in this process or in a mount's process.
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use varve_proto::{ContentState, Credentials, Errno, FileHandle, FileLock, LockClass, LockRequest};
+
+use crate::Error;
+use crate::file::FileLocks;
+
+/// Implements [`File`]. The defaults suit a backend without buffers, leases and locks of its own.
+#[async_trait]
+pub(crate) trait FileBackend: Send + Sync {
+    fn get_handle(&self) -> FileHandle;
+    fn get_size(&self) -> u64;
+    async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error>;
+    async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error>;
+    async fn append(&self, data: &[u8]) -> Result<u64, Error>;
+    async fn truncate(&self, size: u64) -> Result<(), Error>;
+    async fn sync(&self) -> Result<(), Error>;
+    async fn flush(&self) -> Result<(), Error>;
+    async fn close(self: Box<Self>) -> Result<(), Error>;
+
+    fn try_write_at(&self, _offset: u64, _data: &[u8]) -> Result<bool, Error> {
+        Ok(false)
+    }
+
+    fn try_append(&self, _data: &[u8]) -> Result<Option<u64>, Error> {
+        Ok(None)
+    }
+
+    fn record_unprivileged_write(&self, _writer: &Arc<Credentials>) {}
+
+    fn get_content_state(&self) -> ContentState {
+        ContentState::Volatile
+    }
+
+    fn has_writer(&self) -> bool {
+        true
+    }
+
+    fn has_seen_other_writer(&self) -> bool {
+        true
+    }
+
+    async fn claim_mapping(&self) -> Result<bool, Error> {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+
+    fn get_locks(&self) -> Result<FileLocks<'_>, Errno> {
+        Err(Errno::EOPNOTSUPP)
+    }
+}
+
+/// An open regular file. A client's `File`s of one inode share their buffers and size.
+///
+/// A read sees every write and truncation that returned before it started, on any client. Writes
+/// are durable once [`File::sync`] or [`File::close`] has succeeded. Dropping a `File` flushes its
+/// writes and releases its locks in the background, without reporting errors; [`crate::Client::close`]
+/// waits for that flush.
+///
+/// On a client of a mount, locks give `EOPNOTSUPP`, and an append of over 1 MiB gives `E2BIG`.
+pub struct File(Box<dyn FileBackend>);
+
+impl fmt::Debug for File {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("File")
+            .field("inode", &self.get_handle().inode)
+            .finish_non_exhaustive()
+    }
+}
+
+impl File {
+    pub(crate) fn new(backend: impl FileBackend + 'static) -> Self {
+        Self(Box::new(backend))
+    }
+
+    pub fn get_handle(&self) -> FileHandle {
+        self.0.get_handle()
+    }
+
+    /// Returns the size as last seen, with this client's uncommitted writes.
+    pub fn get_size(&self) -> u64 {
+        self.0.get_size()
+    }
+
+    /// Returns the state of the contents as last seen, which is no earlier than the open.
+    pub fn get_content_state(&self) -> ContentState {
+        self.0.get_content_state()
+    }
+
+    /// Returns whether any client had a lease or shared access to write the file, as last seen.
+    pub fn has_writer(&self) -> bool {
+        self.0.has_writer()
+    }
+
+    /// Returns whether this client has learned that another may have written the file while it was
+    /// open here. Writes that precede this client's latest truncation may be missed.
+    pub fn has_seen_other_writer(&self) -> bool {
+        self.0.has_seen_other_writer()
+    }
+
+    /// Reads `length` bytes, or fewer at the end of the file.
+    pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes, Error> {
+        self.0.read_at(offset, length).await
+    }
+
+    /// Buffers `data` if no other client uses the file. Otherwise writes it to the data servers;
+    /// after an error, it may then have been applied in part or in full.
+    pub async fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        self.0.write_at(offset, data).await
+    }
+
+    /// Like [`Self::write_at`], but returns false and changes nothing if that would have to wait.
+    pub fn try_write_at(&self, offset: u64, data: &[u8]) -> Result<bool, Error> {
+        self.0.try_write_at(offset, data)
+    }
+
+    /// Writes `data` at the end of the file, and returns its offset. Appends from all clients get
+    /// disjoint ranges, and their readers wait until the ranges are written.
+    pub async fn append(&self, data: &[u8]) -> Result<u64, Error> {
+        self.0.append(data).await
+    }
+
+    /// Like [`Self::append`], but returns `None` and changes nothing if that would have to wait.
+    pub fn try_append(&self, data: &[u8]) -> Result<Option<u64>, Error> {
+        self.0.try_append(data)
+    }
+
+    /// Makes the next commit clear setuid and setgid as a write by `writer` would. It serves a
+    /// descriptor that a process with fewer privileges than its opener writes to.
+    pub fn record_unprivileged_write(&self, writer: &Arc<Credentials>) {
+        self.0.record_unprivileged_write(writer)
+    }
+
+    /// Sets the size, after all earlier writes.
+    pub async fn truncate(&self, size: u64) -> Result<(), Error> {
+        self.0.truncate(size).await
+    }
+
+    /// Makes this client's earlier writes to the file durable.
+    ///
+    /// After a retryable error the writes stay buffered. Any other error means that they were
+    /// discarded. Each `File` of the inode reports that once, and its writes fail until then.
+    pub async fn sync(&self) -> Result<(), Error> {
+        self.0.sync().await
+    }
+
+    /// Serves the `close` of a descriptor, which may have duplicates and whose result may be
+    /// ignored. It is like [`Self::sync`], but discarded writes remain to be reported.
+    pub async fn flush(&self) -> Result<(), Error> {
+        self.0.flush().await
+    }
+
+    /// Syncs, and releases the locks that were taken through this `File`.
+    pub async fn close(self) -> Result<(), Error> {
+        self.0.close().await
+    }
+
+    /// Returns whether this client may create shared writable mappings of the file, which only one
+    /// client at a time may. That lasts until its last writable `File` of the inode is closed.
+    pub async fn claim_mapping(&self) -> Result<bool, Error> {
+        self.0.claim_mapping().await
+    }
+
+    /// Locks, converts or unlocks, after syncing this client's writes. A conflict gives `EAGAIN`.
+    ///
+    /// An unlock that times out or is dropped continues in the background. A lock that does so is
+    /// released again, unless its owner has other locks on the file.
+    pub async fn set_lock(&self, request: LockRequest) -> Result<(), Error> {
+        self.0.get_locks()?.set_lock(request).await
+    }
+
+    /// Waits for the lock. If `cancel` completes first, fails with `EINTR` and holds no new lock.
+    /// Waiters poll, so they are served in no particular order.
+    ///
+    /// If owners of `LockClass::Range` wait for each other, on any files, the last one to start
+    /// waiting fails with `EDEADLK`.
+    pub async fn wait_for_lock(
+        &self,
+        request: LockRequest,
+        cancel: impl Future<Output = ()> + Send,
+    ) -> Result<(), Error> {
+        self.0.get_locks()?.wait_for_lock(request, cancel).await
+    }
+
+    /// Returns a lock that prevents `request`, like `F_GETLK`.
+    pub async fn find_lock_conflict(
+        &self,
+        request: LockRequest,
+    ) -> Result<Option<FileLock>, Error> {
+        self.0.get_locks()?.find_lock_conflict(request).await
+    }
+
+    /// Releases all locks of `owner`. Sends nothing if it has none.
+    pub async fn release_locks(&self, class: LockClass, owner: u64) -> Result<(), Error> {
+        self.0.get_locks()?.release_locks(class, owner).await
+    }
+
+    /// Serves the `close` of a descriptor by the process `owner`, whose range locks it releases.
+    /// That release continues if the returned future is dropped.
+    ///
+    /// The kernel tells only after `close` has returned whether the descriptor was the last one.
+    /// Until then, requests that conflict with this `File`'s other locks wait instead of failing.
+    pub fn release_descriptor_locks(&self, owner: u64) -> impl Future<Output = Result<(), Error>> {
+        let release = self.0.get_locks().map(|locks| locks.release_descriptor_locks(owner));
+        async { release?.await }
+    }
+}

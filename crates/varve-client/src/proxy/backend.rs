@@ -1,0 +1,146 @@
+//! Runs a client's calls in a mount's process.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use varve_proto::{
+    Attributes, Change, ChangeReply, DataServerStatus, DirectoryHandle, Errno, FileHandle,
+    ListingId, MonotonicTime, Name,
+};
+
+use super::connection::ProxyConnection;
+use super::file::ProxiedFile;
+use super::{MAX_WALK_NAME_COUNT, ProxyCall, ProxyOutput};
+use crate::backend::{Backend, CallHandle};
+use crate::engine::{CallRequest, CallResponse};
+use crate::{Client, Error, File, OpenOptions, Request};
+
+pub(super) struct Proxied(pub(super) Arc<ProxyConnection>);
+
+impl Drop for Proxied {
+    fn drop(&mut self) {
+        self.0.close_connection();
+    }
+}
+
+#[async_trait]
+impl Backend for Proxied {
+    fn start_call(
+        &self,
+        client: &Client,
+        request: CallRequest,
+        deadline: MonotonicTime,
+    ) -> Result<CallHandle, Error> {
+        let call = match request {
+            CallRequest::Change { change, .. } => ProxyCall::Change(change),
+            CallRequest::Query(query) => ProxyCall::Query(query),
+            CallRequest::Probe(shard) => ProxyCall::Probe(shard),
+            CallRequest::Submit { change, id } => {
+                ProxyCall::Submit(client.create_request(id, change))
+            }
+            // The mount hands out request IDs only within signed requests.
+            CallRequest::Prepare(_) | CallRequest::Acknowledge { .. } => {
+                return Err(Errno::EPERM.into());
+            }
+        };
+        let (connection, client) = (self.0.clone(), client.clone());
+        Ok(CallHandle::Future(Box::pin(async move {
+            match connection.run_call_until(&client, call, deadline).await? {
+                ProxyOutput::Changed { output, participant_count } => {
+                    Ok(CallResponse::Changed(ChangeReply { result: Ok(output), participant_count }))
+                }
+                ProxyOutput::Query(output) => Ok(CallResponse::Output(output)),
+                output => Err(Error::from_unexpected_reply(output)),
+            }
+        })))
+    }
+
+    fn walk_directories<'a>(
+        &'a self,
+        client: &'a Client,
+        directory: DirectoryHandle,
+        names: &mut dyn Iterator<Item = Name>,
+        deadline: MonotonicTime,
+    ) -> Option<BoxFuture<'a, Result<Vec<DirectoryHandle>, Error>>> {
+        let names = Vec::from_iter(names.take(MAX_WALK_NAME_COUNT));
+        if names.is_empty() {
+            return None;
+        }
+        Some(Box::pin(async move {
+            match self
+                .0
+                .run_call_until(client, ProxyCall::Walk { directory, names }, deadline)
+                .await?
+            {
+                ProxyOutput::Directories(directories) => Ok(directories),
+                output => Err(Error::from_unexpected_reply(output)),
+            }
+        }))
+    }
+
+    fn close_listing(&self, _: &Client, listing: ListingId) {
+        self.0.close_listing(listing);
+    }
+
+    async fn prepare_request(&self, client: &Client, change: Change) -> Result<Request, Error> {
+        match self.0.run_call(client, ProxyCall::Prepare(change)).await? {
+            ProxyOutput::Prepared(request) => Ok(request),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
+    async fn acknowledge_request(&self, client: &Client, request: &Request) -> Result<(), Error> {
+        self.0.run_call(client, ProxyCall::Acknowledge(request.clone())).await.map(drop)
+    }
+
+    async fn open_linked_file(
+        &self,
+        client: &Client,
+        file: FileHandle,
+        options: OpenOptions,
+        _: Option<MonotonicTime>,
+    ) -> Result<File, Error> {
+        let create_call = |number| ProxyCall::Open { number, file, options };
+        Ok(ProxiedFile::run_open(&self.0, client, create_call).await?.0)
+    }
+
+    async fn create_open_file(
+        &self,
+        client: &Client,
+        parent: DirectoryHandle,
+        name: Name,
+        mode: u16,
+        options: OpenOptions,
+    ) -> Result<(File, Attributes), Error> {
+        let create_call = |number| ProxyCall::Create { number, parent, name, mode, options };
+        match ProxiedFile::run_open(&self.0, client, create_call).await? {
+            (file, Some(attributes)) => Ok((file, attributes)),
+            (_, attributes) => Err(Error::from_unexpected_reply(attributes)),
+        }
+    }
+
+    async fn truncate_file(
+        &self,
+        client: &Client,
+        file: FileHandle,
+        size: u64,
+    ) -> Result<(), Error> {
+        client.open_file(file, OpenOptions::WRITE).await?.truncate(size).await
+    }
+
+    async fn get_data_server_statuses(
+        &self,
+        client: &Client,
+    ) -> Vec<Result<DataServerStatus, Error>> {
+        match self.0.run_call(client, ProxyCall::GetDataServerStatuses).await {
+            Ok(ProxyOutput::DataServerStatuses(statuses)) => statuses,
+            Ok(output) => vec![Err(Error::from_unexpected_reply(output))],
+            Err(error) => vec![Err(error)],
+        }
+    }
+
+    async fn close(&self, _: &Client) {
+        self.0.close_connection();
+    }
+}

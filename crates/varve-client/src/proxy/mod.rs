@@ -1,0 +1,12 @@
+//! The calls of a client, through a mount's process on a Unix socket.
+//!
+//! The messages are public for `varve-proxy`, which is the socket's server. They change with the
+//! wire version, and programs need only [`crate::MountConnector`].
+
+mod backend;
+mod connection;
+pub(crate) mod connector;
+mod file;
+mod message;
+
+pub use message::*;
