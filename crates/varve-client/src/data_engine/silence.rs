@@ -22,7 +22,7 @@ pub(super) struct Silence {
 impl DataEngine {
     /// Returns once `server` has been silent or disconnected for [`SILENCE_TIMEOUT`]. All callers
     /// share that time, so an outage delays only the first.
-    pub(super) async fn wait_for_silence(&self, server: DataServerId) {
+    pub(crate) async fn wait_for_silence(&self, server: DataServerId) {
         loop {
             let now = self.get_time();
             let deadline = self.update_link(server, |link| {

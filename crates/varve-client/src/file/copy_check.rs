@@ -160,6 +160,8 @@ async fn list_units(
     server: DataServerId,
     object: ObjectReference,
 ) -> Result<Option<ListedCopy>, Error> {
+    // Makes the server notice a file that is missing or truncated.
+    send_request(home, server, DataRequest::Inspect { objects: vec![(object.id, None)] }).await?;
     let mut copy = ListedCopy { server, object, units: Vec::new() };
     let mut first_unit_index = 0;
     while first_unit_index < u64::MAX {

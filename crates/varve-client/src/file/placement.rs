@@ -121,20 +121,47 @@ pub(super) async fn plan_segment(
     })
 }
 
+/// Returns the cluster's copy count, from the latest settings that a data server has announced.
+fn get_default_copy_count(engine: &DataEngine, statuses: &[Result<DataServerStatus, Error>]) -> u8 {
+    let latest_status = statuses.iter().flatten().max_by_key(|status| status.settings_version);
+    let copy_count = latest_status.and_then(|status| status.default_copy_count);
+    copy_count.unwrap_or_else(|| engine.get_driver().get_default_copy_count())
+}
+
+/// Waits until each server is connected, or has been silent for long enough to lose its copies.
+async fn wait_for_reconnections(engine: &DataEngine) {
+    let wait_for_server = |server| async move {
+        tokio::select! {
+            biased;
+            _ = engine.wait_for_connection(server) => {}
+            () = engine.wait_for_silence(server) => {}
+        }
+    };
+    join_all((0..engine.get_driver().get_server_count()).map(DataServerId).map(wait_for_server))
+        .await;
+}
+
+/// A file gets too few copies only if servers are down, never because they are full.
 async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
+    let count_usable = |statuses: &[Result<DataServerStatus, _>]| {
+        statuses.iter().flatten().filter(|it| !it.is_draining).count()
+    };
+    let mut statuses = get_statuses(engine).await;
+    if count_usable(&statuses) == 1 && get_default_copy_count(engine, &statuses) > 1 {
+        Box::pin(wait_for_reconnections(engine)).await;
+        statuses = get_statuses(engine).await;
+    }
+    let copy_count = get_default_copy_count(engine, &statuses);
+    let required_count = count_usable(&statuses).clamp(1, copy_count.into());
     let mut servers = Vec::new();
     let mut error = Errno::ENOSPC.into();
-    for (server, status) in (0..).map(DataServerId).zip(get_statuses(engine).await) {
+    for (server, status) in (0..).map(DataServerId).zip(statuses) {
         match status {
             Ok(status) => servers.push((server, status)),
             Err(cause) => error = cause,
         }
     }
     let random = &mut fastrand::Rng::with_seed(engine.generate_random());
-    let latest_status =
-        servers.iter().map(|(_, status)| status).max_by_key(|it| it.settings_version);
-    let copy_count = latest_status.and_then(|status| status.default_copy_count);
-    let copy_count = copy_count.unwrap_or_else(|| engine.get_driver().get_default_copy_count());
     let layout = propose_layout(servers, copy_count, random);
-    if layout.is_empty() { Err(error) } else { Ok(layout) }
+    if layout.servers.len() < required_count { Err(error) } else { Ok(layout) }
 }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use std::time::Duration;
 use varve_proto::{
     CopyId, DataState, Errno, MonotonicTime, ObjectRange, Timestamp, WriteId, WriteSummary,
 };
@@ -14,6 +15,9 @@ use super::copies::replace_failed_copy;
 use super::home::{FileHome, get_data};
 use crate::Error;
 use crate::data_engine::{CopyError, CopyFailure, ObjectWrite, SpaceReservation, StripeAccess};
+
+/// How often an operation that waits rereads the inode.
+const RECHECK_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(super) struct StripeIo<'a> {
@@ -32,6 +36,36 @@ impl<'a> StripeIo<'a> {
         StripeAccess::new(home.get_engine(), home.inode, data, stripe_index, deadline)
     }
 
+    /// Runs `operation`, or returns `None` once it waits for a server although the stripe has gained
+    /// an in-sync copy. A server that is down cannot report that by refusing the epoch.
+    async fn run_operation<T>(
+        self,
+        stripe_index: usize,
+        operation: impl Future<Output = T>,
+    ) -> Option<T> {
+        let known_stripe = &self.data.layout.stripes[stripe_index];
+        let has_new_copy = |data: DataState| {
+            let mut copies = data.layout.stripes[stripe_index].list_in_sync_copies();
+            copies.any(|copy| known_stripe.list_in_sync_copies().all(|it| it.server != copy.server))
+        };
+        let wait_for_new_copy = async {
+            loop {
+                self.home.get_engine().sleep(RECHECK_PERIOD).await;
+                if Box::pin(self.home.get_state())
+                    .await
+                    .is_ok_and(|it| it.data.is_some_and(has_new_copy))
+                {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            output = operation => Some(output),
+            () = wait_for_new_copy => None,
+        }
+    }
+
     /// Reads `range`, which lies in one unit. The bytes are short if the unit ends inside it.
     pub(super) async fn read_range(
         self,
@@ -40,10 +74,13 @@ impl<'a> StripeIo<'a> {
     ) -> Result<Option<(Bytes, WriteSummary)>, Error> {
         let stripe = self.open_stripe(stripe_index);
         // What a read has returned must survive the loss of any copy, and of the write's client.
-        let result = match self.data.may_differ || self.data.sharing.is_shared() {
-            true => Box::pin(stripe.read_mirrored(range)).await,
-            false => stripe.read_any_copy(range).await,
+        let read = async {
+            match self.data.may_differ || self.data.sharing.is_shared() {
+                true => Box::pin(stripe.read_mirrored(range)).await,
+                false => stripe.read_any_copy(range).await,
+            }
         };
+        let Some(result) = self.run_operation(stripe_index, read).await else { return Ok(None) };
         let bytes = self.handle_result(result, |_| true).await?;
         Ok(bytes.map(|bytes| (bytes, stripe.get_summary())))
     }
@@ -62,7 +99,8 @@ impl<'a> StripeIo<'a> {
             !reservation.covers_copy(id)
                 && copies.iter().any(|copy| reservation.covers_copy(copy.get_id()))
         };
-        let result = stripe.write_batch(writes, reservation).await;
+        let write = stripe.write_batch(writes, reservation);
+        let Some(result) = self.run_operation(stripe_index, write).await else { return Ok(None) };
         Ok(self.handle_result(result, is_later_copy).await?.map(|()| stripe.get_summary()))
     }
 
@@ -75,7 +113,8 @@ impl<'a> StripeIo<'a> {
         time: Timestamp,
     ) -> Result<Option<WriteSummary>, Error> {
         let stripe = self.open_stripe(stripe_index);
-        let result = stripe.write_shared(write, id, time).await;
+        let write = stripe.write_shared(write, id, time);
+        let Some(result) = self.run_operation(stripe_index, write).await else { return Ok(None) };
         Ok(self.handle_result(result, |_| false).await?.map(|()| stripe.get_summary()))
     }
 
@@ -97,7 +136,10 @@ impl<'a> StripeIo<'a> {
         stripe_index: usize,
     ) -> Result<Option<WriteSummary>, Error> {
         let stripe = self.open_stripe(stripe_index);
-        let mut result = stripe.read_mirrored(ObjectRange { offset: 0, length: 0 }).await;
+        let read = stripe.read_mirrored(ObjectRange { offset: 0, length: 0 });
+        let Some(mut result) = self.run_operation(stripe_index, read).await else {
+            return Ok(None);
+        };
         let is_applied = result.is_ok();
         let object_size = self.data.layout.get_object_size(stripe_index, stripe.get_summary().size);
         if is_applied && object_size > 0 && self.data.may_differ && self.data.sharing.is_shared() {
@@ -133,13 +175,20 @@ impl<'a> StripeIo<'a> {
 
     async fn handle_failure(self, error: CopyError, is_dispensable: bool) -> Result<(), Error> {
         let Self { home, data, deadline } = self;
-        if matches!(&error.failure, CopyFailure::Failed(cause) if cause.is_retryable()) {
+        let is_unreachable =
+            matches!(&error.failure, CopyFailure::Failed(cause) if cause.is_retryable());
+        if is_unreachable && home.check_deadline(deadline).is_err() {
             return Err(error.into_error());
         }
         // Another client may have handled the failure, or the file may have been reclaimed.
-        let epoch = home.get_state().await.and_then(|state| Ok(get_data(&state)?.epoch));
-        if epoch == Err(Errno::ENOENT.into()) || epoch? > data.epoch {
+        let is_newer = |current: &DataState| {
+            current.epoch > data.epoch || current.layout.revision > data.layout.revision
+        };
+        let is_outdated = home.get_state().await.and_then(|state| Ok(is_newer(get_data(&state)?)));
+        if is_outdated == Err(Errno::ENOENT.into()) || is_outdated? {
             return Ok(());
+        } else if is_unreachable {
+            return Err(error.into_error());
         }
         match error.failure {
             CopyFailure::StaleEpoch => {
