@@ -27,9 +27,7 @@ impl DataEngine {
             let now = self.get_time();
             let deadline = self.update_link(server, |link| {
                 let is_disconnected = link.get_status().is_err();
-                let silence = link
-                    .silence
-                    .filter(|it| is_disconnected || now - it.check_time < MAX_CHECK_GAP);
+                let silence = link.silence.filter(|it| now - it.check_time < MAX_CHECK_GAP);
                 let mut start_time = silence.map_or(now, |silence| silence.start_time);
                 if is_disconnected {
                     start_time = start_time.min(link.disconnect_time);

@@ -276,7 +276,8 @@ async fn repair_damaged_objects(
         if !data.layout.is_empty() && !list_object_ids(&data).contains(&copy) {
             // The next pass repeats a deletion that fails.
             let _ = client.delete_copy((server, incarnation), object.id, data.epoch).await;
-        } else if data.layout.is_empty() && object.size == 0 {
+        } else if data == DataState::default() {
+            // An old disk has brought back an object of a reclaimed file.
             let _ = client.delete_objects(server, vec![object.id]).await;
         }
     };
