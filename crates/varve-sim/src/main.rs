@@ -6,8 +6,8 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
-use varve_sim::{CampaignReport, run_campaign, run_seed};
+use clap::{Parser, ValueEnum};
+use varve_sim::{CampaignReport, LoadShape, Scenario, Window, run_campaign, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,6 +29,13 @@ enum Command {
         /// Stop after this many seeds have failed.
         #[arg(long, default_value = "1")]
         max_failures: NonZeroUsize,
+    },
+    /// Run scenarios of overload on limited links and CPUs. Exits 1 if an expectation is not met.
+    Overload {
+        /// The scenarios to run [default: all].
+        scenarios: Vec<Scenario>,
+        #[command(flatten)]
+        shape: LoadShape,
     },
     /// Run one seed, and print every message, log record and fault.
     Replay { seed: u64 },
@@ -64,6 +71,19 @@ fn print_report(report: &CampaignReport, start_time: Instant) {
     );
 }
 
+/// Returns whether all expectations were met.
+fn run_scenarios(scenarios: &[Scenario], shape: LoadShape) -> bool {
+    let mut has_passed = true;
+    for scenario in if scenarios.is_empty() { Scenario::value_variants() } else { scenarios } {
+        println!("\n{scenario:?}\n\n{}", Window::TABLE_HEADER);
+        for violation in scenario.run_scenario(shape, |window| println!("{window}")) {
+            println!("{scenario:?} failed: {violation}");
+            has_passed = false;
+        }
+    }
+    has_passed
+}
+
 fn choose_thread_count(requested: Option<NonZeroUsize>) -> usize {
     requested.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
 }
@@ -76,6 +96,7 @@ fn main() -> anyhow::Result<ExitCode> {
             print_report(&report, start_time);
             report.failures.is_empty()
         }
+        Command::Overload { scenarios, shape } => run_scenarios(&scenarios, shape),
         Command::Replay { seed } => {
             println!("seed {seed} passed: {:?}", run_seed(seed, true));
             true

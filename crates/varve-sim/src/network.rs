@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use varve_proto::{MetadataServerId, PeerTraffic};
 
+use crate::capacity::{Capacity, Transmission};
 use crate::config::ClusterConfig;
 use crate::random::RandomExt;
 use crate::scheduler::{Event, Machine, Scheduler};
@@ -38,6 +39,10 @@ struct Socket {
     traffic: Option<PeerTraffic>,
     /// Packets for this socket, with their arrival times, which never decrease.
     inbound: VecDeque<(SimulatedTime, Packet)>,
+    /// The send time of the last frame for this socket, and when it last took one. Frames of one
+    /// instant share a packet and a system call.
+    send_time: SimulatedTime,
+    receive_time: SimulatedTime,
 }
 
 /// The state of one direction between two machines.
@@ -52,6 +57,8 @@ pub(crate) struct Network {
     client_count: usize,
     machine_count: usize,
     latency: Duration,
+    /// `None` while links and CPUs are unlimited.
+    pub(crate) capacity: Option<Capacity>,
     links: Vec<Link>,
     sockets: Vec<Socket>,
     /// The open sockets of each machine.
@@ -68,6 +75,7 @@ impl Network {
             client_count,
             machine_count,
             latency: config.network_latency,
+            capacity: None,
             links: vec![Link::default(); machine_count * machine_count],
             sockets: Vec::new(),
             open_sockets: vec![Vec::new(); machine_count],
@@ -126,6 +134,8 @@ impl Network {
                 is_open: true,
                 traffic: None,
                 inbound: VecDeque::new(),
+                send_time: SimulatedTime::NEVER,
+                receive_time: SimulatedTime::NEVER,
             });
         }
         self.send_packet(socket, Packet::Connect, scheduler);
@@ -157,7 +167,19 @@ impl Network {
         packet: Packet,
         scheduler: &mut Scheduler,
     ) {
-        self.enqueue_packet(from.get_remote(), packet, Duration::ZERO, scheduler);
+        let (socket, now) = (from.get_remote(), scheduler.get_time());
+        let machines = [from, socket].map(|end| self.get_machine(end));
+        let mut delay = Duration::ZERO;
+        if let (Some(capacity), Packet::Frame(frame)) = (&mut self.capacity, &packet) {
+            let receiver = &mut self.sockets[socket.0];
+            let starts_packet = std::mem::replace(&mut receiver.send_time, now) != now;
+            delay = capacity
+                .send_frame(Transmission { machines, byte_count: frame.len(), starts_packet }, now);
+            if let Some(&(arrival_time, _)) = receiver.inbound.back().filter(|_| !starts_packet) {
+                return receiver.inbound.push_back((arrival_time, packet));
+            }
+        }
+        self.enqueue_packet(socket, packet, delay, scheduler);
     }
 
     fn enqueue_packet(
@@ -190,7 +212,18 @@ impl Network {
         now: SimulatedTime,
     ) -> Option<Packet> {
         self.peek_packet(socket, now)?;
-        self.sockets[socket.0].inbound.pop_front().map(|(_, packet)| packet)
+        let machines = [socket.get_remote(), socket].map(|end| self.get_machine(end));
+        let receiver = &mut self.sockets[socket.0];
+        let (_, packet) = receiver.inbound.pop_front()?;
+        if let (Some(capacity), Packet::Frame(frame)) = (&mut self.capacity, &packet) {
+            let starts_packet = std::mem::replace(&mut receiver.receive_time, now) != now;
+            capacity.receive_frame(Transmission {
+                machines,
+                byte_count: frame.len(),
+                starts_packet,
+            });
+        }
+        Some(packet)
     }
 
     /// Closes `socket`. The other end receives all that was sent, and then `Close`.

@@ -1,6 +1,7 @@
 //! A metadata server's machine: its disk and clock, and the life cycle of its process.
 
 mod connections;
+mod event_loop;
 mod jobs;
 mod process;
 
@@ -10,6 +11,7 @@ use varve_core::ShardStateMachine;
 use varve_log::{LogError, LogStart, LogWriter, Storage};
 use varve_proto::{LeaderEpoch, MetadataServerId, ShardId};
 
+use self::event_loop::EventLoop;
 use self::process::Process;
 pub(crate) use self::process::ServerEvent;
 use crate::config::ClusterConfig;
@@ -40,6 +42,8 @@ pub(crate) struct ServerMachine {
     /// Why the last process stopped by itself or did not start.
     pub(crate) exit_cause: Option<ExitCause>,
     process: Option<Process>,
+    /// Used only while capacity is limited.
+    event_loop: EventLoop,
     /// `Some` while the process is paused: the events that wait for it.
     deferred_events: Option<Vec<ServerEvent>>,
 }
@@ -67,7 +71,13 @@ impl ServerMachine {
             is_next_sync_failing: false,
             generation: 0,
         };
-        Self { host, exit_cause: None, process: None, deferred_events: None }
+        Self {
+            host,
+            exit_cause: None,
+            process: None,
+            event_loop: EventLoop::default(),
+            deferred_events: None,
+        }
     }
 
     pub(crate) fn get_state_machine(&self) -> Option<&ShardStateMachine> {
@@ -122,6 +132,7 @@ impl ServerMachine {
     pub(crate) fn kill_process(&mut self, is_power_lost: bool, environment: &mut Environment) {
         let Environment { scheduler, network, .. } = environment;
         self.deferred_events = None;
+        self.event_loop = EventLoop::default();
         if let Some(process) = self.process.take() {
             process.interrupt_log_write(&self.host, &mut scheduler.random);
         }
@@ -163,6 +174,12 @@ impl ServerMachine {
     pub(crate) fn handle_event(&mut self, event: ServerEvent, environment: &mut Environment) {
         match &mut self.deferred_events {
             Some(events) => events.push(event),
+            None if matches!(event, ServerEvent::RunIteration) => {
+                self.run_queued_iteration(environment)
+            }
+            None if environment.network.capacity.is_some() && self.process.is_some() => {
+                self.event_loop.queue_event(event, &self.host, environment)
+            }
             None => self.run_process(environment, |process, host, environment| {
                 process.handle_event(event, host, environment)
             }),
@@ -193,11 +210,21 @@ impl ServerMachine {
             {
                 network.close_socket(socket, scheduler);
             }
+        } else if network.capacity.is_some() {
+            self.event_loop.queue_socket(socket, &self.host, environment);
         } else if self.deferred_events.is_none() {
             self.run_process(environment, |process, host, environment| {
                 process.read_socket(socket, host, environment);
                 Ok(())
             });
+        }
+    }
+
+    fn run_queued_iteration(&mut self, environment: &mut Environment) {
+        if let Some(process) = &mut self.process
+            && let Err(cause) = self.event_loop.run_iteration(process, &mut self.host, environment)
+        {
+            self.exit_process(cause, environment);
         }
     }
 

@@ -34,6 +34,7 @@ enum Probe {
 /// The result of [`Connection::take_section`].
 pub(super) enum NextSection {
     Appended,
+    AppendedProbe,
     /// The caller appends a `Data` section of this shard.
     Data(ShardId),
 }
@@ -178,7 +179,7 @@ impl Connection {
         self.renewal_time = now + RENEWAL_INTERVAL;
         ChannelHeader::from_kind(SectionKind::Renewal).append_encoded(output);
         append_encoded(&RenewalRequest { send_nanoseconds: now.0, is_probe }, output);
-        Some(NextSection::Appended)
+        Some(if is_probe { NextSection::AppendedProbe } else { NextSection::Appended })
     }
 
     #[inline]

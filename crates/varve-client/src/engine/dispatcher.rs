@@ -285,6 +285,7 @@ impl Dispatcher {
     ) -> bool {
         let (start, time) = (output.len(), LazyCell::new(get_time));
         while let Some(section) = self.router.take_section(connection, output, || *time) {
+            self.counters.probe_count += u64::from(matches!(section, NextSection::AppendedProbe));
             let NextSection::Data(shard) = section else { return true };
             if self.append_channel_output(shard, output, *time) {
                 self.counters.sent_frame_count += 1;

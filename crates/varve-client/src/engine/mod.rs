@@ -144,6 +144,8 @@ pub struct ClientCounters {
     pub cache_hit_count: u64,
     /// Transmissions of changes and queries, including repeated ones.
     pub sent_request_count: u64,
+    /// Renewal requests that accompany no other request.
+    pub probe_count: u64,
     pub sent_frame_count: u64,
     pub received_frame_count: u64,
     /// Successful changes with participants on two or more servers.

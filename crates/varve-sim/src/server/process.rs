@@ -32,6 +32,8 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) enum ServerEvent {
     Tick,
+    /// Starts an iteration of a server with a limited CPU.
+    RunIteration,
     /// The end of a pacing delay.
     SendOutput,
     ConnectPeer(MetadataServerId, PeerTraffic),
@@ -207,7 +209,7 @@ impl Process {
             ServerEvent::Tick if environment.scheduler.get_time() >= self.tick_time => {
                 self.tick_time = SimulatedTime::NEVER;
             }
-            ServerEvent::Tick => {}
+            ServerEvent::Tick | ServerEvent::RunIteration => {}
             ServerEvent::SendOutput => {
                 self.is_output_scheduled = false;
                 self.send_output(host, environment)?;

@@ -1,0 +1,218 @@
+//! What an overload run does to the cluster, and what it then expects.
+
+use std::time::Duration;
+
+use varve_proto::MetadataServerId;
+
+use super::workload::flood_cluster;
+use super::{LoadShape, LoadedCluster, PROCESSES_PER_SERVER, Window};
+use crate::fault::Fault;
+use crate::scheduler::Machine;
+
+const OVERLOAD: f64 = 4.0;
+const FAULTY_SERVER: MetadataServerId = MetadataServerId(2);
+const MAX_REQUESTS_PER_OPERATION: f64 = 2.2;
+const MAX_FAILOVER_CALL_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Four times the usual load, and then its backlog.
+    Overload,
+    /// A server loses power during that overload.
+    OverloadWithLostServer,
+    /// One client runs half as many processes as all others, without pauses.
+    Flood,
+    KilledServer,
+    PausedServer,
+    /// A server loses its peers, but not its clients.
+    IsolatedServer,
+    HungDisk,
+    /// A server runs for 10 ms in every 20 ms.
+    SlowServer,
+}
+
+/// The expectations that a run has not met.
+#[derive(Default)]
+struct Violations(Vec<String>);
+
+/// Records `$condition` unless it holds for `$window`.
+macro_rules! expect {
+    ($violations:expr, $window:expr, $($condition:expr),+) => {
+        $(let holds: bool = $condition;
+        if !holds {
+            $violations.0.push(format!("not {} in {}", stringify!($condition), $window));
+        })+
+    };
+}
+
+impl Violations {
+    /// Expects that nothing in `window` was taken for a failure.
+    fn expect_no_failure(&mut self, window: &Window) {
+        expect!(self, window, window.errors.is_empty(), window.map_change_count == 0);
+        expect!(self, window, window.recovery_count == 0, window.connection_count == 0);
+    }
+
+    fn expect_no_added_messages(&mut self, window: &Window, usual: &Window) {
+        expect!(self, window, window.requests_per_operation <= MAX_REQUESTS_PER_OPERATION);
+        expect!(
+            self,
+            window,
+            window.peer_bytes_per_operation <= usual.peer_bytes_per_operation * 1.1
+        );
+    }
+
+    fn expect_usual_service(&mut self, window: &Window, usual: &Window) {
+        expect!(self, window, window.errors.is_empty(), window.leader_change_count == 0);
+        expect!(
+            self,
+            window,
+            window.rate >= window.offered_rate * 0.98,
+            window.p99 <= usual.p99 * 3 / 2
+        );
+    }
+}
+
+impl Scenario {
+    /// Returns the unmet expectations. A wrong answer panics.
+    pub fn run_scenario(
+        self,
+        shape: LoadShape,
+        mut report_window: impl FnMut(&Window),
+    ) -> Vec<String> {
+        let mut violations = Violations::default();
+        let mut run = LoadedCluster::start_load(shape, &mut report_window);
+        run.run_window("warm-up", 1.0, 2);
+        let usual = run.run_window("usual load", 1.0, 3);
+        violations.expect_no_failure(&usual);
+        violations.expect_no_added_messages(&usual, &usual);
+        violations.expect_usual_service(&usual, &usual);
+        let mut check = Check { run, usual, violations };
+        match self {
+            Self::Overload => check.check_overload(),
+            Self::OverloadWithLostServer => check.check_overload_with_lost_server(),
+            Self::Flood => check.check_flood(),
+            Self::KilledServer => check.check_failover([Fault::KillServer(FAULTY_SERVER)]),
+            Self::PausedServer => check.check_failover([Fault::PauseServer(FAULTY_SERVER)]),
+            Self::IsolatedServer => {
+                check.check_failover((0..shape.server_count).flat_map(cut_off_peer))
+            }
+            Self::HungDisk => check
+                .check_failover([Fault::SetDiskLatency(FAULTY_SERVER, Duration::from_secs(1000))]),
+            Self::SlowServer => check.check_slow_server(),
+        }
+        check.violations.0
+    }
+}
+
+fn cut_off_peer(index: u8) -> [Fault; 2] {
+    let [server, peer] = [FAULTY_SERVER, MetadataServerId(index)].map(Machine::Server);
+    [(server, peer), (peer, server)].map(|(source, destination)| Fault::SetLinkBlocked {
+        source,
+        destination,
+        is_blocked: true,
+    })
+}
+
+struct Check<'a> {
+    run: LoadedCluster<'a>,
+    usual: Window,
+    violations: Violations,
+}
+
+impl Check<'_> {
+    fn run_overload(&mut self, seconds: u64) -> Window {
+        let Self { run, usual, violations } = self;
+        let window = run.run_window("overload", OVERLOAD, seconds);
+        violations.expect_no_failure(&window);
+        violations.expect_no_added_messages(&window, usual);
+        expect!(violations, window, window.rate >= usual.offered_rate * 5.0 / 3.0);
+        window
+    }
+
+    /// Shortens the backlog, which only makes the run cheaper, and waits for its end.
+    fn end_overload(&mut self) {
+        let Self { run, usual, violations } = self;
+        run.generator.borrow_mut().backlog /= 8.0;
+        let window = run.run_window_until("backlog", 1.0, |run, elapsed_time| {
+            run.generator.borrow().backlog < 2.0 || elapsed_time.as_secs() >= 10
+        });
+        expect!(violations, window, window.errors.is_empty(), window.leader_change_count == 0);
+        expect!(violations, window, window.duration.as_secs() < 10);
+        run.run_window("after the backlog", 1.0, 2);
+        violations.expect_usual_service(&run.run_window("usual load", 1.0, 2), usual);
+    }
+
+    fn check_overload(&mut self) {
+        self.run_overload(6);
+        self.end_overload();
+    }
+
+    fn check_overload_with_lost_server(&mut self) {
+        let peak = self.run_overload(3);
+        let Self { run, violations, .. } = self;
+        run.cluster.apply_fault(Fault::CutPower(FAULTY_SERVER));
+        let window = run.run_window("failover", OVERLOAD, 3);
+        let lost_shard_count = u64::from(run.shape.shards_per_server);
+        expect!(
+            violations,
+            window,
+            window.errors.is_empty(),
+            window.leader_change_count == lost_shard_count
+        );
+        let window = run.run_window("without the server", OVERLOAD, 3);
+        expect!(violations, window, window.errors.is_empty(), window.leader_change_count == 0);
+        expect!(violations, window, window.rate >= peak.rate * 0.75);
+        self.end_overload();
+    }
+
+    fn check_flood(&mut self) {
+        let Self { run, violations, .. } = self;
+        let tasks =
+            Vec::from_iter((0..run.shape.scale_count(PROCESSES_PER_SERVER / 2.0)).map(|index| {
+                run.cluster.spawn_task(0, async move |client| flood_cluster(client, index).await)
+            }));
+        let window = run.run_window("flood", 1.0, 5);
+        violations.expect_no_failure(&window);
+        expect!(
+            violations,
+            window,
+            window.rate >= window.offered_rate * 0.95,
+            window.p99.as_millis() < 300
+        );
+        expect!(violations, window, tasks.iter().all(|task| !task.is_finished()));
+    }
+
+    fn check_failover(&mut self, faults: impl IntoIterator<Item = Fault>) {
+        let Self { run, usual, violations } = self;
+        faults.into_iter().for_each(|fault| run.cluster.apply_fault(fault));
+        let failover = run.run_window("failover", 1.0, 2);
+        let lost_shard_count = u64::from(run.shape.shards_per_server);
+        expect!(violations, failover, failover.leader_change_count == lost_shard_count);
+        let third_second = run.run_window("third second", 1.0, 1);
+        expect!(violations, third_second, third_second.rate >= third_second.offered_rate * 0.9);
+        for window in [failover, third_second, run.run_window("after the failover", 1.0, 4)] {
+            expect!(
+                violations,
+                window,
+                window.errors.is_empty(),
+                window.longest_call <= MAX_FAILOVER_CALL_DURATION
+            );
+        }
+        let window = run.run_window("usual load", 1.0, 2);
+        violations.expect_usual_service(&window, usual);
+        expect!(violations, window, window.longest_call <= MAX_FAILOVER_CALL_DURATION);
+    }
+
+    fn check_slow_server(&mut self) {
+        let window = self.run.run_window_until("slow server", 1.0, |run, elapsed_time| {
+            match elapsed_time.as_millis() % 20 {
+                0 => run.cluster.apply_fault(Fault::ResumeServer(FAULTY_SERVER)),
+                10 => run.cluster.apply_fault(Fault::PauseServer(FAULTY_SERVER)),
+                _ => {}
+            }
+            elapsed_time.as_secs() >= 5
+        });
+        self.violations.expect_no_failure(&window);
+        expect!(self.violations, window, window.rate >= window.offered_rate * 0.98);
+    }
+}
