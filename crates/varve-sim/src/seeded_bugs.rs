@@ -58,6 +58,7 @@ fn load_bugs() -> Result<Vec<SeededBug>> {
     let mut bugs = toml::from_str::<Table>(include_str!("../seeded-bugs.toml"))?.bug;
     let file_bugs = toml::from_str::<Table>(include_str!("../seeded-file-bugs.toml"))?.bug;
     bugs.extend(file_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_FILE_SEED, ..bug }));
+    bugs.extend(toml::from_str::<Table>(include_str!("../seeded-client-bugs.toml"))?.bug);
     let replica_table =
         fs::read_to_string(get_workspace().join("crates/varve-replica/seeded-bugs.toml"))?;
     bugs.extend(toml::from_str::<Table>(&replica_table)?.bug.into_iter().map(|bug| SeededBug {

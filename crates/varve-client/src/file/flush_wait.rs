@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use varve_proto::{DataState, Errno, STRIPE_UNIT_BYTES};
+use varve_proto::{DataState, DataStripe, Errno, STRIPE_UNIT_BYTES};
 
 use super::flush::{RETRY_DELAY, flush_batches};
 use super::open_file::OpenFile;
@@ -38,13 +38,15 @@ impl OpenFile {
     /// Returns the error for a server that a flush of the file would wait for.
     fn find_unreachable_server(&self, data: &DataState) -> Option<Error> {
         let shard = self.inode.get_home();
-        let mut copies = data.layout.list_copies();
-        copies.find_map(|(_, copy)| self.service.engine.get_status(copy.server).err()).or_else(
-            || {
-                let is_unreachable = self.client.get_unreachable_shards().contains(shard);
-                is_unreachable.then(|| self.client.get_engine().create_error(shard, Cause::Timeout))
-            },
-        )
+        let find_outage = |stripe: &DataStripe| {
+            let mut copies = stripe.list_in_sync_copies();
+            copies
+                .try_fold(None, |_, it| self.service.engine.get_status(it.server).err().map(Some))?
+        };
+        data.layout.stripes.iter().find_map(find_outage).or_else(|| {
+            let is_unreachable = self.client.get_unreachable_shards().contains(shard);
+            is_unreachable.then(|| self.client.get_engine().create_error(shard, Cause::Timeout))
+        })
     }
 
     /// Waits until the buffers may take another write.

@@ -300,16 +300,6 @@ impl State {
         }
     }
 
-    /// Drops the buffered writes if a truncation to `size` removes all. Returns whether it does.
-    pub(super) fn drop_truncated_writes(&mut self, size: u64) -> bool {
-        if self.get_buffers().any(|buffer| buffer.find_extents(0, size).next().is_some()) {
-            return false;
-        }
-        self.read_ahead.clear();
-        self.lease.as_mut().and_then(|lease| lease.start_abort(Errno::ENOSPC.into()));
-        true
-    }
-
     pub(super) fn mark_stale(&mut self) {
         self.open_lease.mark_stale();
         self.read_ahead.clear();

@@ -59,12 +59,7 @@ impl OpenFile {
         size: u64,
     ) -> Result<ChangeOutput, Error> {
         let _order = self.lease_order.write().await;
-        match self.wait_for_flush(client).await {
-            // A truncation must be able to free space.
-            Err(error)
-                if error == Errno::ENOSPC && self.state.lock().drop_truncated_writes(size) => {}
-            result => result.map_err(Error::into_not_applied)?,
-        }
+        self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
         let change = loop {
             self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
             self.ensure_open_lease(client).await?;

@@ -219,3 +219,29 @@ fn files_of_a_dead_data_server_fill_only_their_share_of_the_buffers() {
         assert!(file.read_at(0, 3 * MIB).await.unwrap() == contents);
     });
 }
+
+#[test]
+fn buffered_write_waits_for_space_that_another_program_has_taken() {
+    let (mut cluster, _) = open_shared_file();
+    cluster.run_for(2 * SECOND);
+    let file = cluster.run_task(0, async |client| {
+        let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+        file.write_at(STRIPE_UNIT_BYTES, b"kept").await.unwrap();
+        file
+    });
+    let set_full = |is_full| Fault::DataServer(DataServerId(0), DataFault::SetFull(is_full));
+    cluster.apply_fault(set_full(true));
+    cluster.run_task(0, async move |_| {
+        assert_eq!(file.sync().await.unwrap_err(), Errno::ENOSPC);
+        assert_eq!(file.append(b"refused").await.unwrap_err(), Errno::ENOSPC);
+        assert_eq!(file.truncate(2).await.unwrap_err(), Errno::ENOSPC);
+        assert_eq!(file.close().await.unwrap_err(), Errno::ENOSPC);
+    });
+    cluster.run_for(2 * HOLD_TERM);
+    cluster.apply_fault(set_full(false));
+    let bytes = cluster.run_task(1, async |client| {
+        let file = client.open("/file", OpenOptions::READ).await.unwrap();
+        file.read_at(STRIPE_UNIT_BYTES, 100).await.unwrap()
+    });
+    assert_eq!(bytes, b"kept"[..]);
+}

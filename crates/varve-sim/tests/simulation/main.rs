@@ -10,6 +10,7 @@ mod isolation;
 mod leases;
 mod links;
 mod lost_disk;
+mod mirrored_io;
 mod races;
 mod regressions;
 mod replication;

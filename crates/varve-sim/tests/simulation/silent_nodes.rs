@@ -84,6 +84,21 @@ fn pause_of_the_home_does_not_make_a_holder_silent() {
 }
 
 #[test]
+fn backlog_of_the_home_does_not_make_a_holder_silent() {
+    let (mut cluster, files) = buffer_append();
+    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
+    cluster.apply_fault(Fault::SetDiskLatency(home, 3 * SECOND));
+    cluster.apply_fault(Fault::RequestCheckpoint(home));
+    // The recall cannot be sent until this commit is durable.
+    let file = files[0].clone();
+    let _sync = cluster.spawn_task(0, async move |_| file.sync().await.unwrap());
+    cluster.run_for(50 * MILLISECOND);
+    let file = files[0].clone();
+    cluster.run_task(0, async move |_| file.append(b"+2").await.unwrap());
+    assert_eq!(read_bytes(&mut cluster, &files, 1), b"first+1+2");
+}
+
+#[test]
 fn writer_waits_in_open_and_the_evicted_client_fails_only_if_it_lost_writes() {
     for is_synced in [true, false] {
         let (mut cluster, files) = buffer_append();

@@ -1,0 +1,194 @@
+//! A client's reads, writes and barriers when a write has reached only some copies. No repair worker
+//! runs here, so the copies stay as the clients leave them.
+
+use std::rc::Rc;
+
+use varve_client::{File, OpenOptions};
+use varve_proto::{
+    AttributeChanges, Change, CopyChange, DataChange, DataServerId, DataState, STRIPE_UNIT_BYTES,
+    Sharing, TimeChange,
+};
+use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine, Task};
+
+use crate::files::{HOLD_TERM, read_bytes};
+use crate::support::{MILLISECOND, SECOND};
+
+/// A file of five bytes with two copies, which clients 0 and 1 have open.
+struct Scenario {
+    cluster: Cluster,
+    files: [Rc<File>; 2],
+    primary: DataServerId,
+    secondary: DataServerId,
+}
+
+impl Scenario {
+    /// The file is write-shared if `writers` alternate.
+    fn new(writers: &[usize]) -> Self {
+        let mut config = ClusterConfig::new(2, 1);
+        (config.data_server_count, config.data_replica_count) = (3, 2);
+        config.settings.hold_term = HOLD_TERM;
+        config.is_tracing = std::env::var_os("VARVE_TRACE").is_some();
+        let mut cluster = Cluster::start_cluster(config);
+        cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
+        let files = [0, 1].map(|index| {
+            cluster.run_task(index, async |client| {
+                Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
+            })
+        });
+        let copies = get_data(&mut cluster, &files[0]).layout.stripes[0].copies.clone();
+        let mut scenario =
+            Self { cluster, files, primary: copies[0].server, secondary: copies[1].server };
+        writers.iter().for_each(|&client| scenario.write_bytes(client, b"first"));
+        scenario
+    }
+
+    fn start_write(&mut self, client: usize, offset: u64, bytes: &'static [u8]) -> Task<()> {
+        let file = self.files[client].clone();
+        let task = self.cluster.spawn_task(client, async move |_| {
+            file.write_at(offset, bytes).await.unwrap();
+            file.sync().await.unwrap();
+        });
+        self.cluster.run_for(30 * MILLISECOND);
+        task
+    }
+
+    fn write_bytes(&mut self, client: usize, bytes: &'static [u8]) {
+        let task = self.start_write(client, 0, bytes);
+        self.cluster.finish_task(&task);
+    }
+
+    fn read_bytes(&mut self) -> Vec<u8> {
+        read_bytes(&mut self.cluster, &self.files, 1)
+    }
+
+    fn block_writer(&mut self, destination: Machine, is_blocked: bool) {
+        let source = Machine::Client(0);
+        self.cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked });
+    }
+
+    fn get_home(&self) -> Machine {
+        let shard = self.files[0].get_handle().inode.get_home();
+        Machine::Server(self.cluster.find_leader(shard).unwrap())
+    }
+
+    /// Client 0 dies when only the primary has its write.
+    fn leave_write_on_primary(&mut self, bytes: &'static [u8]) {
+        self.block_writer(Machine::DataServer(self.secondary), true);
+        assert!(!self.start_write(0, 0, bytes).is_finished());
+        self.cluster.apply_fault(Fault::RestartClient(0));
+    }
+
+    fn stop_server(&mut self, server: DataServerId) {
+        let crash = DataFault::Crash { loses_power: true, downtime: 1000 * SECOND };
+        self.cluster.apply_fault(Fault::DataServer(server, crash));
+    }
+
+    /// Does what a client or the repair worker would do in the current epoch.
+    fn change_data(&mut self, create_change: impl FnOnce(DataState) -> DataChange) {
+        let inode = self.files[0].get_handle().inode;
+        let change = create_change(get_data(&mut self.cluster, &self.files[0]));
+        self.cluster.run_task(1, async move |client| {
+            client.change(Change::Data { inode, change }).await.unwrap()
+        });
+    }
+
+    /// Gives the unwritten first stripe a third copy, whose comparison preceded any write.
+    fn add_empty_copy(&mut self) {
+        let server = DataServerId(3 - self.primary.0 - self.secondary.0);
+        let changes = vec![CopyChange::Add { stripe_index: 0, server, incarnation: 0 }];
+        self.change_data(|data| DataChange::ChangeCopies { epoch: data.epoch, changes });
+        let versions = Default::default();
+        self.change_data(|data| DataChange::FinishRepair { epoch: data.epoch, versions });
+    }
+}
+
+fn get_data(cluster: &mut Cluster, file: &File) -> DataState {
+    let inode = file.get_handle().inode;
+    cluster
+        .run_task(1, async move |client| client.get_file_state(inode, 0).await.unwrap())
+        .data
+        .unwrap()
+}
+
+#[test]
+fn bytes_that_were_read_survive_the_loss_of_their_writer_and_the_primary() {
+    for ends_sharing in [false, true] {
+        let mut scenario = Scenario::new(&[0, 1, 0]);
+        scenario.leave_write_on_primary(b"later");
+        if ends_sharing {
+            scenario.cluster.run_for(2 * SECOND);
+        }
+        assert_eq!(scenario.read_bytes(), b"later");
+        let sharing = get_data(&mut scenario.cluster, &scenario.files[1]).sharing;
+        assert_eq!(sharing == Sharing::None, ends_sharing);
+        scenario.stop_server(scenario.primary);
+        assert_eq!(scenario.read_bytes(), b"later");
+    }
+}
+
+#[test]
+fn read_returns_an_extending_write_whole_and_commits_its_size() {
+    let mut scenario = Scenario::new(&[0, 1, 0]);
+    scenario.leave_write_on_primary(b"extended");
+    assert_eq!(scenario.read_bytes(), b"extended");
+    let attributes = scenario.cluster.run_task(1, async |client| client.stat("/file").await);
+    assert_eq!(attributes.unwrap().size, 8);
+}
+
+#[test]
+fn barrier_commits_only_a_size_whose_bytes_all_copies_have() {
+    let mut scenario = Scenario::new(&[0, 1, 0]);
+    scenario.leave_write_on_primary(b"extended");
+    scenario.cluster.run_task(1, async |client| {
+        let changes = AttributeChanges { modify_time: Some(TimeChange::Now), ..Default::default() };
+        client.set_attributes("/file", changes).await.unwrap();
+    });
+    scenario.stop_server(scenario.primary);
+    assert_eq!(scenario.read_bytes(), b"extended");
+}
+
+#[test]
+fn shared_write_that_is_repeated_after_the_end_of_sharing_is_applied_once() {
+    let mut scenario = Scenario::new(&[0, 1, 0]);
+    scenario.block_writer(scenario.get_home(), true);
+    let write = scenario.start_write(0, 0, b"older");
+    assert_eq!(scenario.read_bytes(), b"older");
+    scenario.cluster.run_for(2 * SECOND);
+    scenario.write_bytes(1, b"newer");
+    let sharing = get_data(&mut scenario.cluster, &scenario.files[1]).sharing;
+    assert!(matches!(sharing, Sharing::Exclusive(_)) && !write.is_finished());
+    scenario.cluster.run_for(2 * SECOND);
+    scenario.block_writer(scenario.get_home(), false);
+    scenario.cluster.finish_task(&write);
+    assert_eq!(scenario.read_bytes(), b"newer");
+}
+
+#[test]
+fn flush_is_repeated_for_a_copy_that_is_added_before_its_commit() {
+    let mut scenario = Scenario::new(&[]);
+    let write = scenario.start_write(0, STRIPE_UNIT_BYTES, b"lease");
+    scenario.cluster.finish_task(&write);
+    scenario.block_writer(scenario.get_home(), true);
+    let write = scenario.start_write(0, 0, b"0123456789");
+    scenario.add_empty_copy();
+    scenario.block_writer(scenario.get_home(), false);
+    scenario.cluster.finish_task(&write);
+    scenario.stop_server(scenario.primary);
+    scenario.stop_server(scenario.secondary);
+    assert_eq!(scenario.read_bytes(), b"0123456789");
+}
+
+#[test]
+fn calls_continue_within_three_seconds_without_a_silent_copy() {
+    for writers in [&[0][..], &[0, 1, 0]] {
+        for stops_primary in [false, true] {
+            let mut scenario = Scenario::new(writers);
+            scenario.stop_server(if stops_primary { scenario.primary } else { scenario.secondary });
+            let start_time = scenario.cluster.get_time();
+            scenario.write_bytes(0, b"later");
+            assert_eq!(scenario.read_bytes(), b"later");
+            let duration = scenario.cluster.get_time() - start_time;
+            assert!(duration < 3 * SECOND, "{writers:?}, {stops_primary}: {duration:?}");
+        }
+    }
+}
