@@ -24,7 +24,8 @@ client's window less its reservations is at most the server's.
 - **Only the client can shrink a grant.** The server does not know what is buffered. Heartbeats name the idle share, and the client
   states what it retains. Until the reply, it must use no more than that, even if a late reply to a write shows the old window.
 - **A write-through needs the client's own grant too.** Otherwise a write of 150 MB into 180 MB of free space fails, because the
-  request for a grant has just withheld 45 MB for the same client. Each request now reserves what it can when it is sent.
+  request for a grant has just withheld 45 MB for the same client. Each request now reserves what it can when it is sent. Reserving
+  all or nothing was not enough: with 1.2 MiB free, of which the writer held 0.3, writes of 1 MiB failed and smaller ones succeeded.
 - **The journal took granted space.** It grows to 32 MiB and more, but the reserve of a 200 MB disk is 12 MB. With under 64 MiB
   ungranted, it now writes a checkpoint and reuses its segments.
 - **An outage longer than the hold term** expires the client's grant, although the restarted server withholds the space. The client

@@ -128,7 +128,7 @@ impl<D: Disk> Database<D> {
     /// See [`Grants::admit_write`].
     pub(crate) fn admit_write(
         &self,
-        grant_holder: Option<ClientId>,
+        reservation: Option<(ClientId, Space)>,
         cost: Space,
     ) -> Result<(Option<Admission<'_>>, SpaceGrant), Failure> {
         if cost == Space::ZERO {
@@ -138,7 +138,7 @@ impl<D: Disk> Database<D> {
         let free = self.disk.get_space()?.get_free_space();
         let available = free - grants.get_withheld_space() - cost;
         self.journal.allow_growth(available.bytes >= MIN_JOURNAL_GROWTH_BYTES);
-        let grant = grants.admit_write(grant_holder, cost, free)?;
+        let grant = grants.admit_write(reservation, cost, free)?;
         Ok((Some(Admission { grants: &self.grants, cost }), grant))
     }
 
@@ -178,7 +178,9 @@ impl<D: Disk> Database<D> {
         let previous_position = row.record_position;
         let Change { first_removed_unit, units, synced_position, write_ids, .. } = change;
         let operations = [&change.applied_operations[..], &change.deferred_operations].concat();
-        let may_be_repaired = row.damage == Some(Damage::BadBlocks) && !operations.is_empty();
+        let is_write_in_place = synced_position > 0 && !units.is_empty();
+        let may_be_repaired =
+            row.damage == Some(Damage::BadBlocks) && (is_write_in_place || !operations.is_empty());
 
         let mut deferred_operations = self.deferred_operations.lock();
         // A journal that contains the first byte of a record contains all of it.

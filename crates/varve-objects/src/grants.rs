@@ -120,35 +120,37 @@ impl Grants {
         })
     }
 
-    /// Admits a write that allocates `cost`, until [`Self::finish_write`]. With a `holder`, it uses
-    /// that client's grant, whose new value is returned.
+    /// Admits a write that allocates `cost`, until [`Self::finish_write`]. `reservation` is a client,
+    /// and the part of its grant that the write may use. Returns that client's new grant.
     pub(crate) fn admit_write(
         &mut self,
-        holder: Option<ClientId>,
+        reservation: Option<(ClientId, Space)>,
         cost: Space,
         free: Space,
     ) -> Result<SpaceGrant, DataError> {
+        let (holder, reserved) = reservation.unzip();
         let available = free - self.get_withheld_space();
+        let idle_total = self.get_idle_grant(free).multiply_by(2 * self.grants.len() as u64);
         let grant = holder.and_then(|holder| self.grants.get_mut(&holder));
-        let granted = match (&grant, holder) {
-            (Some(grant), _) => grant.space,
-            // The write has overtaken the renewal that claims its grant after a restart.
-            (None, Some(_)) => self.inherited,
-            (None, None) => Space::ZERO,
-        };
-        if !cost.fits_in(granted + available) {
-            return Err(DataError::NoSpace);
+        let own_space = grant.as_ref().map(|grant| grant.space);
+        // After a restart, a write may overtake the renewal that claims its grant.
+        let usable = own_space.unwrap_or(self.inherited).min(reserved.unwrap_or_default());
+        let own_space = own_space.unwrap_or_default();
+        if !cost.fits_in(usable + available) {
+            let excess = self.granted - own_space - idle_total;
+            let may_fit_soon = cost.fits_in(free.min(usable + available + excess));
+            return Err(if may_fit_soon { DataError::SpaceGranted } else { DataError::NoSpace });
         }
         match grant {
             Some(grant) => {
-                grant.space -= cost;
-                self.granted -= cost.min(granted);
+                grant.space -= cost.min(usable);
+                self.granted -= cost.min(usable);
             }
             // The claim will include `cost`, so ungranted space goes first.
             None => self.inherited -= cost - available,
         }
         self.admitted += cost;
-        Ok(holder.map(|holder| self.raise_grant(holder, granted, free)).unwrap_or_default())
+        Ok(holder.map(|holder| self.raise_grant(holder, own_space, free)).unwrap_or_default())
     }
 
     pub(crate) fn finish_write(&mut self, cost: Space) {
@@ -171,7 +173,7 @@ mod tests {
         free: &mut Space,
     ) -> u64 {
         let mut write_count = 0;
-        while grants.admit_write(holder, cost, *free).is_ok() {
+        while grants.admit_write(holder.map(|holder| (holder, cost)), cost, *free).is_ok() {
             assert!(cost.fits_in(*free), "{cost:?} was admitted with {free:?} free");
             *free -= cost;
             grants.finish_write(cost);
@@ -211,7 +213,7 @@ mod tests {
                     let grant = grants.renew_grant(holder, space, None, free, HOLD_TERM);
                     assert_eq!(grant.space, space);
                 }
-                grants.admit_write(Some(holder), space, free).unwrap();
+                grants.admit_write(Some((holder, space)), space, free).unwrap();
                 assert!(space.fits_in(free));
                 free -= space;
                 grants.finish_write(space);

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use varve_proto::{
-    ClientId, DataOutput, ObjectRange, ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES,
+    ClientId, DataOutput, ObjectRange, ObjectReference, ObjectStatus, STRIPE_UNIT_BYTES, Space,
     SpaceGrant, StampChange, Timestamp, UnitImage, UnitStamp, WriteHeader, WriteId,
     compute_payload_checksum, list_unit_indexes,
 };
@@ -124,8 +124,8 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
             ids: vec![(self.holder, id)],
         });
         let is_atomic = self.id.is_some();
-        let grant_holder = self.header.uses_grant.then_some(self.holder);
-        let write = Write { payload, old_units, new_units, is_atomic, write_ids, grant_holder };
+        let reservation = Some((self.holder, self.header.reserved));
+        let write = Write { payload, old_units, new_units, is_atomic, write_ids, reservation };
         let (status, grant) = write.apply_to_object(&mut object, |status, version| {
             status.size = status.size.max(end);
             status.modify_time = update_time(status.modify_time);
@@ -196,7 +196,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         image: &UnitImage,
         payload: &Bytes,
         source: ObjectStatus,
-        grant_holder: Option<ClientId>,
+        reservation: Option<(ClientId, Space)>,
     ) -> Result<DataOutput, Failure> {
         let Self { mut object, index, row } = self;
         let LockedObject { database, id, .. } = object;
@@ -215,7 +215,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
             new_units: [(index, new_row)].into(),
             is_atomic: true,
             write_ids: Some(WriteIdUpdate { unit_index: index, is_replacement: true, ids }),
-            grant_holder,
+            reservation,
         };
         let (status, grant) = write.apply_to_object(&mut object, |status, version| {
             status.size = status.size.max(size);
@@ -261,7 +261,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
                 new_units: [(index, UnitRow { has_bad_blocks, ..row })].into(),
                 is_atomic: true,
                 write_ids: None,
-                grant_holder: None,
+                reservation: None,
             };
             write.apply_to_object(&mut object, |_, _| {})?;
             tracing::info!(object = %object.id, unit_index = index, "rewrote bad blocks");

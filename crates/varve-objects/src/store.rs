@@ -301,9 +301,9 @@ impl<D: Disk> Store<D> {
                 modify_time,
             } => WriteRequest { database, holder, reference, header, payload, id }
                 .apply_as_mirror(stamps, modify_time)?,
-            DataRequest::ReplaceUnit { ref object, ref unit, source, uses_grant } => {
+            DataRequest::ReplaceUnit { ref object, ref unit, source, reserved } => {
                 let target = lock_unit(object, unit.index, Access::Exclusive)?;
-                target.replace_contents(unit, payload, source, uses_grant.then_some(holder))?
+                target.replace_contents(unit, payload, source, Some((holder, reserved)))?
             }
             DataRequest::RestoreUnit { ref object, ref unit } => {
                 lock_unit(object, unit.index, Access::Exclusive)?.restore_blocks(unit, payload)?;

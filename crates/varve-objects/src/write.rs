@@ -86,8 +86,8 @@ pub(crate) struct Write {
     /// Excludes overwrites in place.
     pub is_atomic: bool,
     pub write_ids: Option<WriteIdUpdate>,
-    /// The client whose grant the write uses.
-    pub grant_holder: Option<ClientId>,
+    /// A client, and the part of its grant that the write may use.
+    pub reservation: Option<(ClientId, Space)>,
 }
 
 /// The new contents of consecutive blocks that take the same path.
@@ -127,7 +127,7 @@ impl Write {
         let holes = extents.iter().filter(|extent| !extent.is_overwrite);
         let bytes = holes.map(|extent| (extent.data.len() as u64).next_multiple_of(BLOCK_BYTES));
         let cost = Space { bytes: bytes.sum(), object_count: is_new_file.into() };
-        let (admission, grant) = database.admit_write(self.grant_holder, cost)?;
+        let (admission, grant) = database.admit_write(self.reservation, cost)?;
         let file = file.map_or_else(|| disk.open_or_create_object(id), Ok)?;
         let bypass_extents = extents.iter().filter(|extent| extent.may_bypass_journal);
         let is_large = bypass_extents.map(|extent| extent.data.len()).sum::<usize>()

@@ -99,8 +99,8 @@ pub struct WriteHeader {
     pub ranges: Vec<ObjectRange>,
     /// From [`compute_payload_checksum`].
     pub checksum: u32,
-    /// The client has counted the write against its [`SpaceGrant`].
-    pub uses_grant: bool,
+    /// The part of the client's [`SpaceGrant`] that the write may use.
+    pub reserved: Space,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,7 +134,7 @@ pub enum DataRequest {
     ReadUnit { object: ObjectReference, unit_index: u64 },
     /// Atomically replaces a unit by the primary's, which has no bad block, unless its stamp covers
     /// that one. `source` is the primary's status. Returns `Written`.
-    ReplaceUnit { object: ObjectReference, unit: UnitImage, source: ObjectStatus, uses_grant: bool },
+    ReplaceUnit { object: ObjectReference, unit: UnitImage, source: ObjectStatus, reserved: Space },
     /// Rewrites the bad blocks that `unit` contains, if the stamps are equal. Returns `Done` if the
     /// unit is intact afterwards.
     RestoreUnit { object: ObjectReference, unit: UnitImage },
@@ -213,6 +213,9 @@ pub enum DataError {
     DamagedObject { offset: u64 },
     #[error("the disk is full")]
     NoSpace,
+    /// Clients hold much more than idle grants, and return that soon unless they use it.
+    #[error("the disk's free space is granted to other clients")]
+    SpaceGranted,
     #[error("{0}")]
     Failed(String),
 }

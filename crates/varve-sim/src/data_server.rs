@@ -11,7 +11,8 @@ use bytes::Bytes;
 use varve_objects::{Response, Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::codec::{decode_value, encode_value};
 use varve_proto::{
-    DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, DataSettings, HEARTBEAT_TAG,
+    DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, DataSettings,
+    HEARTBEAT_TAG, Space,
 };
 use varve_txn::coverage::record_mark;
 
@@ -38,7 +39,10 @@ pub enum DataFault {
     },
     /// The process dies, with or without its page cache, after this many disk operations.
     CrashAfterOperations(u64),
+    /// Another program takes all free space, granted or not.
     SetFull(bool),
+    /// Leaves this much space besides the grants, or removes the limit.
+    SetFreeSpace(Option<Space>),
     SetNearlyFull(bool),
     SetDiskLatency(Duration),
     /// Takes a snapshot of the disk.
@@ -52,6 +56,10 @@ pub enum DataFault {
         downtime: Duration,
     },
     CorruptBlock,
+    /// The server crashes, and restarts with one changed bit in its journal.
+    DamageJournal {
+        downtime: Duration,
+    },
 }
 
 pub(crate) enum DataServerEvent {
@@ -140,6 +148,15 @@ impl DataServerMachine {
             DataFault::SetFull(is_full) => {
                 self.is_full = is_full;
                 self.disk.set_full(is_full);
+            }
+            DataFault::SetFreeSpace(free) => {
+                let status = self.get_status(environment.scheduler.get_time());
+                self.disk
+                    .set_free_space(free.zip(status).map(|(free, it)| free + it.granted_space));
+            }
+            DataFault::DamageJournal { downtime } => {
+                self.crash_process(true, downtime, environment);
+                self.disk.damage_journal();
             }
             DataFault::SetNearlyFull(is_nearly_full) => self.disk.set_nearly_full(is_nearly_full),
             DataFault::SetDiskLatency(latency) => self.disk_latency = latency,

@@ -35,8 +35,12 @@ impl Ledger {
         }
     }
 
+    pub(super) fn get_unreserved_space(&self, now: MonotonicTime) -> Space {
+        self.get_usable_space(now) - self.reserved
+    }
+
     pub(super) fn has_space(&self, cost: Space, now: MonotonicTime) -> bool {
-        cost.fits_in(self.get_usable_space(now) - self.reserved) && now < self.expiry
+        cost.fits_in(self.get_unreserved_space(now)) && now < self.expiry
     }
 
     pub(super) fn try_reserve(&mut self, cost: Space, now: MonotonicTime) -> bool {

@@ -73,7 +73,30 @@ impl SpaceReservation {
         false
     }
 
-    pub(super) fn try_add_copy(&mut self, engine: &DataEngine, copy: CopyId, cost: Space) -> bool {
+    /// Returns the part of the grant that a request of `bytes` to `copy` may use. If `self` does not
+    /// cover the copy, that is what the returned reservation could get: no other write can use it.
+    pub(super) fn reserve_for_request(
+        &self,
+        engine: &DataEngine,
+        data: &DataState,
+        copy: CopyId,
+        bytes: u64,
+    ) -> (Space, Self) {
+        let mut reservation = Self::default();
+        let mut cost = compute_first_cost(data, copy, bytes);
+        if !self.covers_copy(copy) {
+            let now = engine.get_time();
+            cost = cost.min(
+                engine.update_link(copy.server, |it| it.ledger.lock().get_unreserved_space(now)),
+            );
+            if !reservation.try_add_copy(engine, copy, cost) {
+                cost = Space::ZERO;
+            }
+        }
+        (cost, reservation)
+    }
+
+    fn try_add_copy(&mut self, engine: &DataEngine, copy: CopyId, cost: Space) -> bool {
         let index = self.copies.iter().position(|it| it.copy == copy).unwrap_or_else(|| {
             let ledger = engine.update_link(copy.server, |link| link.ledger.clone());
             self.copies.push(CopyReservation { copy, ledger, space: Space::ZERO });
@@ -127,7 +150,7 @@ impl SpaceReservation {
 }
 
 /// Returns the cost of `bytes`, and of the object of `copy` if that may not exist.
-pub(super) fn compute_first_cost(data: &DataState, copy: CopyId, bytes: u64) -> Space {
+fn compute_first_cost(data: &DataState, copy: CopyId, bytes: u64) -> Space {
     Space { bytes, object_count: data.copy_versions.get_version(copy).is_none().into() }
 }
 

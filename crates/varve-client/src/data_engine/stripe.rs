@@ -15,7 +15,6 @@ use varve_proto::{
     UnitSummary, WriteHeader, WriteId, WriteSummary, list_unit_indexes,
 };
 
-use super::space::compute_first_cost;
 use super::stripe_copies::{PRIMARY, StripeCopies};
 use super::{CopyError, CopyFailure, DataEngine, ObjectWrite, SpaceReservation};
 
@@ -99,14 +98,15 @@ impl<'a> StripeAccess<'a> {
         reservation: &SpaceReservation,
     ) -> Result<(), CopyError> {
         let checksum = self.0.engine.compute_checksum(&write.payload).await;
-        // Without a reservation, the write still needs the space that this client was granted.
+        let StripeCopies { engine, data, .. } = self.0;
         let create_header = |index| {
-            let copy = self.0.get_id(index);
-            let cost = compute_first_cost(self.0.data, copy, write.get_block_bytes());
-            let mut own_reservation = SpaceReservation::default();
-            let uses_grant = reservation.covers_copy(copy)
-                || own_reservation.try_add_copy(self.0.engine, copy, cost);
-            (WriteHeader { ranges: write.ranges.clone(), checksum, uses_grant }, own_reservation)
+            let (reserved, own_reservation) = reservation.reserve_for_request(
+                engine,
+                data,
+                self.0.get_id(index),
+                write.get_block_bytes(),
+            );
+            (WriteHeader { ranges: write.ranges.clone(), checksum, reserved }, own_reservation)
         };
         let unit_indexes = list_unit_indexes(&write.ranges);
 
@@ -139,8 +139,9 @@ impl<'a> StripeAccess<'a> {
                     .is_some_and(|it| it.covers_stamp(stamps[position].current, self.0.data.epoch))
             };
             let positions = (0..stamps.len()).filter(|position| !is_covered(*position));
-            let transfers =
-                Vec::from_iter(positions.map(|it| self.copy_unit(unit_indexes[it], index)));
+            let transfers = Vec::from_iter(
+                positions.map(|it| self.transfer_unit(unit_indexes[it], index, reservation)),
+            );
             let results = stream::iter(transfers).buffer_unordered(MAX_CONCURRENT_UNIT_COUNT);
             CopyError::merge_results(results.collect().await)
         };
@@ -266,6 +267,15 @@ impl<'a> StripeAccess<'a> {
 
     /// Makes copy `index` cover the primary's present stamp of a unit, which may be a hole.
     pub(crate) async fn copy_unit(&self, unit_index: u64, index: usize) -> Result<(), CopyError> {
+        self.transfer_unit(unit_index, index, &SpaceReservation::default()).await
+    }
+
+    async fn transfer_unit(
+        &self,
+        unit_index: u64,
+        index: usize,
+        reservation: &SpaceReservation,
+    ) -> Result<(), CopyError> {
         let read_primary = || self.read_unit(PRIMARY, self.0.locate_copy(PRIMARY), unit_index);
         let (mut source, mut unit, mut payload) = read_primary().await?;
         if unit.bad_block_offset.is_some() {
@@ -273,12 +283,11 @@ impl<'a> StripeAccess<'a> {
             (source, unit, payload) = read_primary().await?;
         }
         self.0.record_status(PRIMARY, source);
-        let copy = self.0.get_id(index);
-        let mut reservation = SpaceReservation::default();
-        let cost = compute_first_cost(self.0.data, copy, STRIPE_UNIT_BYTES);
-        let uses_grant = reservation.try_add_copy(self.0.engine, copy, cost);
+        let StripeCopies { engine, data, .. } = self.0;
+        let (reserved, _own_reservation) =
+            reservation.reserve_for_request(engine, data, self.0.get_id(index), STRIPE_UNIT_BYTES);
         let object = self.0.locate_copy(index);
-        let request = DataRequest::ReplaceUnit { object, unit, source, uses_grant };
+        let request = DataRequest::ReplaceUnit { object, unit, source, reserved };
         let (output, _) = self.0.execute_request(index, &request, &[payload]).await?;
         self.decode_written(index, output, 1).map(drop)
     }

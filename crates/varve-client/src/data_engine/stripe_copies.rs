@@ -1,5 +1,7 @@
 //! Single requests to the copies of one stripe, and the disk versions in their replies.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use varve_proto::{
@@ -12,6 +14,10 @@ use crate::{Cause, Error};
 
 /// The index of the primary among a stripe's copies.
 pub(super) const PRIMARY: usize = 0;
+
+/// A client returns an unused grant at the second heartbeat after its last write.
+const MAX_SPACE_RETRY_COUNT: u32 = 10;
+const SPACE_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) type CopyReply = Result<(DataOutput, Bytes), DataError>;
 
@@ -60,8 +66,18 @@ impl StripeCopies<'_> {
         payload: &[Bytes],
     ) -> Result<CopyReply, CopyError> {
         let copy = self.get_id(index);
-        let result = self.engine.send_with_payload(copy.server, self.deadline, request, payload);
-        result.await.map_err(|error| CopyError { copy, failure: CopyFailure::Failed(error) })
+        let mut retry_count = 0;
+        loop {
+            match self.engine.send_with_payload(copy.server, self.deadline, request, payload).await
+            {
+                Ok(Err(DataError::SpaceGranted)) if retry_count < MAX_SPACE_RETRY_COUNT => {}
+                Ok(Err(DataError::SpaceGranted)) => return Ok(Err(DataError::NoSpace)),
+                Ok(reply) => return Ok(reply),
+                Err(error) => return Err(CopyError { copy, failure: CopyFailure::Failed(error) }),
+            }
+            retry_count += 1;
+            self.engine.sleep(SPACE_RETRY_DELAY).await;
+        }
     }
 
     /// Like [`Self::send_until_deadline`], but gives up on a silent server if the stripe has another

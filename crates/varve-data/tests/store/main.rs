@@ -17,7 +17,7 @@ use varve_proto::codec::encode_value;
 use varve_proto::{
     ClientId, DataEpoch, DataError, DataOutput, DataRequest, DataServerId, DataServerStatus,
     DiskVersion, InodeId, LogPosition, OBJECT_BUCKET_COUNT, ObjectId, ObjectRange, ObjectReference,
-    Truncation, WriteHeader, compute_payload_checksum,
+    Space, Truncation, WriteHeader, compute_payload_checksum,
 };
 
 const INODE: InodeId = InodeId(1 << 20);
@@ -36,7 +36,7 @@ fn create_write(object: ObjectReference, offset: u64, length: u32, data: &[u8]) 
     let checksum = compute_payload_checksum(&[data]);
     DataRequest::Write {
         object,
-        header: WriteHeader { ranges, checksum, uses_grant: false },
+        header: WriteHeader { ranges, checksum, reserved: Space::ZERO },
         shared: None,
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use varve_objects::{Scrubber, SimulatedDisk};
 use varve_proto::{
-    ClientId, DataEpoch, DataError, DataRequest, ObjectRange, ObjectReference, Timestamp,
+    ClientId, DataEpoch, DataError, DataRequest, ObjectRange, ObjectReference, Space, Timestamp,
     Truncation, WriteHeader, WriteId, compute_payload_checksum,
 };
 
@@ -38,7 +38,7 @@ fn generate_write(
     (
         DataRequest::Write {
             object: object.clone(),
-            header: WriteHeader { ranges, checksum, uses_grant: false },
+            header: WriteHeader { ranges, checksum, reserved: Space::ZERO },
             shared: id.map(|id| (id, Timestamp(1))),
         },
         payload.into(),

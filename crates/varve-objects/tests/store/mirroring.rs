@@ -4,7 +4,7 @@ use bytes::Bytes;
 use varve_objects::SimulatedDisk;
 use varve_proto::{
     DataEpoch, DataError, DataOutput, DataReply, DataRequest, ObjectReference, ObjectStatus,
-    STRIPE_UNIT_BYTES, StampChange, Timestamp, Truncation, UnitImage, UnitSummary, WriteId,
+    STRIPE_UNIT_BYTES, Space, StampChange, Timestamp, Truncation, UnitImage, UnitSummary, WriteId,
 };
 
 use crate::support::{Server, create_header, create_reference};
@@ -66,7 +66,10 @@ fn create_replacement(
     unit_index: u64,
 ) -> (DataRequest, Bytes) {
     let (source, unit, payload) = read_unit(source, object, unit_index);
-    (DataRequest::ReplaceUnit { object: object.clone(), unit, source, uses_grant: false }, payload)
+    (
+        DataRequest::ReplaceUnit { object: object.clone(), unit, source, reserved: Space::ZERO },
+        payload,
+    )
 }
 
 fn copy_unit(source: &Server, target: &Server, object: &ObjectReference, unit_index: u64) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use varve_objects::{Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::{
     ClientId, DataEpoch, DataOutput, DataReply, DataRequest, DataServerStatus, InodeId,
-    MAX_DATA_PAYLOAD_BYTES, ObjectId, ObjectRange, ObjectReference, WriteHeader,
+    MAX_DATA_PAYLOAD_BYTES, ObjectId, ObjectRange, ObjectReference, Space, WriteHeader,
     compute_payload_checksum,
 };
 
@@ -100,5 +100,5 @@ pub(crate) fn create_reference() -> ObjectReference {
 
 pub(crate) fn create_header(offset: u64, data: &[u8]) -> WriteHeader {
     let ranges = vec![ObjectRange { offset, length: data.len() as u32 }];
-    WriteHeader { ranges, checksum: compute_payload_checksum(&[data]), uses_grant: false }
+    WriteHeader { ranges, checksum: compute_payload_checksum(&[data]), reserved: Space::ZERO }
 }

@@ -98,18 +98,6 @@ pub(super) struct Caller {
     open_file: Option<OpenFile>,
 }
 
-impl Drop for Caller {
-    /// A process that dies never learns that a full disk has discarded its writes. The model allows
-    /// that loss after a sync that does not return.
-    fn drop(&mut self) {
-        if let Some(open_file) =
-            self.open_file.as_ref().filter(|_| self.history.has_filled_disk.get())
-        {
-            self.history.start_call(open_file.handle, FileOperation::Sync);
-        }
-    }
-}
-
 impl Caller {
     pub(super) fn new(
         node: usize,

@@ -35,6 +35,8 @@ pub(super) struct History {
     modify_times: RefCell<BTreeMap<InodeId, BTreeMap<usize, Timestamp>>>,
     silences: RefCell<Vec<FileCall>>,
     pub has_filled_disk: Cell<bool>,
+    /// A buffered write may have to wait for space.
+    pub may_have_lost_grant: Cell<bool>,
 }
 
 /// Lists bytes as runs of zeros and of other values, each with its first value and its length.
@@ -125,6 +127,10 @@ impl History {
             // The reservation of an append expires after one hold term.
             Err(Error::OutcomeUnknown { .. })
                 if matches!(call.operation, FileOperation::Append { .. }) => {}
+            Err(error) if error == Errno::ENOSPC && call.operation == FileOperation::Sync => {
+                let is_expected = self.has_filled_disk.get() && self.may_have_lost_grant.get();
+                assert!(is_expected, "a write of {handle:?} has returned without its space");
+            }
             Err(error) => self.check_error(handle.node, handle.has_timeout, &error),
         }
     }
@@ -174,15 +180,13 @@ impl History {
             let report =
                 check_file_history(&calls).unwrap_or_else(|error| panic!("inode {inode}: {error}"));
             let modify_times = self.modify_times.borrow_mut().remove(&inode).unwrap_or_default();
-            // A full disk discards writes before any call fails.
-            if !self.has_filled_disk.get() {
-                check_modify_times(
-                    inode,
-                    &calls,
-                    &Vec::from_iter(modify_times),
-                    self.has_ordered_times,
-                );
-            }
+
+            check_modify_times(
+                inode,
+                &calls,
+                &Vec::from_iter(modify_times),
+                self.has_ordered_times,
+            );
             if report.eviction_count > 0 {
                 record_mark("lock_taken_from_silent_node");
             }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use varve_proto::{DataServerId, MetadataServerId};
+use varve_proto::{DataServerId, MetadataServerId, Space};
 
 use super::history::History;
 use crate::cluster::Cluster;
@@ -23,6 +23,7 @@ enum FaultKind {
     DataServerCrash,
     DataServerCrashInsideOperation,
     FullDataDisk,
+    ExhaustedDataDisk,
     NearlyFullDataDisk,
     SlowDataDisk,
     BlockedDataLink,
@@ -44,6 +45,7 @@ const FAULT_KINDS: &[FaultKind] = {
         DataServerCrash,
         DataServerCrashInsideOperation,
         FullDataDisk,
+        ExhaustedDataDisk,
         NearlyFullDataDisk,
         SlowDataDisk,
         BlockedDataLink,
@@ -58,6 +60,23 @@ const FAULT_KINDS: &[FaultKind] = {
         ClientDeath,
     ]
 };
+
+impl FaultKind {
+    /// Returns whether the fault takes granted space, or can delay a renewal for a hold term.
+    fn may_void_grants(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            FullDataDisk
+                | DataServerCrash
+                | DataServerCrashInsideOperation
+                | SlowDataDisk
+                | BlockedDataLink
+                | ClientPartition
+                | ClientPause
+        )
+    }
+}
 
 enum Action {
     Apply(Fault),
@@ -167,10 +186,20 @@ impl FileInjector {
         };
         let duration = self.random.draw_duration(min_duration, get_max_duration(cluster));
         let kind = self.random.draw_from(&self.kinds);
-        if let FaultKind::FullDataDisk = kind {
+        if let FaultKind::FullDataDisk | FaultKind::ExhaustedDataDisk = kind {
             self.history.has_filled_disk.set(true);
         }
+        // With several copies, the worker may replace those that have the reservations.
+        if kind.may_void_grants() || config.data_replica_count > 1 {
+            self.history.may_have_lost_grant.set(true);
+        }
         for (fault, repair) in self.create_faults(kind, cluster, client, duration) {
+            if let FaultKind::ExhaustedDataDisk = kind {
+                // Other clients keep taking the space that the grants return.
+                for seconds in 1..duration.as_secs() {
+                    self.schedule_fault(start + Duration::from_secs(seconds), fault);
+                }
+            }
             self.actions.push_event(start, Action::Apply(fault));
             if let Some(repair) = repair {
                 self.actions.push_event(start + duration, Action::Apply(repair));
@@ -221,6 +250,14 @@ impl FileInjector {
                 create_data_fault(DataFault::SetFull(true)),
                 Some(create_data_fault(DataFault::SetFull(false))),
             ),
+            FaultKind::ExhaustedDataDisk => {
+                let free = Space {
+                    bytes: random.draw_from(&[0, 20_000, 1 << 20]),
+                    object_count: random.draw_from(&[0, 2, 1000]),
+                };
+                let set_free_space = |free| create_data_fault(DataFault::SetFreeSpace(free));
+                (set_free_space(Some(free)), Some(set_free_space(None)))
+            }
             FaultKind::NearlyFullDataDisk => (
                 create_data_fault(DataFault::SetNearlyFull(true)),
                 Some(create_data_fault(DataFault::SetNearlyFull(false))),

@@ -32,6 +32,7 @@ enum EventKind {
     OldDisk,
     EmptyDisk,
     BadBlock,
+    DamagedJournal,
     /// From here on, any server may fail, and none loses data.
     VictimRelease,
     WorkerPause,
@@ -48,6 +49,7 @@ const EVENT_KINDS: &[EventKind] = {
         OldDisk,
         EmptyDisk,
         BadBlock,
+        DamagedJournal,
         VictimRelease,
         WorkerPause,
         Drain,
@@ -168,6 +170,11 @@ impl Mirroring {
             (EventKind::BadBlock, Some(victim)) => {
                 self.has_bad_blocks = true;
                 schedule_fault(victim, DataFault::CorruptBlock);
+            }
+            (EventKind::DamagedJournal, Some(victim)) => {
+                self.has_bad_blocks = true;
+                self.has_restored_disk = true;
+                schedule_fault(victim, DataFault::DamageJournal { downtime });
             }
             // A removal of the other copy would leave a bad block as the only one.
             (EventKind::VictimRelease, _) if !self.has_bad_blocks => {

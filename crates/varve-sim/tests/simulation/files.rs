@@ -4,7 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use varve_client::{File, OpenOptions};
-use varve_proto::{DataServerId, Errno, LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES};
+use varve_proto::{
+    DataServerId, Errno, LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES, Space,
+};
 use varve_sim::{
     Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, Task, run_campaign,
 };
@@ -63,6 +65,11 @@ fn block_data_link(cluster: &mut Cluster, client: usize, is_blocked: bool) {
 #[test]
 fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     let (mut cluster, files) = open_shared_file();
+    let set_free_space = |free| Fault::DataServer(DataServerId(0), DataFault::SetFreeSpace(free));
+    for _ in 0..4 {
+        cluster.apply_fault(set_free_space(Some(Space::ZERO)));
+        cluster.run_for(SECOND);
+    }
     for client in [0, 1, 0, 1] {
         let file = files[client].clone();
         cluster.run_task(client, async move |_| file.append(b"line").await.unwrap());
@@ -71,12 +78,15 @@ fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     block_data_link(&mut cluster, 0, true);
     let append = cluster.spawn_task(0, async move |_| slow_file.append(b"late").await);
     cluster.run_for(HOLD_TERM + SECOND);
-    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(true)));
-    cluster.run_task(1, async move |_| {
-        other_file.write_at(STRIPE_UNIT_BYTES, b"discarded").await.unwrap();
-        assert_eq!(other_file.sync().await.unwrap_err(), Errno::ENOSPC);
+    cluster.run_task(1, async move |client| {
+        let error = other_file.write_at(STRIPE_UNIT_BYTES, b"refused").await.unwrap_err();
+        assert_eq!(error, Errno::ENOSPC);
+        other_file.sync().await.unwrap();
+        other_file.read_at(0, 1).await.unwrap();
+        let state = client.get_file_state(other_file.get_handle().inode, 0).await.unwrap();
+        assert!(state.data.unwrap().aborted_generation.is_some(), "the lease was not aborted");
     });
-    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(false)));
+    cluster.apply_fault(set_free_space(None));
     cluster.run_for(100 * MILLISECOND);
     block_data_link(&mut cluster, 0, false);
     let error = cluster.finish_task(&append).unwrap_err();

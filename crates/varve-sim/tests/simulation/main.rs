@@ -5,6 +5,7 @@ mod crash_points;
 mod disks;
 mod exchange;
 mod files;
+mod full_data_disks;
 mod fuzzing;
 mod isolation;
 mod leases;

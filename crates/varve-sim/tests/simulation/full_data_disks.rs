@@ -1,0 +1,131 @@
+//! Data disks that fill up while clients buffer writes.
+
+use std::rc::Rc;
+
+use varve_client::{File, OpenOptions};
+use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
+use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine};
+
+use crate::support::{MILLISECOND, SECOND};
+
+const SERVER: DataServerId = DataServerId(0);
+
+fn start_cluster(seed: u64, data_server_count: u16, free: Space) -> Cluster {
+    let data_replica_count = data_server_count.min(2) as u8;
+    let config =
+        ClusterConfig { data_server_count, data_replica_count, ..ClusterConfig::new(2, seed) };
+    let is_tracing = std::env::var_os("VARVE_TRACE").is_some();
+    let mut cluster = Cluster::start_cluster(ClusterConfig { is_tracing, ..config });
+    for server in (0..data_server_count).map(DataServerId) {
+        cluster.apply_fault(Fault::DataServer(server, DataFault::SetFreeSpace(Some(free))));
+    }
+    cluster
+}
+
+fn restart_server(cluster: &mut Cluster, server: DataServerId, downtime: std::time::Duration) {
+    cluster
+        .apply_fault(Fault::DataServer(server, DataFault::Crash { loses_power: false, downtime }));
+}
+
+/// Writes at random offsets of `file` until a write fails. Returns the contents, and whether one did.
+async fn write_randomly(file: &File, random: &mut fastrand::Rng) -> (Vec<u8>, bool) {
+    let mut contents = Vec::new();
+    for _ in 0..random.u32(1..30) {
+        let offset = contents.len() + [0, 0, 1, 5000, 700_000][random.usize(..5)];
+        let data = vec![random.u8(1..); [1, 3000, 40_000][random.usize(..3)]];
+        if let Err(error) = file.write_at(offset as u64, &data).await {
+            assert_eq!(error, Errno::ENOSPC);
+            return (contents, true);
+        }
+        contents.resize(offset, 0);
+        contents.extend(data);
+    }
+    (contents, false)
+}
+
+#[test]
+fn close_never_lacks_space_while_clients_fill_disks_that_restart() {
+    for seed in 0..40 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let server_count = random.u16(1..=3);
+        let free =
+            Space { bytes: 3 * STRIPE_UNIT_BYTES, object_count: [20, 1000][random.usize(..2)] };
+        let mut cluster = start_cluster(seed, server_count, free);
+        let tasks = [0, 1, 2, 3, 4, 5].map(|index| {
+            let mut random = random.fork();
+            cluster.spawn_task(index % 2, async move |client| {
+                // The files are created first, since a full disk gets no new ones.
+                let mut files = Vec::new();
+                for number in 0..12 {
+                    let path = format!("/{index}-{number}");
+                    files.push((client.create_and_open(&path, 0o644).await.unwrap(), path));
+                }
+                let mut has_failed = false;
+                for (file, path) in files {
+                    let (expected, is_full) = write_randomly(&file, &mut random).await;
+                    has_failed |= is_full;
+                    assert_eq!(file.close().await, Ok(()), "seed {seed}: {path}");
+                    let file = client.open(&path, OpenOptions::READ).await.unwrap();
+                    let actual = file.read_at(0, expected.len() + 1).await.unwrap();
+                    assert!(actual == expected, "seed {seed}: {path} has other contents");
+                }
+                has_failed
+            })
+        });
+        for _ in 0..10 {
+            cluster.run_for(random.u32(..60) * MILLISECOND);
+            restart_server(&mut cluster, DataServerId(random.u16(..server_count)), MILLISECOND);
+        }
+        let failures = tasks.map(|task| cluster.finish_task(&task));
+        assert!(failures.contains(&true), "seed {seed}: no disk was filled");
+    }
+}
+
+#[test]
+fn restarted_server_keeps_the_space_of_a_client_that_has_not_reconnected() {
+    let mut cluster =
+        start_cluster(1, 1, Space { bytes: 8 * STRIPE_UNIT_BYTES, object_count: 100 });
+    let data = [7; 100_000];
+    let file = cluster.run_task(0, async move |client| {
+        let file = client.create_and_open("/buffered", 0o644).await.unwrap();
+        file.write_at(0, &data).await.unwrap();
+        Rc::new(file)
+    });
+    let set_link_blocked = |is_blocked| Fault::SetLinkBlocked {
+        source: Machine::Client(0),
+        destination: Machine::DataServer(SERVER),
+        is_blocked,
+    };
+    cluster.apply_fault(set_link_blocked(true));
+    // The outage outlasts the client's grant.
+    restart_server(&mut cluster, SERVER, 100 * SECOND);
+    cluster.run_for(101 * SECOND);
+    cluster.run_task(1, async |client| {
+        let file = client.create_and_open("/filler", 0o644).await.unwrap();
+        for length in [100_000, 4096] {
+            while file.append(&vec![1; length]).await.is_ok() {}
+        }
+        assert_eq!(file.append(&[1; 4096]).await.unwrap_err(), Errno::ENOSPC);
+    });
+    cluster.apply_fault(set_link_blocked(false));
+    cluster.run_task(0, async move |_| file.sync().await.unwrap());
+    cluster.run_task(1, async move |client| {
+        let file = client.open("/buffered", OpenOptions::READ).await.unwrap();
+        assert!(file.read_at(0, data.len() + 1).await.unwrap() == data[..]);
+    });
+}
+
+#[test]
+fn buffered_write_waits_for_space_that_another_program_has_taken() {
+    let (mut cluster, [file, other_file]) = crate::files::open_shared_file();
+    cluster.apply_fault(Fault::DataServer(SERVER, DataFault::SetFull(true)));
+    let file = cluster.run_task(0, async move |_| {
+        file.write_at(4096, b"kept").await.unwrap();
+        assert_eq!(file.sync().await.unwrap_err(), Errno::ENOSPC);
+        file
+    });
+    cluster.apply_fault(Fault::DataServer(SERVER, DataFault::SetFull(false)));
+    cluster.run_task(0, async move |_| file.sync().await.unwrap());
+    let actual = cluster.run_task(1, async move |_| other_file.read_at(4096, 10).await.unwrap());
+    assert_eq!(actual, b"kept"[..]);
+}
