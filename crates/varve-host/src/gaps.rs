@@ -10,6 +10,7 @@ use varve_proto::codec::decode_value;
 
 /// Holds the store's [`LostRanges`], if it has any. It is above every key of the shard.
 pub(crate) const LOST_RANGES_KEY: &[u8] = &[0xfe];
+const PREFIX_BYTES: usize = size_of::<u128>();
 
 /// The key ranges that no source could read when a store was copied, in order.
 ///
@@ -122,23 +123,28 @@ pub fn scan_until_gap(
     };
     let bound = bisect_prefixes(get_prefix(&next_key), get_prefix(&gap_end), is_unreadable);
     let bound = create_key(bound.saturating_sub(1), end);
+    let mut flow = ControlFlow::Continue(());
     if bound > next_key {
-        let mut flow = ControlFlow::Continue(());
         let result = store.scan_range(&next_key.clone(), &bound, &mut |key, value| {
             next_key = [key, &[0]].concat();
             flow = visit(key, value);
             flow
         });
-        if result.is_ok() && flow.is_continue() {
+        if result.is_ok() {
             next_key = bound;
-            if let Ok(value) = store.get_value(&next_key) {
-                flow = value.map_or(flow, |value| visit(&next_key, &value));
-                next_key.push(0);
-            }
         }
-        if flow.is_break() {
-            return Ok(());
-        }
+    }
+    // These keys differ only in trailing zeros, and so have one prefix.
+    while flow.is_continue()
+        && next_key.len() <= PREFIX_BYTES
+        && *next_key < *end
+        && let Ok(value) = store.get_value(&next_key)
+    {
+        flow = value.map_or(flow, |value| visit(&next_key, &value));
+        next_key.push(0);
+    }
+    if flow.is_break() || *next_key == *end {
+        return Ok(());
     }
     Err(Gap { keys: next_key.into()..gap_end.into(), cause })
 }
@@ -159,14 +165,14 @@ fn find_gap_end(store: &dyn StoreReader, gap_start: &[u8], end: &[u8]) -> Vec<u8
 }
 
 /// A store does not tell the range of a bad block, so its bounds are searched among the numbers
-/// that the first 16 bytes of a key can form.
+/// that the first bytes of a key can form.
 fn get_prefix(key: &[u8]) -> u128 {
     u128::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)))
 }
 
 /// Returns the least key with `prefix`, but at most `end`.
 fn create_key(prefix: u128, end: &[u8]) -> Vec<u8> {
-    let key = &prefix.to_be_bytes()[..16 - prefix.trailing_zeros() as usize / 8];
+    let key = &prefix.to_be_bytes()[..PREFIX_BYTES - prefix.trailing_zeros() as usize / 8];
     key.min(end).to_vec()
 }
 

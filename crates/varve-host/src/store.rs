@@ -317,8 +317,8 @@ impl Store {
     }
 
     pub(crate) fn handle_table_written(&mut self, source: MetadataServerId, id: TableId) {
-        // An earlier leader may never answer.
-        self.remote_tables.retain(|table| table.source == source);
+        // An earlier leader may never answer, and a new connection repeats announcements.
+        self.remote_tables.retain(|table| table.source == source && table.id.base < id.base);
         push_table(
             &mut self.remote_tables,
             RemoteTable { source, id, download: Download::NotStarted },
@@ -360,6 +360,16 @@ impl Store {
             let request =
                 TransferMessage::TableRequest { shard: self.shard, id, offset: bytes.len() };
             context.send_message(source, request);
+        }
+    }
+
+    /// Repeats the announcements that `peer` may have missed: a damaged follower needs each table.
+    pub(crate) fn announce_tables(&self, peer: MetadataServerId, context: &mut Context) {
+        let entry = context.find_entry(self.shard);
+        if entry.is_some_and(|it| it.leader == context.config.server && it.involves_server(peer)) {
+            for &(id, _) in &self.own_tables {
+                context.send_message(peer, TransferMessage::TableWritten { shard: self.shard, id });
+            }
         }
     }
 

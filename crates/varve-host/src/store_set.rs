@@ -231,7 +231,10 @@ impl StoreSet {
     pub(crate) fn handle_disconnection(&mut self, peer: MetadataServerId, context: &mut Context) {
         self.sender.close_copies(|copy| copy.receiver == peer, context);
         self.rebuilds.handle_disconnection(peer, context);
-        self.stores.values_mut().for_each(|store| store.handle_disconnection(peer));
+        for store in self.stores.values_mut() {
+            store.handle_disconnection(peer);
+            store.announce_tables(peer, context);
+        }
         let reports = context.logs.replicator.get_storage_reports();
         if let Some(report) = reports.find_report(context.config.server).cloned() {
             context.send_message(peer, TransferMessage::Storage(report));

@@ -128,6 +128,8 @@ impl Run {
 
     /// The shard refuses growth and accepts removals, whichever member is full.
     fn run_with_full_member(&mut self, shard: ShardId, server: MetadataServerId) {
+        // Earlier faults may have filled a disk.
+        self.cluster.run_for(SECOND);
         assert_eq!(self.change_file("old", true), Ok(()));
         self.cluster.apply_fault(Fault::SetDiskSpace(server, DiskSpace::BelowReserve));
         if self.random.bool() {

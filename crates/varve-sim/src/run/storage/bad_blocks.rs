@@ -109,6 +109,7 @@ impl Run {
     /// Deals the `blocks` to the copies in turn.
     fn add_bad_blocks(&mut self, shard: ShardId, blocks: impl Iterator<Item = Range<Vec<u8>>>) {
         let mut servers = self.list_targets(shard);
+        servers.retain(|&server| find_store(&self.cluster, server, shard).is_some());
         self.random.shuffle(&mut servers);
         self.cluster.environment.replica_audit.single_copy_shards = ShardSet::EMPTY;
         for (&server, keys) in servers.iter().cycle().zip(blocks) {
