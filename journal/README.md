@@ -17,6 +17,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [write-back-cache](write-back-cache.md) | How do short-lived keys stay out of RocksDB? |
 | | [store](store.md) | How does a checkpoint reach RocksDB? |
 | | [host-layer](host-layer.md) | How does one server lead and follow several shards? |
+| | [damaged-stores](damaged-stores.md) | How do damaged copies make a whole one, and why does a copy finish? |
 | | [stored-values](stored-values.md) | How do values of two formats share a store? |
 | Clients and data | [client-engine](client-engine.md) | How do the library and the simulator share one client? |
 | | [client-cost](client-cost.md) | What does a call cost in CPU? |

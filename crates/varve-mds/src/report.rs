@@ -14,7 +14,7 @@ pub(crate) struct Report {
     pub redundancy: Redundancy,
 }
 
-/// What one server knows of the replicas. All values are zero in a cluster without them.
+/// What one server knows of the replicas. Without them, only `damaged_count` applies.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Redundancy {
     /// The shards that it leads without a lease. Another server may have taken them over.
@@ -33,10 +33,11 @@ pub(crate) struct Redundancy {
 
 impl Redundancy {
     pub(crate) fn from_replicator(replicator: &Replicator) -> Self {
-        if !replicator.is_active() {
-            return Self::default();
-        }
         let status = replicator.get_status();
+        let damaged_count = status.storage.conditions.len();
+        if !replicator.is_active() {
+            return Self { damaged_count, ..Self::default() };
+        }
         let count_role = |role| status.replicas.iter().filter(|it| it.role == role).count();
         let member_counts = status.map.groups.iter().map(|entry| entry.members.len());
         let degraded = member_counts.filter(|&count| count < status.map.replica_count);
@@ -49,7 +50,7 @@ impl Redundancy {
             followed_count: count_role(ReplicaRole::Follower),
             catching_up_count: count_role(ReplicaRole::OutOfSync)
                 + count_role(ReplicaRole::Copying),
-            damaged_count: status.storage.conditions.len().max(count_role(ReplicaRole::Damaged)),
+            damaged_count: damaged_count.max(count_role(ReplicaRole::Damaged)),
             degraded_count: degraded.clone().count(),
             single_copy_count: degraded.filter(|&count| count == 1).count(),
             lag_bytes: status.replicas.iter().map(|it| it.lag_bytes).max().unwrap_or(0),

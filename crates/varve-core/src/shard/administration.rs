@@ -16,6 +16,11 @@ use crate::{
 };
 
 impl ShardStateMachine {
+    /// Counts a failed read of the store that no request has caused, such as one of the scrub.
+    pub fn count_damaged_read(&mut self) {
+        self.context.counters.damaged_read_count += 1;
+    }
+
     pub fn get_status(&self) -> ShardStatus {
         let Context { id, now, database, membership, outbox, leases, counters, .. } = &self.context;
         let engine = database.engine.get_status();

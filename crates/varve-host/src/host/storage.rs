@@ -1,7 +1,7 @@
 //! The driver's calls for the disk: the update log, jobs on stores, and their failures.
 
 use bytes::Bytes;
-use varve_core::{FatalError, StoreRequest, StoreResult};
+use varve_core::{FatalError, ShardStateMachine, StoreRequest, StoreResult};
 use varve_proto::{LogPosition, MonotonicTime, ShardId};
 use varve_txn::coverage::record_mark;
 
@@ -149,6 +149,11 @@ impl Host {
             JobResult::Scrubbed { store, result } => {
                 if let Err(cause) = &result {
                     record_mark("scrub_found_damage");
+                    if let Some(led) = self.shards.find_shard(store.shard) {
+                        led.input.push_message(Input::Call(Box::new(
+                            ShardStateMachine::count_damaged_read,
+                        )));
+                    }
                     stores.record_damage(store, cause, context);
                 }
                 storage_monitor.scrubber.finish_read(result.ok().flatten(), context);
