@@ -33,6 +33,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [mount-moved-directories](mount-moved-directories.md) | What happens to a working directory that another node moves? |
 | | [access-without-credentials](access-without-credentials.md) | How do users reach the library? |
 | Administration | [command-line](command-line.md) | How do the commands identify processes and retry changes? |
+| | [import](import.md) | What may a repeated import skip? |
 | | [parallel-tree-walk](parallel-tree-walk.md) | How do `find`, `du` and `rm -r` use all servers? |
 | | [fsck](fsck.md) | How are 2 billion files checked under load? |
 | Correctness | [simulator](simulator.md) | What made the simulator find bugs? |
@@ -40,6 +41,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [byte-level-model](byte-level-model.md) | When is the kernel's file size wrong? |
 | | [history-checker](history-checker.md) | How is a linearization found when replies are missing? |
 | | [fault-runs](fault-runs.md) | How is isolation from a faulty server measured? |
+| | [fault-harness](fault-harness.md) | How do all runs with real processes share their faults? |
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
