@@ -164,8 +164,7 @@ impl ClientRouter {
         }
     }
 
-    /// Sends the map to all clients. A client that waits for a silent server then needs no timeout
-    /// to find its successor, and an idle one learns of added servers.
+    /// Sends the map to all clients, so that idle ones learn of added servers too.
     pub(crate) fn announce_map(&mut self, context: &mut Context) {
         for client in self.sockets.values_mut().filter(|client| client.is_following_map()) {
             client.send_map_summary(context);

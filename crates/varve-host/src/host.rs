@@ -535,7 +535,6 @@ impl Host {
             }
             Output::Serving => {
                 self.shards.get_shard(shard).is_serving = true;
-                self.clients.announce_map(&mut self.context);
                 self.context.notices.push_back(Notice::Info(format!("serving shard {shard}")));
                 self.update_replicator(|replicator| replicator.confirm_serving(to_group(shard)));
             }

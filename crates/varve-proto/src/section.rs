@@ -26,8 +26,7 @@ pub enum SectionKind {
     /// A client's [`RenewalRequest`], or a server's [`Renewal`]. It needs no channel.
     Renewal,
     /// A [`MapSummary`], for a connection that has requested a renewal. It precedes the first
-    /// `Renewal` after the map has changed. A server sends it at once when it starts to serve a
-    /// shard or learns of a new server.
+    /// `Renewal` after the map has changed. A server sends it at once when it learns of a new server.
     MapSummary,
 }
 

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use varve_proto::{
-    ClientId, ClientMessage, DirectoryHandle, MonotonicTime, QueryOutput, ShardId, ShardSet,
-};
+use varve_proto::{ClientMessage, DirectoryHandle, MonotonicTime, QueryOutput, ShardId, ShardSet};
 
 use super::call::{Call, CallResult, CallState, Calls, Refusals};
 use super::channel::{FrameContext, Transmission};
@@ -42,7 +40,6 @@ pub(super) struct Dispatcher {
     pub(super) root_squash: bool,
     pub(super) counters: ClientCounters,
     pub(super) notice_handler: NoticeHandler,
-    client: ClientId,
     /// Set once the client is closing or closed.
     close_deadline: Option<MonotonicTime>,
     random: fastrand::Rng,
@@ -62,7 +59,6 @@ impl Dispatcher {
             root_squash: config.root_squash,
             counters: ClientCounters::default(),
             notice_handler: Arc::new(|_, _| {}),
-            client: config.get_client_id(),
             close_deadline: None,
             random,
             body_buffer: Vec::new(),
@@ -364,7 +360,7 @@ impl Dispatcher {
         while let Some((shard, event)) = self.router.pop_event() {
             let link = self.links.get_or_create_link(shard);
             match event {
-                ChannelEvent::Opened => link.handle_opened(self.client, now, &mut self.router),
+                ChannelEvent::Opened => link.handle_opened(now, &mut self.router),
                 ChannelEvent::Closed(cause) => self.end_channel(shard, Some(cause), now),
                 ChannelEvent::LeaderChanged => {
                     if link.get_state() == LinkState::Open {

@@ -7,9 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use varve_proto::{
-    Attachment, ClientId, ClientMessage, ConnectionGeneration, MonotonicTime, ShardId,
-};
+use varve_proto::{Attachment, ClientMessage, ConnectionGeneration, MonotonicTime, ShardId};
 
 use super::channel::Channel;
 use super::retry::Backoff;
@@ -164,9 +162,12 @@ impl Link {
 
     fn open_channel(&mut self, now: MonotonicTime, router: &mut Router) {
         self.generation = self.generation.get_next();
-        router.open_channel(self.shard, self.generation.0 as u32, now);
+        let is_open = router.open_channel(self.shard, self.generation.0 as u32, now);
         self.expect_confirmation(now, router);
         self.continue_opening(now, router);
+        if is_open {
+            self.handle_opened(now, router);
+        }
     }
 
     /// Waits for the router's attempt. Repeating a slow one would add to the load that delays it.
@@ -176,16 +177,11 @@ impl Link {
         router.driver.schedule_tick(self.get_next_deadline());
     }
 
-    pub(super) fn handle_opened(
-        &mut self,
-        client: ClientId,
-        now: MonotonicTime,
-        router: &mut Router,
-    ) {
+    pub(super) fn handle_opened(&mut self, now: MonotonicTime, router: &mut Router) {
         assert_eq!(self.state, LinkState::Opening, "the link to shard {}", self.shard);
         self.state = LinkState::Open;
         self.timeout_time = Some(self.compute_timeout_time(now, router));
-        let generation = self.generation;
+        let (client, generation) = (router.client, self.generation);
         self.channel.start_output(&ClientMessage::Attach {
             client,
             generation,
@@ -323,6 +319,11 @@ impl Link {
         if !self.is_suspect {
             // If this tick is late, this process was paused, which does not count against the shard.
             start_time = start_time + (now - check_time);
+        }
+        let takeover_end = router.get_takeover_end(self.shard);
+        if now < takeover_end {
+            self.silence = Some(Silence { start_time, check_time: takeover_end, is_probed });
+            return;
         }
         let latency = router.get_latency(self.shard, now);
         let delay = if is_probed { latency.get_probe_delay() } else { latency.get_probe_timeout() };

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
+use varve_proto::limits::{LEASE_TERM, MAX_METADATA_SERVER_COUNT};
 use varve_proto::{
-    ChannelHeader, LeaderEpoch, LeaderHint, MapSummary, MetadataServerId, MetadataServerSet,
-    MonotonicTime, Renewal, SectionKind, ShardId, ShardSet,
+    ChannelHeader, ClientId, LeaderEpoch, LeaderHint, MapSummary, MetadataServerId,
+    MetadataServerSet, MonotonicTime, Renewal, SectionKind, ShardId, ShardSet,
 };
 
 use super::connection::{Connection, NextSection};
@@ -46,12 +46,17 @@ enum ChannelState {
 /// A channel that is opening or open uses the connection to `leader`, which then exists.
 struct Route {
     leader: LeaderHint,
+    /// No channel has tried `leader` since a server named it.
+    is_hint_unused: bool,
+    /// Until then `leader` may still be taking over, so its silence needs no probe or query.
+    takeover_end: MonotonicTime,
     channel: u32,
     state: ChannelState,
 }
 
 pub(super) struct Router {
     pub(super) driver: Driver,
+    pub(super) client: ClientId,
     first_leaders: Arc<[MetadataServerId]>,
     is_replicated: bool,
     server_count: usize,
@@ -73,6 +78,7 @@ impl Router {
     pub(super) fn new(config: &EngineConfig) -> Self {
         Self {
             driver: Driver::new(),
+            client: config.get_client_id(),
             first_leaders: config.first_leaders.clone(),
             is_replicated: config.is_replicated,
             server_count: config.server_count,
@@ -105,7 +111,13 @@ impl Router {
         while self.routes.len() <= shard.to_index() {
             let leader =
                 LeaderHint { server: self.first_leaders[self.routes.len()], epoch: LeaderEpoch(0) };
-            self.routes.push(Route { leader, channel: 0, state: ChannelState::Closed });
+            self.routes.push(Route {
+                leader,
+                is_hint_unused: false,
+                takeover_end: MonotonicTime::default(),
+                channel: 0,
+                state: ChannelState::Closed,
+            });
         }
         &mut self.routes[shard.to_index()]
     }
@@ -161,11 +173,32 @@ impl Router {
         std::mem::replace(&mut self.server_count, server_count) < server_count
     }
 
-    pub(super) fn open_channel(&mut self, shard: ShardId, channel: u32, now: MonotonicTime) {
-        let route = self.get_route(shard);
-        (route.channel, route.state) = (channel, ChannelState::Opening);
+    /// Returns true, instead of a later [`ChannelEvent::Opened`], if the link may send at once. After
+    /// a failover, that saves the successor one packet from and to each of thousands of clients.
+    pub(super) fn open_channel(
+        &mut self,
+        shard: ShardId,
+        channel: u32,
+        now: MonotonicTime,
+    ) -> bool {
         let (connection, driver) = self.get_or_open_connection(self.get_leader(shard), now);
         connection.send_header(ChannelHeader { kind: SectionKind::Open, shard, channel }, driver);
+        let is_connected = connection.has_received_frame;
+        let route = self.get_route(shard);
+        let is_open = std::mem::take(&mut route.is_hint_unused) && is_connected;
+        route.channel = channel;
+        route.state = if is_open { ChannelState::Open } else { ChannelState::Opening };
+        is_open
+    }
+
+    fn redirect_channel(&mut self, shard: ShardId, now: MonotonicTime) {
+        if self.open_channel(shard, self.routes[shard.to_index()].channel, now) {
+            self.events.push_back((shard, ChannelEvent::Opened));
+        }
+    }
+
+    pub(super) fn get_takeover_end(&self, shard: ShardId) -> MonotonicTime {
+        self.routes.get(shard.to_index()).map(|route| route.takeover_end).unwrap_or_default()
     }
 
     /// Closes the channel to `shard` on the client's initiative, so no event follows.
@@ -309,7 +342,7 @@ impl Router {
             );
             self.events.push_back((header.shard, ChannelEvent::Closed(cause)));
         } else if !is_open {
-            self.open_channel(header.shard, header.channel, now);
+            self.redirect_channel(header.shard, now);
         }
     }
 
@@ -347,14 +380,17 @@ impl Router {
         }
         let has_moved = route.leader.server != hint.server;
         let is_opening = matches!(route.state, ChannelState::Opening | ChannelState::Failed { .. });
-        let channel = route.channel;
         if has_moved {
             self.close_channel(shard);
         }
         self.is_replicated = true;
-        self.get_route(shard).leader = hint;
+        let route = self.get_route(shard);
+        (route.leader, route.is_hint_unused) = (hint, true);
+        if has_moved {
+            route.takeover_end = now + LEASE_TERM;
+        }
         if has_moved && is_opening {
-            self.open_channel(shard, channel, now);
+            self.redirect_channel(shard, now);
         } else if has_moved {
             self.events.push_back((shard, ChannelEvent::LeaderChanged));
         }
@@ -449,7 +485,13 @@ impl Router {
             ChannelState::Failed { deadline, .. } => Some(deadline),
             _ => None,
         };
-        let shards = suspect_shards | self.find_shards(|route| find_deadline(route).is_some());
+        // The link of such a shard has a tick at `takeover_end`.
+        let starting_shards = self.find_shards(|route| {
+            now < route.takeover_end
+                && matches!(route.state, ChannelState::Opening | ChannelState::Open)
+        });
+        let shards = (suspect_shards - starting_shards)
+            | self.find_shards(|route| find_deadline(route).is_some());
         if self.search.take_due_query(shards, self.is_replicated, now) {
             self.query_map(MetadataServerSet::from_count(self.server_count), now);
         }
