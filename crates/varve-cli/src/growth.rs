@@ -51,6 +51,13 @@ async fn check_file_is_current(path: &Path, config: &ClusterConfig) -> anyhow::R
     let running = table.refresh_config(Duration::ZERO).await;
     // Addresses come from one server's memory. All servers report a count, and it is durable.
     let status_count = Client::from_cluster_file(path)?.get_cluster_status().await.len();
+    ensure!(
+        config.replica_count == 1
+            || *running != *config
+            || status_count <= config.get_shard_count(),
+        "{} is outdated: the running cluster has {status_count} shards",
+        path.display()
+    );
     let metadata_server_count =
         running.metadata_servers.len() + status_count.saturating_sub(running.get_shard_count());
     ensure!(

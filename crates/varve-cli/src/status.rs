@@ -1,5 +1,6 @@
 //! `varve status`.
 
+mod domains;
 mod redundancy;
 
 use std::time::Duration;
@@ -44,6 +45,8 @@ struct Report {
     healthy: bool,
     /// One sentence each.
     problems: Vec<String>,
+    /// Where copies or voters share a failure domain. The cluster still counts as healthy.
+    domain_warnings: Vec<String>,
     servers: Vec<Row<ShardStatus>>,
     data_servers: Vec<Row<DataServerStatus>>,
     /// Copies that the cluster should have of each metadata shard.
@@ -130,6 +133,10 @@ async fn collect_report(connector: &Connector, client: &Client) -> Report {
     let mut report = Report {
         healthy: false,
         problems: Vec::new(),
+        domain_warnings: redundancy
+            .iter()
+            .flat_map(|it| domains::list_warnings(&it.map, &config))
+            .collect(),
         servers,
         replica_count: redundancy.as_ref().map_or(config.replica_count, |it| it.map.replica_count),
         shards: redundancy.iter().flat_map(Redundancy::list_shards).collect(),
@@ -286,6 +293,7 @@ fn format_report(report: &Report) -> String {
     let mut text = align_columns(&table) + "\n";
     text += &redundancy::format_summary(report);
     text += &report.data.format_summary();
+    text.extend(report.domain_warnings.iter().map(|warning| format!("warning: {warning}\n")));
     if report.healthy {
         text += "All servers are healthy.\n";
     }

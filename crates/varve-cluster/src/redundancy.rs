@@ -68,6 +68,41 @@ impl Redundancy {
         Some(Self { map, statuses })
     }
 
+    pub fn find_status(&self, server: MetadataServerId) -> Option<&ReplicationStatus> {
+        self.statuses.get(server.to_index())?.as_ref().ok()
+    }
+
+    /// Returns why the map cannot change, unless it can.
+    pub fn describe_missing_quorum(&self) -> Option<String> {
+        let has_responded = |server| self.find_status(server).is_some();
+        let has_vote = |server| self.find_status(server).is_some_and(|status| status.has_vote);
+        let format_absent_servers = |servers: &mut dyn Iterator<Item = MetadataServerId>| {
+            let servers = servers.filter(|server| !has_responded(*server));
+            Vec::from_iter(servers.map(|server| server.to_string())).join(", ")
+        };
+        let mut voters = self.map.voters.iter().copied();
+        if self.map.sequence == 0 {
+            let servers = format_absent_servers(&mut self.map.iterate_active_servers());
+            let cause =
+                "every running metadata server has a new disk, so all must be up and connected";
+            Some(if servers.is_empty() {
+                cause.into()
+            } else {
+                format!("{cause}, including {servers}")
+            })
+        } else if !self.statuses.iter().flatten().any(|status| status.has_quorum) {
+            let voters = Vec::from_iter(voters.map(|voter| voter.to_string())).join(", ");
+            Some(format!("failover needs a majority of the metadata servers {voters}"))
+        } else if !self.map.can_read_latest_vote(has_responded, has_vote) {
+            Some(format!(
+                "too many voters have new disks, so failover needs the metadata servers {}",
+                format_absent_servers(&mut voters)
+            ))
+        } else {
+            None
+        }
+    }
+
     /// Returns the replicas of `shard` on the servers that responded.
     pub fn iterate_replicas(
         &self,
@@ -120,6 +155,7 @@ impl Redundancy {
     /// Returns whether all shards serve with all copies, and no copy or leader is about to move.
     pub fn is_settled(&self) -> bool {
         self.is_serving()
+            && !self.statuses.iter().flatten().any(|status| status.is_planning)
             && self.has_all_copies()
             && self.map.groups.iter().all(|entry| {
                 entry.targets.first() == Some(&entry.leader)

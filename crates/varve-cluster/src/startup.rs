@@ -131,7 +131,7 @@ impl LocalCluster {
     }
 
     /// Starts the stopped `server`, and returns as soon as its process can be found.
-    pub(crate) fn launch_server(&self, server: ServerAddress) -> anyhow::Result<()> {
+    pub fn launch_server(&self, server: ServerAddress) -> anyhow::Result<()> {
         let StartedServer { mut child, log_offset } = self.spawn_server(server)?;
         while self.find_process(server).is_none() {
             if child.try_wait()?.is_some() {

@@ -73,10 +73,11 @@ pub fn create_initial_writes(
 ) -> WriteBatch {
     let mut batch = WriteBatch::default();
     let root = Stripe::create_root(initial_shard_count, time);
-    if root.handle.shards.contains(shard) {
+    let has_root = root.handle.shards.contains(shard);
+    if has_root {
         batch.push_write(&StoreKey::Stripe(InodeId::ROOT), Some(&root));
     }
-    let directory_count = u64::from(shard == InodeId::ROOT.get_home());
+    let directory_count = u64::from(has_root && shard == InodeId::ROOT.get_home());
     let state = ShardState {
         counts: InodeCounts { file_count: 0, directory_count },
         ..ShardState::create_empty()

@@ -96,7 +96,7 @@ async fn settle_lost_shard(
 ) -> Result<Replacement> {
     for peer in lost.iter() {
         let is_connected = cluster.get_lost_peer_status(peer).await?.is_connected;
-        ensure!(!is_connected, "metadata server {peer} is running, so its disk is not lost");
+        ensure!(!is_connected, "the leader of shard {peer} is running, so its disk is not lost");
     }
     let mut replacement =
         Replacement { incarnation: ClusterId::generate_random().0, first_sequence: 0 };

@@ -1,8 +1,9 @@
 //! The calls of a server's driver.
 
+mod recovery;
 mod storage;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
@@ -13,6 +14,7 @@ use varve_proto::{
 };
 use varve_replica::{Effect, Replicator};
 
+pub use self::recovery::RejectedCopy;
 use crate::client_router::ClientRouter;
 use crate::context::Context;
 use crate::empty_disk::{self, EmptyDisk};
@@ -26,7 +28,7 @@ use crate::storage_monitor::StorageMonitor;
 use crate::store_set::StoreSet;
 use crate::{
     Conditions, Endpoint, HostConfig, HostMessage, Job, Leadership, Notice, RestoreError,
-    RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId,
+    RestoredLog, ServerCall, ShardInput, ShardOutput, SocketId, StoreId,
 };
 
 /// Why a server must stop.
@@ -53,6 +55,8 @@ pub struct Host {
     context: Context,
     start_time: MonotonicTime,
     stores: StoreSet,
+    /// The stores without contents that are being written.
+    empty_stores: BTreeSet<StoreId>,
     storage_monitor: StorageMonitor,
     shards: LedShards,
     empty_disk: EmptyDisk,
@@ -87,6 +91,7 @@ impl Host {
             start_time: now,
             stores: StoreSet::new(config.incarnation, restored.obsolete_stores),
             storage_monitor: StorageMonitor::new(&config.settings, now),
+            empty_stores: BTreeSet::new(),
             shards: LedShards::default(),
             empty_disk: EmptyDisk::default(),
             leaders: (0, config.first_leaders.clone().into()),
@@ -243,6 +248,10 @@ impl Host {
                     let notice =
                         if is_warning { Notice::Warning(text) } else { Notice::Info(text) };
                     self.context.notices.push_back(notice);
+                }
+                Effect::CreateStore { group } => self.create_empty_store(to_shard(group)),
+                Effect::SaveRejectedCopy { group, recovery_epoch } => {
+                    self.save_rejected_copy(to_shard(group), recovery_epoch);
                 }
                 Effect::CancelCopy { group } => {
                     self.stores.rebuilds.cancel_copy(to_shard(group), &mut self.context);

@@ -11,7 +11,7 @@ use varve_proto::{ShardId, StoreGeneration};
 use varve_replica::LogPoint;
 
 use crate::gaps::{GapSkippingReader, is_damage};
-use crate::{ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, ScrubRead, Shard};
+use crate::{ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, RejectedCopy, ScrubRead, Shard};
 
 /// The store of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,6 +67,8 @@ pub enum Job {
     StopCompaction(StoreId),
     /// Delete the store, if it exists. A driver may wait for the jobs that still use it, or fail them.
     DeleteStore(StoreId),
+    /// Save the copy durably, unless that has been done, and report [`JobResult::RejectedCopySaved`].
+    SaveRejectedCopy(RejectedCopy),
 }
 
 pub enum CheckpointSource {
@@ -134,6 +136,8 @@ pub enum JobResult {
         cause: String,
     },
     Compacted,
+    /// With the location of the saved copy, or the cause of the failure.
+    RejectedCopySaved(ShardId, Result<String, String>),
     /// A compaction of one of the `suspects` has failed, most probably of the first.
     CompactionFailed {
         suspects: Vec<StoreId>,

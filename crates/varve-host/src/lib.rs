@@ -36,7 +36,7 @@ pub use context::Notice;
 pub use copy::{ChunkRead, CopyId, CopyRequest, CopyResponse, CopyWrites, KeyChunk};
 pub use frame_queue::{Endpoint, SocketId};
 pub use gaps::{Gap, LostRanges, scan_until_gap};
-pub use host::{Host, HostError};
+pub use host::{Host, HostError, RejectedCopy};
 pub use job::{CheckpointSource, Job, JobResult, LogReplay, RetainedTable, StoreId, WriteFailure};
 pub use log::{LogEntry, LogRestorer, ReplicaBase, RestoreError, RestoredLog, StoreSummary};
 pub use pacing::Pacer;

@@ -207,6 +207,13 @@ impl StoreSet {
         });
     }
 
+    pub(crate) fn install_empty_store(&mut self, id: StoreId, context: &mut Context) {
+        let base = ReplicaBase { generation: id.generation, ..ReplicaBase::default() };
+        self.remove_store(id.shard, context);
+        self.stores.insert(id.shard, Store::new(id.shard, base, false));
+        context.logs.install_copy(id.shard, base.point);
+    }
+
     pub(crate) fn start_due_repairs(
         &mut self,
         is_led: impl Fn(ShardId) -> bool,

@@ -23,7 +23,7 @@ use varve_proto::{
 use crate::store::Database;
 use crate::system::{generate_random_number, read_clocks};
 
-const IDENTITY_FILE_NAME: &str = "identity.toml";
+pub(crate) const IDENTITY_FILE_NAME: &str = "identity.toml";
 pub(crate) const SEGMENT_BYTES: u32 = 8 << 20;
 const INITIAL_SEGMENT_COUNT: u32 = 2;
 pub(crate) const BLOCK_BYTES: u32 = 4096;
@@ -49,7 +49,7 @@ pub fn get_log_directory(directory: &Path) -> PathBuf {
     directory.join("log")
 }
 
-fn get_store_directory(directory: &Path) -> PathBuf {
+pub(crate) fn get_store_directory(directory: &Path) -> PathBuf {
     directory.join("store")
 }
 

@@ -28,6 +28,7 @@ mod log_thread;
 mod metrics;
 mod panics;
 mod recovery;
+mod rejected_copy;
 mod report;
 mod server;
 mod store;

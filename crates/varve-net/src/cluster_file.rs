@@ -106,6 +106,9 @@ pub struct ClusterConfig {
     /// The count of shards at creation, which never changes. The default is one per server.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_shard_count: Option<usize>,
+    /// The count of shards that `varve set-shards` has added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added_shard_count: Option<u8>,
     /// Copies of each shard. Once the servers have replicated, they keep the count themselves.
     #[serde(default = "get_single_replica_count", skip_serializing_if = "is_single_replica")]
     pub replica_count: usize,
@@ -167,6 +170,7 @@ impl ClusterConfig {
             cluster_id: ClusterId::generate_random(),
             initial_server_count: metadata_servers.len(),
             initial_shard_count: None,
+            added_shard_count: None,
             replica_count: 1,
             data_replica_count: 1,
             root_squash: false,
@@ -261,15 +265,29 @@ impl ClusterConfig {
         self.initial_shard_count.unwrap_or(self.initial_server_count)
     }
 
+    /// Returns the count of the shards that no added server has brought.
+    fn get_base_shard_count(&self) -> usize {
+        self.get_initial_shard_count() + usize::from(self.added_shard_count.unwrap_or(0))
+    }
+
+    /// Records that the running cluster has `shard_count` shards.
+    pub fn raise_shard_count(&mut self, shard_count: usize) {
+        let missing_count = shard_count.min(MAX_SHARD_COUNT).saturating_sub(self.get_shard_count());
+        if missing_count > 0 {
+            *self.added_shard_count.get_or_insert(0) += missing_count as u8;
+        }
+    }
+
     /// Each added metadata server brings one shard, while there are free IDs.
     pub fn get_shard_count(&self) -> usize {
         let added_count = self.metadata_servers.len() - self.initial_server_count;
-        (self.get_initial_shard_count() + added_count).min(MAX_SHARD_COUNT)
+        (self.get_base_shard_count() + added_count).min(MAX_SHARD_COUNT)
     }
 
-    /// Returns the server on which `shard` is formatted, also for one that is added later.
+    /// Returns the server on which `shard` is formatted, also for one that is added later. For a
+    /// shard that is added to a replicated cluster this is a hint, because the cluster map decides.
     pub fn get_first_leader(&self, shard: ShardId) -> MetadataServerId {
-        let index = match shard.to_index().checked_sub(self.get_initial_shard_count()) {
+        let index = match shard.to_index().checked_sub(self.get_base_shard_count()) {
             Some(added_index) => self.initial_server_count + added_index,
             None => shard.to_index() % self.initial_server_count,
         };
@@ -319,6 +337,9 @@ impl ClusterConfig {
                 "replica_count {replica_count} needs {required_count} metadata servers, but \
                  metadata_servers has {server_count} entries"
             ));
+        }
+        if replica_count == 1 && self.added_shard_count.is_some() {
+            return Err("added_shard_count needs a replica_count of at least 2".into());
         }
         // Recovery assumes that shards fail separately, unless failover ends the failure.
         let shard_count = self.get_initial_shard_count();

@@ -24,6 +24,8 @@ pub enum ReplicationRequest {
     ForceRecovery {
         group: GroupId,
         version: u64,
+        /// The server first replaces its replica with an empty one.
+        starts_empty: bool,
     },
 }
 
@@ -65,6 +67,8 @@ pub struct ReplicationStatus {
     pub storage: StorageReport,
     /// It has lost its link to another running server, and gives up its roles.
     pub is_yielding: bool,
+    /// It is the map proposer, and may be about to change targets or voters.
+    pub is_planning: bool,
     /// Its disk holds a vote for some map.
     pub has_vote: bool,
     /// Any votes that its disk lost before this start have been replaced.

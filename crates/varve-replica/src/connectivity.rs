@@ -93,11 +93,15 @@ impl Connectivity {
             }
         }
         self.record_report(self.server, report, now);
-        let mut reports = report.heard_servers.iter().map(|server| self.servers[&server].report);
-        if reports.any(|report| report.yielding_servers.contains(self.server)) {
+        if self.should_yield(self.server) {
             self.yield_deadline = now + settings.stabilization_delay;
         }
         now < self.yield_deadline
+    }
+
+    fn should_yield(&self, server: MetadataServerId) -> bool {
+        let mut observers = self.get_own_report().heard_servers.iter();
+        observers.any(|observer| self.servers[&observer].report.yielding_servers.contains(server))
     }
 
     /// Returns a part of `servers` without which all of them hear each other. The server with the
@@ -119,6 +123,10 @@ impl Connectivity {
         }
     }
 
+    pub(crate) fn hears_quorum(&self, map: &ClusterMap) -> bool {
+        map.has_quorum(|voter| self.get_own_report().heard_servers.contains(voter))
+    }
+
     /// Returns when `peer` last reported that it hears this server.
     pub(crate) fn get_mutual_time(&self, peer: MetadataServerId) -> MonotonicTime {
         self.servers.get(&peer).map(|links| links.mutual_time).unwrap_or_default()
@@ -130,12 +138,15 @@ impl Connectivity {
         has_report.then(|| self.servers[&receiver].report.heard_servers.contains(sender))
     }
 
-    /// Returns whether `peer` has lost its link to this server, but has links to a quorum.
-    pub(crate) fn has_quorum_without_link(&self, peer: MetadataServerId, map: &ClusterMap) -> bool {
+    /// Returns whether `peer` has lost its link to this server, but has links to a quorum and
+    /// need not yield.
+    pub(crate) fn can_lead_without_link(&self, peer: MetadataServerId, map: &ClusterMap) -> bool {
         let has_link = |server| {
             self.is_heard_by(peer, server) == Some(true)
                 && self.is_heard_by(server, peer) != Some(false)
         };
-        !has_link(self.server) && map.has_quorum(|voter| voter == peer || has_link(voter))
+        !has_link(self.server)
+            && !self.should_yield(peer)
+            && map.has_quorum(|voter| voter == peer || has_link(voter))
     }
 }

@@ -23,6 +23,11 @@ pub enum Effect {
     FetchCopy { group: GroupId, source: MetadataServerId },
     /// The copy is no longer needed. The driver still ends it with one of those two calls.
     CancelCopy { group: GroupId },
+    /// The driver creates an empty store, and ends this like a copy with the default [`LogPoint`].
+    CreateStore { group: GroupId },
+    /// The driver saves the group's store and log outside the replica, and calls
+    /// `finish_rejected_copy`. A restart may repeat this for the same `recovery_epoch`.
+    SaveRejectedCopy { group: GroupId, recovery_epoch: LeaderEpoch },
     /// A line for the server's messages. A warning reports a failure or a loss of redundancy.
     LogEvent { is_warning: bool, text: String },
 }

@@ -79,8 +79,11 @@ pub(crate) enum Body {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum LeaderMessage {
-    /// Answered by `Summary`, unless the follower is fetching a copy.
-    Probe,
+    /// Answered by `Summary`, unless the follower is fetching a copy, or has yet to save the replica
+    /// that the recovery in `recovery_epoch` has rejected.
+    Probe {
+        recovery_epoch: LeaderEpoch,
+    },
     Append(Append),
     /// The log that `incarnation` reported in `summary` cannot be continued from the leader's.
     FetchCopy {

@@ -18,6 +18,8 @@ use crate::{ClusterMap, GroupEntry, ServerState};
 pub(crate) struct Placement {
     /// The plan as of the latest heartbeat. It is empty unless this server is the map proposer.
     changes: Vec<MapChange>,
+    /// The map's sequence number at that time, if this server is the map proposer.
+    planned_sequence: Option<u64>,
     /// The map's sequence number and the candidates for which the search last found no move.
     balanced_state: Option<(u64, Vec<MetadataServerId>)>,
 }
@@ -27,21 +29,25 @@ impl Placement {
         &self.changes
     }
 
+    /// Returns whether this server may be about to change the targets or voters of `map`.
+    pub(crate) fn is_planning(&self, map: &ClusterMap) -> bool {
+        !self.changes.is_empty() || self.planned_sequence.is_some_and(|it| it != map.sequence)
+    }
+
     pub(crate) fn plan_changes(&mut self, environment: &Environment) {
         let map = &*environment.map;
         self.changes.clear();
-        if environment.health.get_map_proposer() != Some(environment.server) {
+        self.planned_sequence = None;
+        if map.sequence == 0 || environment.health.get_map_proposer() != Some(environment.server) {
             return;
         }
+        self.planned_sequence = Some(map.sequence);
         let mut plan = Plan::new(map, environment);
         for index in 0..map.groups.len() {
             plan.update_targets(index, |plan| Some(plan.repair_targets(index)));
         }
         let state = Some((map.sequence, plan.candidates.clone()));
-        if plan.is_first_placement {
-            // No copy exists yet, so moves are free.
-            while plan.replace_targets() {}
-        } else if plan.is_settled() && self.balanced_state != state {
+        if plan.is_settled() && self.balanced_state != state {
             let has_moved = plan.reorder_targets() || plan.replace_targets();
             self.balanced_state = state.filter(|_| !has_moved);
         }
@@ -55,13 +61,49 @@ impl Placement {
     }
 }
 
+/// Gives each group of the first map its followers. No copy exists yet, so all moves are free.
+pub(crate) fn place_first_followers(map: &mut ClusterMap) {
+    let servers = Vec::from_iter(map.iterate_active_servers());
+    let mut distribution = Distribution::new(map);
+    let mut has_changed = true;
+    while std::mem::take(&mut has_changed) {
+        for index in 0..map.groups.len() {
+            let targets = &map.groups[index].targets;
+            distribution.remove_targets(targets);
+            let better_targets = if targets.len() < map.replica_count {
+                let candidates = servers.iter().filter(|server| !targets.contains(server));
+                candidates.map(|&server| [targets, &[server][..]].concat()).min_by_key(|longer| {
+                    let distance = compute_distance(map, index, longer[targets.len()]);
+                    (distribution.compute_cost(longer).domain_pair_count, distance)
+                })
+            } else {
+                distribution.find_better_targets(targets, &servers, true)
+            };
+            if let Some(targets) = better_targets {
+                map.groups[index].targets = targets;
+                has_changed = true;
+            }
+            distribution.add_targets(&map.groups[index].targets);
+        }
+    }
+}
+
+/// Orders the servers for the group with `index`. Each of a leader's groups starts at another
+/// server, and all leaders use the same offsets, so the nearest servers give an even placement.
+fn compute_distance(map: &ClusterMap, index: usize, server: MetadataServerId) -> usize {
+    let server_count = map.servers.len();
+    let distance =
+        (server.to_index() + server_count - map.groups[index].leader.to_index() - 1) % server_count;
+    let follower_count = server_count.max(2) - 1;
+    let offset = index / server_count * (map.replica_count - 1) % follower_count;
+    (distance + follower_count - offset) % follower_count
+}
+
 struct Plan<'a> {
     map: &'a ClusterMap,
     environment: &'a Environment,
     /// The servers that can take further replicas.
     candidates: Vec<MetadataServerId>,
-    /// Every group is about to get its first followers.
-    is_first_placement: bool,
     /// Per group.
     targets: Vec<Vec<MetadataServerId>>,
     distribution: Distribution,
@@ -69,18 +111,13 @@ struct Plan<'a> {
 
 impl<'a> Plan<'a> {
     fn new(map: &'a ClusterMap, environment: &'a Environment) -> Self {
-        let is_first_placement =
-            map.replica_count > 1 && map.groups.iter().all(|entry| entry.targets.len() == 1);
-        // The servers of a new cluster do not start at the same moment.
-        let is_new = is_first_placement && !map.groups.iter().any(|entry| entry.is_established);
         let candidates = map.iterate_active_servers().filter(|&server| {
-            (is_new || environment.health.is_usable(server)) && !environment.storage.is_full(server)
+            environment.health.is_usable(server) && !environment.storage.is_full(server)
         });
         Self {
             map,
             environment,
             candidates: candidates.collect(),
-            is_first_placement,
             targets: map.groups.iter().map(|entry| entry.targets.clone()).collect(),
             distribution: Distribution::new(map),
         }
@@ -118,6 +155,11 @@ impl<'a> Plan<'a> {
                 targets.push(server);
             }
         }
+        // It also keeps its rank, so that its return restores the previous balance.
+        targets.sort_by_key(|&server| {
+            let rank = entry.targets.iter().position(|other| *other == server);
+            rank.filter(|_| self.may_keep(entry, server)).unwrap_or(usize::MAX)
+        });
         if targets.iter().filter(|server| entry.has_member(**server)).count() >= replica_count {
             targets.retain(|server| entry.has_member(*server));
             while targets.len() > replica_count {
@@ -154,22 +196,16 @@ impl<'a> Plan<'a> {
         targets: &[MetadataServerId],
     ) -> Option<MetadataServerId> {
         let entry = &self.map.groups[index];
-        let server_count = self.map.servers.len();
-        // Each of a server's groups starts its search at another distance. All servers use the same
-        // distances, so the first placement is even unless failure domains interfere.
-        let get_distance = |server: MetadataServerId| {
-            let distance =
-                (server.to_index() + server_count - entry.leader.to_index() - 1) % server_count;
-            let follower_count = server_count.max(2) - 1;
-            let offset = index / server_count * (self.map.replica_count - 1) % follower_count;
-            (distance + follower_count - offset) % follower_count
-        };
         let candidates = self.candidates.iter().copied().filter(|server| !targets.contains(server));
         candidates.min_by_key(|&server| {
             let cost = self.distribution.compute_cost(&[targets, &[server]].concat());
             let free_bytes = self.environment.storage.get_free_bytes(server);
-            let load = (!self.is_first_placement).then_some((cost, Reverse(free_bytes)));
-            (!entry.has_member(server), cost.domain_pair_count, load, get_distance(server))
+            (
+                !entry.has_member(server),
+                cost,
+                Reverse(free_bytes),
+                compute_distance(self.map, index, server),
+            )
         })
     }
 
@@ -203,11 +239,7 @@ impl<'a> Plan<'a> {
         for index in 0..self.targets.len() {
             let previous = self.targets[index].clone();
             has_moved |= self.update_targets(index, |plan| {
-                plan.distribution.find_better_targets(
-                    &previous,
-                    &candidates,
-                    plan.is_first_placement,
-                )
+                plan.distribution.find_better_targets(&previous, &candidates, false)
             });
             candidates.retain(|it| previous.contains(it) || !self.targets[index].contains(it));
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MetadataServerSet, MonotonicTime};
 
 use crate::disk_monitor::WriteNumber;
 use crate::effect::StateKey;
@@ -10,7 +10,8 @@ use crate::environment::Environment;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::{LogSummary, ReplicaLog};
-use crate::message::{FollowerMessage, LeaderMessage};
+use crate::message::{Body, FollowerMessage, LeaderMessage};
+use crate::recovery::RejectedCopy;
 use crate::storage::StoreCondition;
 use crate::takeover::{Candidate, LogReport, Takeover};
 use crate::{
@@ -30,7 +31,8 @@ pub(crate) enum DiskState {
 
 /// A full copy that the driver is fetching. The replica changes nothing until it ends.
 struct Copy {
-    source: MetadataServerId,
+    /// `None` for an empty store.
+    source: Option<MetadataServerId>,
     is_cancelled: bool,
 }
 
@@ -41,6 +43,8 @@ pub(crate) struct Replica {
     /// The latest version that this server knows.
     entry: GroupEntry,
     entry_time: MonotonicTime,
+    /// The servers that have reported since then that they run the incarnation in `entry`.
+    running_members: MetadataServerSet,
     /// `None` without a store.
     log: Option<ReplicaLog>,
     disk_state: DiskState,
@@ -49,6 +53,7 @@ pub(crate) struct Replica {
     /// The log ends in epoch 0, which has no unique writer, so it cannot be matched with another.
     is_unreplicated: bool,
     copy: Option<Copy>,
+    rejected_copy: RejectedCopy,
     follower: Follower,
     takeover: Takeover,
     leader: Option<Leader>,
@@ -70,12 +75,14 @@ impl Replica {
             follower: Follower::new(group, entry.epoch, environment),
             entry,
             entry_time: environment.now,
+            running_members: MetadataServerSet::EMPTY,
             log: None,
             disk_state,
             disk_state_write: WriteNumber::default(),
             is_damaged: disk_state == DiskState::Damaged,
             is_unreplicated: false,
             copy: None,
+            rejected_copy: RejectedCopy::default(),
             takeover,
             leader: None,
         }
@@ -128,6 +135,7 @@ impl Replica {
         }
         self.entry = entry.clone();
         self.entry_time = environment.now;
+        self.running_members = MetadataServerSet::EMPTY;
         self.takeover.set_version(entry.version);
         if self.is_member() {
             self.set_disk_state(DiskState::MembershipRecorded, environment);
@@ -263,11 +271,16 @@ impl Replica {
         }
         self.stop_leading(environment);
         self.takeover.record_leader_contact(environment.now);
-        if self.copy.is_some() || environment.storage.is_stalled(self.member.server, self.group) {
+        if self.copy.is_some()
+            || self.has_unsaved_rejected_copy()
+            || environment.storage.is_stalled(self.member.server, self.group)
+        {
             return;
         }
         match message {
-            LeaderMessage::Probe => self.send_summary(environment),
+            LeaderMessage::Probe { recovery_epoch }
+                if recovery_epoch > self.entry.recovery_epoch => {}
+            LeaderMessage::Probe { .. } => self.send_summary(environment),
             LeaderMessage::Append(append) => {
                 let log = self.log.as_mut().filter(|_| !self.is_damaged && !self.is_unreplicated);
                 self.follower.handle_append(append, self.member, log, environment);
@@ -351,6 +364,9 @@ impl Replica {
     }
 
     pub(crate) fn record_comparison(&mut self, version: u64, sender: Member, report: LogReport) {
+        if version == self.entry.version && self.entry.members.contains(&sender) {
+            self.running_members.insert(sender.server);
+        }
         self.takeover.record_comparison(&self.entry, version, sender, report);
     }
 
@@ -374,9 +390,28 @@ impl Replica {
         }
         if environment.disk.is_durable(self.disk_state_write) {
             self.renew_incarnation(environment);
-            self.copy = Some(Copy { source, is_cancelled: false });
+            self.rejected_copy.skip_recovery(&self.entry);
+            self.copy = Some(Copy { source: Some(source), is_cancelled: false });
             environment.effects.push_back(Effect::FetchCopy { group: self.group, source });
         }
+    }
+
+    fn create_store(&mut self, environment: &mut Environment) {
+        self.renew_incarnation(environment);
+        self.copy = Some(Copy { source: None, is_cancelled: false });
+        environment.effects.push_back(Effect::CreateStore { group: self.group });
+    }
+
+    fn has_unsaved_rejected_copy(&self) -> bool {
+        let precedes_recovery =
+            |end: LogPoint| end.epoch < self.entry.recovery_epoch && end.position > LogPosition(0);
+        !self.rejected_copy.is_saved(&self.entry)
+            && !self.entry.has_member(self.member.server)
+            && self.log.as_ref().map_or(self.is_damaged, |log| precedes_recovery(log.get_end()))
+    }
+
+    pub(crate) fn finish_rejected_copy(&mut self, is_saved: bool, environment: &Environment) {
+        self.rejected_copy.finish_save(is_saved, environment);
     }
 
     /// Ends the copy. `base` is the checkpoint that was installed, if any.
@@ -416,20 +451,42 @@ impl Replica {
             log.free_batches(if is_complete { 0 } else { retained_bytes });
         }
         let is_needed = self.entry.involves_server(self.member.server);
+        let is_rejected = self.has_unsaved_rejected_copy();
+        let lacks_first_store = !self.entry.is_established
+            && self.entry.leader == self.member.server
+            && self.log.is_none()
+            && !self.is_damaged
+            && environment.map.sequence > 0
+            && environment.map.get_entry(self.group).is_some();
         match &mut self.copy {
-            Some(copy) if copy.is_cancelled => {}
-            Some(copy) => {
-                let receive_time = environment.health.get_receive_time(copy.source);
+            Some(Copy { source: Some(source), is_cancelled: is_cancelled @ false }) => {
+                let receive_time = environment.health.get_receive_time(*source);
                 let is_source_silent =
                     environment.measure_wait(receive_time) >= environment.settings.failure_timeout;
-                if !is_needed || (is_source_silent && self.entry.leader != copy.source) {
-                    copy.is_cancelled = true;
+                if !is_needed || (is_source_silent && self.entry.leader != *source) {
+                    *is_cancelled = true;
                     environment.effects.push_back(Effect::CancelCopy { group: self.group });
                 }
             }
+            Some(_) => {}
+            None if is_rejected => {
+                self.rejected_copy.start_due_save(self.group, &self.entry, environment)
+            }
             None if !is_needed => self.drop_surplus_store(environment),
+            None if lacks_first_store => self.create_store(environment),
             None => {}
         }
+    }
+
+    /// Returns whether all members have confirmed their copies, and asks those that have not. The
+    /// entry alone does not show that they have kept their disks.
+    fn confirm_members(&self, environment: &mut Environment) -> bool {
+        let members = MetadataServerSet::from_iter(self.entry.members.iter().map(|it| it.server));
+        for server in (members - self.running_members).iter() {
+            let request = Body::CompareRequest { group: self.group, version: self.entry.version };
+            environment.send_message(server, request);
+        }
+        members == self.running_members
     }
 
     /// Deletes the store once all targets have been members for some time.
@@ -445,6 +502,7 @@ impl Replica {
             && is_replaced
             && has_intact_target
             && environment.measure_wait(self.entry_time) >= environment.settings.stabilization_delay
+            && self.confirm_members(environment)
         {
             self.renew_incarnation(environment);
             self.log = None;
@@ -479,9 +537,18 @@ impl Replica {
     pub(crate) fn force_recovery(
         &mut self,
         version: u64,
-        environment: &Environment,
+        starts_empty: bool,
+        environment: &mut Environment,
     ) -> Result<(), &'static str> {
-        if self.log.is_none() || self.copy.is_some() {
+        if self.copy.is_some() {
+            return Err("this server is replacing its copy");
+        }
+        let has_records =
+            self.log.as_ref().is_some_and(|log| log.get_end().position > LogPosition(0));
+        if starts_empty && (has_records || self.is_damaged) {
+            return Err("this server has a copy of it");
+        }
+        if !starts_empty && self.log.is_none() {
             return Err("this server has no copy of it");
         }
         if self.leader.is_some() || !self.takeover.is_leader_silent(environment) {
@@ -492,6 +559,9 @@ impl Replica {
         }
         self.is_damaged = false;
         self.takeover.force_takeover();
+        if starts_empty {
+            self.create_store(environment);
+        }
         Ok(())
     }
 
@@ -526,8 +596,8 @@ impl Replica {
             Some(_) if self.get_lease_deadline(now) > now => ReplicaRole::Leader,
             Some(_) => ReplicaRole::WaitingLeader,
             None if self.copy.is_some() => ReplicaRole::Copying,
-            None if self.log.is_none() => return None,
             None if self.is_damaged => ReplicaRole::Damaged,
+            None if self.log.is_none() => return None,
             None if self.is_member() => ReplicaRole::Follower,
             None => ReplicaRole::OutOfSync,
         };

@@ -480,6 +480,13 @@ impl Replicator {
         self.update_replica(group, |replica, environment| replica.finish_copy(None, environment));
     }
 
+    /// Ends an [`Effect::SaveRejectedCopy`]. After a failure, the effect is repeated later.
+    pub fn finish_rejected_copy(&mut self, group: GroupId, is_saved: bool) {
+        self.update_replica(group, |replica, environment| {
+            replica.finish_rejected_copy(is_saved, environment)
+        });
+    }
+
     /// Reports that the leader's state machine has passed its own check for an old disk.
     pub fn confirm_serving(&mut self, group: GroupId) {
         self.update_replica(group, |replica, _| replica.confirm_disk());
@@ -544,6 +551,7 @@ impl Replicator {
             is_disk_slow: health.is_disk_slow(),
             storage: self.environment.storage.find_report(*server).cloned().unwrap_or_default(),
             is_yielding: health.is_yielding(),
+            is_planning: self.placement.is_planning(&self.environment.map),
             has_vote: self.acceptor.get_voted_map().is_some(),
             is_voter_repaired: self.proposer.is_repaired(*now),
         }
@@ -571,11 +579,13 @@ impl Replicator {
             ReplicationRequest::SetGroupCount(count) => {
                 map.plan_group_count(count, |server| self.environment.health.is_reachable(server))?
             }
-            ReplicationRequest::ForceRecovery { group, version } => {
+            ReplicationRequest::ForceRecovery { group, version, starts_empty } => {
                 let replica = self.replicas.get_mut(usize::from(group.0));
                 return replica
                     .ok_or("it does not exist")
-                    .and_then(|replica| replica.force_recovery(version, &self.environment))
+                    .and_then(|replica| {
+                        replica.force_recovery(version, starts_empty, &mut self.environment)
+                    })
                     .map_err(|cause| format!("cannot recover shard {group}: {cause}"));
             }
         };

@@ -169,18 +169,25 @@ impl Takeover {
         if self.is_successor || is_restarted_leader {
             return true;
         }
+        let silence = self.measure_leader_silence(entry, environment);
+        if silence < environment.settings.failure_timeout {
+            return false;
+        }
         let mut preferred_servers = entry.iterate_servers().filter(|&other| {
             other != entry.leader && entry.has_member(other) && environment.health.is_usable(other)
         });
         let rank =
             preferred_servers.position(|other| other == server).unwrap_or(entry.members.len());
         let Environment { connectivity, settings, map, .. } = environment;
-        let mut timeout = settings.failure_timeout + settings.lease_term / 5 * rank as u32;
-        if connectivity.has_quorum_without_link(entry.leader, map) {
+        // The planned successor gets twice the interval, because another one would unbalance the load.
+        let interval_count = (rank + rank.min(1)) as u32;
+        let mut timeout = settings.failure_timeout + settings.lease_term / 5 * interval_count;
+        if connectivity.can_lead_without_link(entry.leader, map) {
             // The leader is not silent, and is about to remove this member.
             timeout += settings.last_follower_timeout;
         }
-        self.measure_leader_silence(entry, environment) >= timeout
+        // A proposal from a server that is itself cut off could succeed after its return.
+        silence >= timeout && connectivity.hears_quorum(map)
     }
 
     /// A leader that does not hear this server counts as silent, because it cannot commit.

@@ -75,6 +75,9 @@ impl Cluster {
         let host =
             host.unwrap_or_else(|| panic!("server {id} stopped: {:?}", self.get_exit_cause(id)));
         let status = host.get_replicator().get_status();
+        if status.is_planning {
+            return Err(format!("server {id} may still move replicas"));
+        }
         for (group, entry) in status.map.iterate_groups() {
             let role = status.replicas.iter().find(|it| it.group == group).map(|it| it.role);
             let is_correct = match entry.targets.iter().position(|&host| host == status.server) {

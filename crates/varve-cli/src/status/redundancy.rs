@@ -5,7 +5,7 @@ use varve_client::{Cause, Error};
 use varve_cluster::{Redundancy, ShardRedundancy};
 use varve_net::ClusterConfig;
 use varve_proto::{ShardId, ShardStatus};
-use varve_replica::{ReplicaRole, ReplicationStatus, ServerState};
+use varve_replica::{ReplicaRole, ReplicationStatus, ServerState, StoreCondition};
 
 use super::{Report, Row};
 use crate::text::join_servers;
@@ -50,6 +50,18 @@ pub(super) fn merge_rows(
             None => {}
         }
     }
+    // A shard reports the space of its fullest member, which need not be its leader.
+    for ReplicationStatus { server, storage, .. } in redundancy.statuses.iter().flatten() {
+        if let Some((free_bytes, total_bytes)) = storage.disk_space {
+            let row = &mut rows[server.to_index()];
+            let sum = row.status.take().unwrap_or_else(|| ShardStatus {
+                shard: ShardId(server.0),
+                ..ShardStatus::default()
+            });
+            row.status =
+                Some(ShardStatus { free_bytes, total_bytes, is_full: storage.is_full, ..sum });
+        }
+    }
     rows
 }
 
@@ -67,7 +79,8 @@ pub(super) fn find_problems(report: &mut Report, redundancy: &Redundancy) {
             row.conditions.push("draining");
         }
     }
-    let shards = report.shards.iter();
+    report.problems.extend(redundancy.describe_missing_quorum());
+    let shards = report.shards.iter().filter(|_| redundancy.map.sequence > 0);
     report.problems.extend(shards.filter_map(|shard| describe_problem(shard, redundancy)));
 }
 
@@ -80,9 +93,22 @@ fn list_conditions(status: &ReplicationStatus) -> Vec<(&'static str, String)> {
         let voters = join_servers(&status.map.voters);
         let details = format!("it reaches no majority of servers {voters}, which failover needs");
         conditions.push(("cut off", details));
+    } else if status.is_yielding {
+        let details = "its shards move away, because it has no link to another running server";
+        conditions.push(("cut off", details.into()));
     }
     for replica in status.replicas.iter().filter(|replica| replica.role == ReplicaRole::Damaged) {
         conditions.push(("damaged", format!("its copy of shard {} is unusable", replica.group)));
+    }
+    for (group, condition) in &status.storage.conditions {
+        let details = match condition {
+            StoreCondition::Incomplete => "lacks keys that were damaged on every copy",
+            _ => "has unreadable blocks",
+        };
+        conditions.push(("damaged", format!("its copy of shard {group} {details}")));
+    }
+    for group in &status.storage.suspended_groups {
+        conditions.push(("failing", format!("shard {group} has failed on it; see its log")));
     }
     conditions
 }

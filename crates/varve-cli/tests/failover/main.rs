@@ -1,8 +1,11 @@
 //! Replicated clusters of real processes, under load.
 
 mod damaged_stores;
+mod empty_disks;
 mod faults;
 mod open_files;
 mod operations;
+mod placement;
+mod recovery;
 mod stores;
 mod support;

@@ -1,20 +1,11 @@
 //! The commands that operate a replicated cluster.
 
 use serde_json::json;
-use varve_cluster::testing::{TestCluster, wait_until};
+use varve_cluster::testing::TestCluster;
 use varve_cluster::{ClusterSpecification, Redundancy};
 use varve_proto::MetadataServerId;
 
 use crate::support::*;
-
-fn run_cluster_command(cluster: &TestCluster, line: &str) -> varve_cluster::testing::CommandOutput {
-    let directory = cluster.get_directory().to_str().unwrap();
-    cluster.run_command(["cluster"].into_iter().chain(line.split(' ')).chain(["--dir", directory]))
-}
-
-fn wait_until_healthy(cluster: &TestCluster) {
-    wait_until("the cluster is healthy", || read_status(cluster)["healthy"] == true);
-}
 
 #[test]
 fn invalid_replication_options_are_refused() {

@@ -47,6 +47,19 @@ pub(crate) fn read_status(cluster: &TestCluster) -> Value {
     cluster.run_command(["status", "--json"]).expect_json()
 }
 
+pub(crate) fn run_cluster_command(
+    cluster: &TestCluster,
+    line: &str,
+) -> varve_cluster::testing::CommandOutput {
+    let directory = cluster.get_directory().to_str().unwrap();
+    cluster.run_command(["cluster"].into_iter().chain(line.split(' ')).chain(["--dir", directory]))
+}
+
+#[track_caller]
+pub(crate) fn wait_until_healthy(cluster: &TestCluster) {
+    wait_until("the cluster is healthy", || read_status(cluster)["healthy"] == true);
+}
+
 pub(crate) fn fetch_redundancy(cluster: &TestCluster) -> Redundancy {
     cluster.fetch_redundancy().unwrap().expect("a running server replicates")
 }

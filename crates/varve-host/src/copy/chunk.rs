@@ -115,7 +115,7 @@ impl CopyWrites {
         self.chunks.push(pairs);
     }
 
-    pub(super) fn push_pair(&mut self, key: &[u8], value: &[u8]) {
+    pub(crate) fn push_pair(&mut self, key: &[u8], value: &[u8]) {
         let mut pairs = Vec::new();
         append_pair(key, value, &mut pairs);
         self.push_pairs(pairs.into());

@@ -7,6 +7,7 @@ use varve_txn::coverage::record_mark;
 
 use super::{Host, HostError};
 use crate::shard::Input;
+use crate::shard_logs::to_group;
 use crate::{Job, JobResult, Leadership, Notice, StoreId, WriteFailure};
 
 /// How often per `HostSettings::pinned_log_bytes` the log is searched for segments to release.
@@ -159,6 +160,7 @@ impl Host {
                 storage_monitor.scrubber.finish_read(result.ok().flatten(), context);
             }
             JobResult::ScanFailed { store, cause } => stores.record_damage(store, &cause, context),
+            JobResult::RejectedCopySaved(shard, result) => self.finish_rejected_copy(shard, result),
             JobResult::Compacted => storage_monitor.reclaimer.finish_compaction(context.now),
             JobResult::CompactionFailed { suspects } => {
                 storage_monitor.scrubber.start_urgent_pass(suspects, context.now);
@@ -180,6 +182,9 @@ impl Host {
     }
 
     fn finish_write(&mut self, id: StoreId, result: Option<StoreResult>, table: Option<Bytes>) {
+        if self.empty_stores.remove(&id) {
+            return self.stores.install_empty_store(id, &mut self.context);
+        }
         if let Some(copy) = self.stores.rebuilds.find_copy(id) {
             return copy.finish_write();
         }
@@ -193,7 +198,9 @@ impl Host {
     }
 
     fn handle_write_failure(&mut self, id: StoreId, failure: WriteFailure) {
-        if let Some(copy) = self.stores.rebuilds.find_copy(id) {
+        if self.empty_stores.remove(&id) {
+            self.context.logs.replicator.abort_copy(to_group(id.shard));
+        } else if let Some(copy) = self.stores.rebuilds.find_copy(id) {
             copy.finish_write();
             copy.abort_copy(failure.to_string());
         } else if let Some(store) = self.stores.find_store(id) {

@@ -139,6 +139,11 @@ impl Database {
         remove_file_if_present(&store.get_staging_path())
     }
 
+    /// Creates a database with the same contents in `directory`. Its table files are hard links.
+    pub(crate) fn link_files(&self, directory: &Path) -> Result<()> {
+        Ok(rocksdb::checkpoint::Checkpoint::new(&self.rocksdb)?.create_checkpoint(directory)?)
+    }
+
     /// RocksDB does not tell in which store, or why.
     pub(super) fn count_failed_compactions(&self) -> u64 {
         self.rocksdb.property_int_value(BACKGROUND_ERRORS).ok().flatten().unwrap_or(0)

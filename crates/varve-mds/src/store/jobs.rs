@@ -7,7 +7,7 @@ use anyhow::Result;
 use varve_core::{KeyRead, PageRead};
 use varve_host::{
     CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay,
-    RetainedTable, ScrubRead, Shard, StoreId, WriteFailure,
+    RejectedCopy, RetainedTable, ScrubRead, Shard, StoreId, WriteFailure,
 };
 
 use super::writer::StoreWriter;
@@ -16,6 +16,7 @@ use crate::inbox::{Event, Inbox, LedShard};
 use crate::metrics::Metrics;
 use crate::panics::contain_panic;
 use crate::recovery::replay_log;
+use crate::rejected_copy::save_copy;
 use crate::system::{generate_random_number, read_clocks};
 
 /// Prepares a replayed shard. Its result is dropped when the shard stops.
@@ -176,6 +177,13 @@ impl Worker {
             tracing::warn!(%error, "cannot compact {}", store.id);
         }
         self.report_result(JobResult::Compacted);
+    }
+
+    pub(super) fn save_rejected_copy(&self, copy: &RejectedCopy) {
+        let directory = self.database.rocksdb.path().parent().expect("it is a subdirectory");
+        let result = save_copy(directory, &self.database, copy);
+        let result = result.map(|path| format!("{path:?}")).map_err(|error| format!("{error:#}"));
+        self.report_result(JobResult::RejectedCopySaved(copy.store.shard, result));
     }
 
     pub(super) fn stop_compaction(&self, store: &Store) {

@@ -13,7 +13,7 @@ impl Database {
     /// If a point read spans the end of a compaction, RocksDB keeps that compaction's input files,
     /// and their cached blocks, until the next one. Enabling deletions is its only way to search
     /// for them earlier.
-    pub(super) fn delete_obsolete_files(&self) -> Result<(), rocksdb::Error> {
+    pub(crate) fn delete_obsolete_files(&self) -> Result<(), rocksdb::Error> {
         self.rocksdb.disable_file_deletions()?;
         self.rocksdb.enable_file_deletions()
     }

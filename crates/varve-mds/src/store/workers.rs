@@ -147,6 +147,9 @@ impl StoreWorkers {
             Job::WriteCopy { store, writes } => {
                 self.copy_writes.submit_task(move |worker| worker.write_copy(store, &writes));
             }
+            Job::SaveRejectedCopy(copy) => {
+                self.copy_writes.submit_task(move |worker| worker.save_rejected_copy(&copy));
+            }
             Job::StopCompaction(store) => {
                 let store = self.open_store(store);
                 self.deletions.submit_task(move |worker| worker.stop_compaction(&store));

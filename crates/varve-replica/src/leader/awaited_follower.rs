@@ -141,7 +141,8 @@ impl AwaitedFollower {
         let silence = environment.measure_wait(health.get_receive_time(server));
         let stall_time = environment.measure_wait(self.progress_time);
         let impairment = health.describe_impairment(server);
-        if silence >= settings.last_follower_timeout {
+        // The followers that a yielding leader has lost are about to take over.
+        if silence >= settings.last_follower_timeout && !health.is_yielding() {
             Condition::Failed(SILENCE_CAUSE)
         } else if silence >= settings.failure_timeout && health.is_server_stopping(server) {
             Condition::Failed("it has stopped")

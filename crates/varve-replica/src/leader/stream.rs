@@ -65,7 +65,11 @@ impl Stream {
     pub(super) fn send_heartbeat(&self, log: &ReplicaLog, environment: &mut Environment) {
         match &self.progress {
             Some(progress) => self.send_append(progress.sent, None, log, environment),
-            None => self.send_message(LeaderMessage::Probe, environment),
+            None => {
+                let recovery_epoch =
+                    environment.map.groups[usize::from(self.group.0)].recovery_epoch;
+                self.send_message(LeaderMessage::Probe { recovery_epoch }, environment);
+            }
         }
     }
 

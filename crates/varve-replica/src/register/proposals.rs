@@ -18,6 +18,8 @@ pub(crate) struct Proposals {
     /// When `own_changes` was last empty, or the map last changed.
     progress_time: MonotonicTime,
     next_forwarding_time: MonotonicTime,
+    /// The map proposer that last got `own_changes`.
+    last_receiver: Option<MetadataServerId>,
     /// With the time of their arrival.
     forwarded_changes: BTreeMap<MetadataServerId, (MonotonicTime, Vec<MapChange>)>,
 }
@@ -33,13 +35,16 @@ impl Proposals {
         if self.own_changes.is_empty() {
             self.progress_time = now;
         }
-        let is_repetition_due = !changes.is_empty() && now >= self.next_forwarding_time;
+        let is_repetition_due = !changes.is_empty()
+            && (now >= self.next_forwarding_time
+                || self.last_receiver != environment.health.get_map_proposer());
         if (is_repetition_due || changes != self.own_changes)
             && let Some(map_proposer) = environment.health.get_map_proposer()
             && map_proposer != environment.server
         {
             environment.send_message(map_proposer, Body::Propose(changes.clone()));
             self.next_forwarding_time = now + environment.settings.forwarding_interval;
+            self.last_receiver = Some(map_proposer);
         }
         self.own_changes = changes;
         self.forwarded_changes

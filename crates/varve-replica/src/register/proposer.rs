@@ -9,6 +9,7 @@ use varve_proto::{MetadataServerId, MetadataServerSet, MonotonicTime};
 use super::{Ballot, Proposals, RegisterMessage, Response, Vote};
 use crate::environment::Environment;
 use crate::message::Body;
+use crate::placement::place_first_followers;
 use crate::{BALLOT_TIMEOUT, ClusterMap, REWRITE_DELAY};
 
 /// Bounds of the random delay after a rejection, which doubles with each consecutive one.
@@ -71,7 +72,10 @@ impl Attempt {
         }
         let mut map = ClusterMap::clone(&self.previous_map);
         proposals.iterate_changes().for_each(|change| map.apply_change(change));
-        map.sequence = map.sequence.max(1);
+        if self.previous_map.sequence == 0 {
+            place_first_followers(&mut map);
+            map.sequence += 1;
+        }
         self.vote = Vote { ballot: self.ballot, map: Arc::new(map) };
         self.is_writing = true;
         self.asked_voters.clear();

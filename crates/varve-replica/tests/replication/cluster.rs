@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use varve_proto::MetadataServerId;
 use varve_replica::{
-    ClusterMap, Config, GroupId, Member, ReplicaRole, ReplicaStatus, Replicator, Settings,
+    Batch, ClusterMap, Config, GroupId, Member, RecoverySource, ReplicaRole, ReplicaStatus,
+    ReplicationRequest, Replicator, Settings,
 };
 
-use crate::disk::{Disk, Store};
+use crate::disk::{Disk, State, Store};
 use crate::network::Network;
 use crate::oracle::Oracle;
 use crate::server::Server;
@@ -42,12 +43,24 @@ pub(crate) struct Cluster {
     pub(crate) world: World,
     pub(crate) servers: Vec<Server>,
     pub(crate) settings: Settings,
-    replica_count: usize,
+    /// As in the cluster file.
+    pub(crate) replica_count: usize,
+    pub(crate) failure_domains: Vec<Option<String>>,
+    first_leaders: Vec<MetadataServerId>,
 }
 
 impl Cluster {
     /// Returns a formatted cluster whose servers are not running.
     pub(crate) fn new(server_count: usize, replica_count: usize, seed: u64) -> Self {
+        Self::with_groups(server_count, server_count, replica_count, seed)
+    }
+
+    pub(crate) fn with_groups(
+        server_count: usize,
+        group_count: usize,
+        replica_count: usize,
+        seed: u64,
+    ) -> Self {
         let world = World {
             now: Duration::from_secs(1),
             random: fastrand::Rng::with_seed(seed),
@@ -58,9 +71,20 @@ impl Cluster {
             copy_time: Duration::from_millis(100),
             append_probability: 1.0,
         };
-        let mut cluster =
-            Self { world, servers: Vec::new(), settings: Settings::default(), replica_count };
+        let mut cluster = Self {
+            world,
+            servers: Vec::new(),
+            settings: Settings::default(),
+            replica_count,
+            failure_domains: Vec::new(),
+            first_leaders: Vec::new(),
+        };
         (0..server_count).for_each(|_| cluster.add_server());
+        for index in server_count..group_count {
+            let server = cluster.first_leaders[index % server_count];
+            cluster.first_leaders.push(server);
+            cluster.get_server(server).disk.stores.insert(GroupId(index as u16), Store::default());
+        }
         cluster
     }
 
@@ -72,12 +96,33 @@ impl Cluster {
         Disk { stores: [(GroupId(server.0.into()), Store::default())].into(), ..Disk::default() }
     }
 
+    /// Ends the server's process, if it has one.
+    pub(crate) fn format_server(&mut self, server: MetadataServerId) {
+        self.crash_server(server);
+        self.get_server(server).disk = Self::format_disk(server);
+        // The next process has new connections, also to the peers that are down now.
+        self.list_servers()
+            .into_iter()
+            .for_each(|peer| self.world.network.drop_messages(server, peer));
+    }
+
+    /// Gives the server's own group a record that was acknowledged before the cluster had a map.
+    pub(crate) fn write_unreplicated_log(&mut self, server: MetadataServerId) {
+        let (group, record) = (GroupId(server.0.into()), self.world.random.u64(..).to_le_bytes());
+        let (epoch, position) = Default::default();
+        let state = State::default().apply_record(record);
+        self.world.oracle.record_service(group, epoch, state, Duration::ZERO, self.world.now);
+        let store = self.get_server(server).disk.stores.get_mut(&group).unwrap();
+        store.batches.push(Batch { epoch, position, bytes: record.to_vec().into() });
+    }
+
     pub(crate) fn add_server(&mut self) {
         let server = MetadataServerId(self.servers.len() as u8);
         self.servers.push(Server::new(server, Self::format_disk(server), &mut self.world));
-        let servers = self.list_servers();
+        self.failure_domains.push(None);
+        self.first_leaders.push(server);
         for process in self.servers.iter_mut().filter_map(|server| server.process.as_mut()) {
-            process.replicator.set_servers(vec![None; servers.len()]);
+            process.replicator.set_servers(self.failure_domains.clone());
         }
     }
 
@@ -102,11 +147,13 @@ impl Cluster {
             server,
             incarnation: self.world.random.u64(..),
             server_count: self.servers.len(),
-            first_leaders: self.list_servers(),
+            first_leaders: self.first_leaders.clone(),
             replica_count: self.replica_count,
             settings: self.settings.clone(),
         };
         self.servers[server.to_index()].start_process(config, self.world.now);
+        let failure_domains = self.failure_domains.clone();
+        self.get_replicator(server).unwrap().set_servers(failure_domains);
         self.list_servers().into_iter().for_each(|peer| self.reset_connection(server, peer));
     }
 
@@ -124,6 +171,10 @@ impl Cluster {
         }
     }
 
+    pub(crate) fn crash_all(&mut self) {
+        self.list_servers().into_iter().for_each(|server| self.crash_server(server));
+    }
+
     pub(crate) fn reset_connection(&mut self, first: MetadataServerId, second: MetadataServerId) {
         if first == second || [first, second].iter().any(|it| self.get_replicator(*it).is_none()) {
             return;
@@ -138,9 +189,19 @@ impl Cluster {
     }
 
     pub(crate) fn isolate_server(&mut self, server: MetadataServerId) {
-        for peer in self.list_servers() {
-            self.world.network.set_blocked(server, peer, true);
-            self.world.network.set_blocked(peer, server, true);
+        self.split_network(&[server], &self.list_servers());
+    }
+
+    pub(crate) fn split_network(
+        &mut self,
+        side: &[MetadataServerId],
+        other_side: &[MetadataServerId],
+    ) {
+        for &server in side {
+            for &peer in other_side {
+                self.world.network.set_blocked(server, peer, true);
+                self.world.network.set_blocked(peer, server, true);
+            }
         }
     }
 
@@ -244,6 +305,48 @@ impl Cluster {
         }
     }
 
+    /// Runs until the cluster has converged, and the map has not changed for longer than a ballot.
+    #[track_caller]
+    pub(crate) fn run_until_stable(&mut self) {
+        let last_change = std::cell::Cell::new((0, self.world.now));
+        self.run_until("the map is stable", |cluster| {
+            let sequence = cluster.world.oracle.get_latest_map().map_or(0, |map| map.sequence);
+            if sequence != last_change.get().0 {
+                last_change.set((sequence, cluster.world.now));
+            }
+            cluster.world.now - last_change.get().1 > Duration::from_secs(11)
+                && cluster.is_converged()
+        });
+    }
+
+    pub(crate) fn is_served(&self, group: GroupId) -> bool {
+        let map = self.get_map();
+        let members = map.get_entry(group).into_iter().flat_map(|entry| &entry.members);
+        let mut replicas = members.filter_map(|member| self.find_member(group, *member));
+        replicas.any(|replica| replica.role == ReplicaRole::Leader)
+    }
+
+    /// Acts like `varve recover` on the side of the quorum, and returns the copy that it has used.
+    pub(crate) fn recover_group(&mut self, group: GroupId) -> Option<RecoverySource> {
+        let entry = self.get_map().get_entry(group).unwrap().clone();
+        let processes = self.servers.iter().flat_map(|server| &server.process);
+        let statuses = Vec::from_iter(processes.map(|process| process.replicator.get_status()));
+        let last_server = statuses.last().unwrap().server;
+        let network = &mut self.world.network;
+        let statuses = statuses.iter().filter(|it| !network.is_blocked(it.server, last_server));
+        let source = entry.choose_recovery_source(group, statuses);
+        let (version, starts_empty) = (entry.version, source.is_none());
+        let replicator = self.get_replicator(source.map_or(last_server, |it| it.server)).unwrap();
+        replicator
+            .submit_request(ReplicationRequest::ForceRecovery { group, version, starts_empty })
+            .unwrap();
+        self.run_until("the recovered group is served", |cluster| {
+            cluster.get_map().get_entry(group).unwrap().epoch > entry.epoch
+                && cluster.is_served(group)
+        });
+        source
+    }
+
     /// Returns whether each group is served by its first target, and all its targets are in sync.
     pub(crate) fn is_converged(&self) -> bool {
         let Some(map) = self.world.oracle.get_latest_map() else { return false };
@@ -258,7 +361,8 @@ impl Cluster {
             };
             entry.members.len() == map.replica_count && entry.members.iter().all(has_expected_role)
         };
-        map.groups.len() == self.servers.len()
+        map.servers.len() == self.servers.len()
+            && map.groups.len() >= self.first_leaders.len()
             && map.next_voters.is_none()
             && map.iterate_groups().all(is_group_converged)
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use varve_proto::LogPosition;
+use varve_proto::{LeaderEpoch, LogPosition};
 use varve_replica::{Batch, GroupId, LogPoint, Write};
 
 /// Every record is one unique number.
@@ -58,6 +58,8 @@ impl Store {
 pub(crate) struct Disk {
     pub(crate) states: BTreeMap<u32, Bytes>,
     pub(crate) stores: BTreeMap<GroupId, Store>,
+    /// The log end of each saved copy, by the epoch of the recovery that rejected it.
+    pub(crate) rejected_ends: BTreeMap<(GroupId, LeaderEpoch), LogPoint>,
 }
 
 impl Disk {

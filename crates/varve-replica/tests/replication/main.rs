@@ -1,9 +1,13 @@
 //! Deterministic simulation of replicators over a state machine that only digests its log.
 
+mod administration;
 mod cluster;
 mod disk;
+mod lost_disks;
 mod network;
 mod oracle;
+mod placement;
 mod scenarios;
+mod second_copy;
 mod seeds;
 mod server;

@@ -57,6 +57,14 @@ impl Network {
         self.get_link(sender, receiver).is_blocked = is_blocked;
     }
 
+    pub(crate) fn is_blocked(
+        &mut self,
+        sender: MetadataServerId,
+        receiver: MetadataServerId,
+    ) -> bool {
+        self.get_link(sender, receiver).is_blocked
+    }
+
     pub(crate) fn unblock_all(&mut self) {
         self.links.iter_mut().flatten().for_each(|link| link.is_blocked = false);
     }

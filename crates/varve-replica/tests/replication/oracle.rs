@@ -13,6 +13,8 @@ struct History {
     /// The state after each record that some leader has counted as durable.
     states: Vec<State>,
     has_diverged: bool,
+    /// The next epoch that serves may lack acknowledged records.
+    accepts_loss: bool,
     served_position: LogPosition,
     /// The highest epoch that has served, and the end of the leases that it has granted.
     serving_epoch: LeaderEpoch,
@@ -32,6 +34,7 @@ impl Oracle {
         self.histories.entry(group).or_insert_with(|| History {
             states: vec![State::default()],
             has_diverged: false,
+            accepts_loss: false,
             served_position: LogPosition::default(),
             serving_epoch: LeaderEpoch(0),
             grant_end: Duration::ZERO,
@@ -65,6 +68,9 @@ impl Oracle {
     ) {
         self.record_durable_state(group, state);
         let history = self.get_history(group);
+        if epoch > history.serving_epoch && std::mem::take(&mut history.accepts_loss) {
+            history.served_position = LogPosition::default();
+        }
         assert!(state.position >= history.served_position, "group {group}: a read is stale");
         history.served_position = state.position;
         assert!(epoch >= history.serving_epoch, "group {group}: deposed epoch {epoch} serves");
@@ -102,7 +108,7 @@ impl Oracle {
     /// Also accepts the loss of acknowledged records, as an operator does in a forced recovery.
     pub(crate) fn accept_loss(&mut self, group: GroupId) {
         self.accept_divergence(group);
-        self.get_history(group).served_position = LogPosition::default();
+        self.get_history(group).accepts_loss = true;
     }
 
     pub(crate) fn get_latest_map(&self) -> Option<&Arc<ClusterMap>> {

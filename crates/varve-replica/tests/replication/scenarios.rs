@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use varve_proto::MetadataServerId;
-use varve_replica::{GroupId, ReplicaRole, ReplicationRequest, ServerState};
+use varve_replica::{GroupId, ReplicationRequest, ServerState};
 
 use crate::cluster::Cluster;
 
-const SECOND: Duration = Duration::from_secs(1);
-const GROUP: GroupId = GroupId(0);
+pub(crate) const SECOND: Duration = Duration::from_secs(1);
+pub(crate) const GROUP: GroupId = GroupId(0);
 
-fn start_cluster(server_count: usize) -> Cluster {
+pub(crate) fn start_cluster(server_count: usize) -> Cluster {
     let mut cluster = Cluster::new(server_count, 3, 1);
     cluster.start_all();
     cluster.run_until("the new cluster is balanced", Cluster::is_balanced);
@@ -24,24 +24,25 @@ fn take_longest_pause(cluster: &mut Cluster) -> Duration {
 }
 
 #[track_caller]
-fn assert_pause_below(cluster: &mut Cluster, limit_milliseconds: u128) {
+pub(crate) fn assert_pause_below(cluster: &mut Cluster, limit_milliseconds: u128) {
     let pause = take_longest_pause(cluster);
     println!("{}: longest pause {pause:?}", std::panic::Location::caller());
     assert!(pause.as_millis() < limit_milliseconds, "a group paused for {pause:?}");
 }
 
-fn submit_request(cluster: &mut Cluster, request: ReplicationRequest) -> Result<(), String> {
+pub(crate) fn submit_request(
+    cluster: &mut Cluster,
+    request: ReplicationRequest,
+) -> Result<(), String> {
     cluster.get_replicator(MetadataServerId(1)).unwrap().submit_request(request)
 }
 
-fn get_targets(cluster: &Cluster) -> [MetadataServerId; 3] {
+pub(crate) fn get_targets(cluster: &Cluster) -> [MetadataServerId; 3] {
     cluster.get_map().groups[0].targets.clone().try_into().unwrap()
 }
 
 fn is_served(cluster: &Cluster) -> bool {
-    let map = cluster.get_map();
-    let mut replicas = map.groups[0].members.iter().flat_map(|it| cluster.find_member(GROUP, *it));
-    replicas.any(|replica| replica.role == ReplicaRole::Leader)
+    cluster.is_served(GROUP)
 }
 
 #[test]
@@ -206,7 +207,8 @@ fn group_that_lost_two_disks_waits_for_forced_recovery() {
     let [first, second, survivor] = get_targets(&cluster);
     let force_recovery = |cluster: &mut Cluster| {
         let version = cluster.get_map().groups[0].version;
-        let request = ReplicationRequest::ForceRecovery { group: GROUP, version };
+        let request =
+            ReplicationRequest::ForceRecovery { group: GROUP, version, starts_empty: false };
         cluster.get_replicator(survivor).unwrap().submit_request(request)
     };
     assert!(force_recovery(&mut cluster).unwrap_err().contains("it has a leader"));

@@ -1,6 +1,6 @@
 //! Random faults. `VARVE_REPLICA_SEEDS=FIRST..END` selects the seeds.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -10,12 +10,13 @@ use varve_replica::{GroupId, ReplicationRequest, ServerState};
 use crate::cluster::Cluster;
 use crate::disk::Disk;
 
-const DEFAULT_SEEDS: &str = "0..600";
 const THREAD_COUNT: usize = 6;
-const FAULT_KIND_COUNT: usize = 16;
+pub(crate) const FAULT_KIND_COUNT: usize = 16;
+/// The first kinds, which lose no disk and change no setting.
+pub(crate) const TEMPORARY_FAULT_KIND_COUNT: usize = 10;
 
-struct Run {
-    cluster: Cluster,
+pub(crate) struct Run {
+    pub(crate) cluster: Cluster,
     old_disks: Vec<(MetadataServerId, Disk)>,
     /// The server whose disk was replaced, until the cluster has repaired that.
     unrepaired_server: Option<MetadataServerId>,
@@ -25,7 +26,17 @@ impl Run {
     fn new(seed: u64) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
         let replica_count = [1, 2, 3, 3, 3, 3][random.usize(..6)];
-        let mut cluster = Cluster::new(random.usize(4..=7), replica_count, random.u64(..));
+        let cluster = Cluster::new(random.usize(4..=7), replica_count, random.u64(..));
+        let mut run = Self::start_cluster(cluster, &mut random);
+        run.submit_request(
+            MetadataServerId(0),
+            ReplicationRequest::SetReplicaCount(replica_count.max(2)),
+        );
+        run.cluster.run_until("a map is chosen", |it| it.world.oracle.get_latest_map().is_some());
+        run
+    }
+
+    pub(crate) fn start_cluster(mut cluster: Cluster, random: &mut fastrand::Rng) -> Self {
         cluster.world.max_delay = Duration::from_millis([0, 20, 100, 400][random.usize(..4)]);
         cluster.world.append_probability = [0.01, 0.1, 0.5][random.usize(..3)];
         cluster.settings.rebuild_delay = Duration::from_secs(random.u64(1..30));
@@ -36,23 +47,17 @@ impl Run {
             cluster.settings.voter_replacement_delay = Duration::from_millis(600);
         }
         cluster.start_all();
-        let mut run = Self { cluster, old_disks: Vec::new(), unrepaired_server: None };
-        run.submit_request(
-            MetadataServerId(0),
-            ReplicationRequest::SetReplicaCount(replica_count.max(2)),
-        );
-        run.cluster.run_until("a map is chosen", |it| it.world.oracle.get_latest_map().is_some());
-        run
+        Self { cluster, old_disks: Vec::new(), unrepaired_server: None }
     }
 
     /// A refusal is as valid an outcome as a change.
-    fn submit_request(&mut self, server: MetadataServerId, request: ReplicationRequest) {
+    pub(crate) fn submit_request(&mut self, server: MetadataServerId, request: ReplicationRequest) {
         if let Some(replicator) = self.cluster.get_replicator(server) {
             let _ = replicator.submit_request(request);
         }
     }
 
-    fn inject_fault(&mut self, kind: usize) {
+    pub(crate) fn inject_fault(&mut self, kind: usize) {
         let cluster = &mut self.cluster;
         let mut random = cluster.world.random.fork();
         let servers = cluster.list_servers();
@@ -122,7 +127,7 @@ impl Run {
         })
     }
 
-    fn repair_server(&mut self, server: MetadataServerId) {
+    pub(crate) fn repair_server(&mut self, server: MetadataServerId) {
         self.cluster.start_server(server);
         let machine = self.cluster.get_server(server);
         machine.is_paused = false;
@@ -135,7 +140,7 @@ impl Run {
     }
 
     /// Returns false if a proposal has made a lost disk a sole member. Nothing is promised then.
-    fn run_within_fault_model(&mut self, duration: Duration) -> bool {
+    pub(crate) fn run_within_fault_model(&mut self, duration: Duration) -> bool {
         let Some(server) = self.unrepaired_server else {
             self.cluster.run_for(duration);
             return true;
@@ -178,7 +183,7 @@ impl Run {
         self.run_until_converged()
     }
 
-    fn run_until_converged(&mut self) -> bool {
+    pub(crate) fn run_until_converged(&mut self) -> bool {
         self.cluster.world.max_delay = Duration::ZERO;
         for _ in 0..90 {
             // If no server remembers the first request's outcome, the operator repeats it.
@@ -212,7 +217,12 @@ impl Run {
 
 #[test]
 fn random_faults_lose_nothing_and_end_in_full_redundancy() {
-    let seeds = std::env::var("VARVE_REPLICA_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
+    run_seeds("0..600", |seed| Run::new(seed).run_faults());
+}
+
+/// `run_seed` returns whether the run stayed within the fault model.
+pub(crate) fn run_seeds(default_seeds: &str, run_seed: fn(u64) -> bool) {
+    let seeds = std::env::var("VARVE_REPLICA_SEEDS").unwrap_or(default_seeds.into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("the format is FIRST..END");
     let seeds = first_seed.parse::<u64>().unwrap()..end_seed.parse().unwrap();
     let next_seed = AtomicU64::new(seeds.start);
@@ -223,7 +233,7 @@ fn random_faults_lose_nothing_and_end_in_full_redundancy() {
         if seed >= seeds.end.min(failed_seed.load(Ordering::Relaxed)) {
             return;
         }
-        match catch_unwind(AssertUnwindSafe(|| Run::new(seed).run_faults())) {
+        match catch_unwind(|| run_seed(seed)) {
             Ok(is_complete) => complete_count.fetch_add(is_complete.into(), Ordering::Relaxed),
             Err(_) => failed_seed.fetch_min(seed, Ordering::Relaxed),
         };

@@ -161,6 +161,23 @@ impl Server {
                     let copy = Copy { source, checkpoint: None, end_time };
                     assert!(process.copies.insert(group, copy).is_none());
                 }
+                Effect::CreateStore { group } => {
+                    let (checkpoint, end_time) =
+                        (Some(Checkpoint::default()), world.now + world.draw_delay());
+                    assert!(
+                        process
+                            .copies
+                            .insert(group, Copy { source: self.server, checkpoint, end_time })
+                            .is_none()
+                    );
+                }
+                Effect::SaveRejectedCopy { group, recovery_epoch } => {
+                    let is_saved = !self.is_disk_hung;
+                    if let Some(end) = process.replicator.get_log_end(group).filter(|_| is_saved) {
+                        self.disk.rejected_ends.entry((group, recovery_epoch)).or_insert(end);
+                    }
+                    process.replicator.finish_rejected_copy(group, is_saved);
+                }
                 Effect::CancelCopy { group } => {
                     process.copies.get_mut(&group).expect("a copy is running").end_time = world.now;
                 }

@@ -142,6 +142,9 @@ impl JobRunner {
                 let chunk = read.execute(&snapshot.expect("it has one").get_raw_reader());
                 JobResult::CopyRead { copy, store, chunk }
             }
+            Job::SaveRejectedCopy(copy) => {
+                JobResult::RejectedCopySaved(copy.store.shard, Ok("no simulated location".into()))
+            }
             Job::ReadTable { copy, table } => JobResult::TableRead {
                 copy,
                 table: self.retained_tables.get(&table).cloned().map(Into::into),

@@ -1,0 +1,274 @@
+//! `varve recover`.
+
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use varve_cluster::Redundancy;
+use varve_core::Replacement;
+use varve_fsck::retire_disk;
+use varve_net::{AdminConnection, AdminRequest, ClusterConfig};
+use varve_proto::codec::encode_value;
+use varve_proto::limits::MAX_SHARD_COUNT;
+use varve_proto::{MetadataServerId, MetadataServerSet, ShardId, ShardSet};
+use varve_replica::{
+    GroupEntry, GroupId, RecoverySource, ReplicaRole, ReplicaStatus, ReplicationRequest,
+};
+
+use super::operator::{MAP_CHANGE_TIMEOUT, Operator, POLL_INTERVAL, REQUEST_TIMEOUT};
+use crate::text::{join_servers, write_stdout};
+
+/// A shard counts as lost only if it has no leader for this long, which no failover takes.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub(crate) struct RecoveryOptions {
+    /// Carry out the recovery. Without this, the command changes nothing
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Confirm that these metadata servers, which do not respond, are stopped or powered off
+    #[arg(long, value_delimiter = ',', value_name = "INDEX")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SHARD_COUNT as i64))]
+    confirm_stopped: Vec<u8>,
+    /// Restart these shards empty if no running server has a copy of them
+    #[arg(long, value_delimiter = ',', value_name = "SHARD")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..MAX_SHARD_COUNT as i64))]
+    restart_empty: Vec<u8>,
+}
+
+/// The recovery of one shard.
+struct Recovery {
+    shard: ShardId,
+    server: MetadataServerId,
+    /// Of the shard's entry in the map.
+    version: u64,
+    /// `None` if the shard restarts empty.
+    source: Option<RecoverySource>,
+}
+
+pub(super) async fn recover_shards(
+    operator: &Operator,
+    options: &RecoveryOptions,
+) -> anyhow::Result<()> {
+    let (redundancy, lost_shards) = find_lost_shards(operator).await?;
+    if let Some(cause) = redundancy.describe_missing_quorum() {
+        anyhow::bail!("{cause}; format and start the lost ones first");
+    }
+    if lost_shards.is_empty() {
+        return write_stdout("Every shard has a leader, so there is nothing to recover.\n");
+    }
+    let mut recoveries = Vec::new();
+    let mut unplanned_shards = Vec::new();
+    for shard in lost_shards.iter() {
+        let (group, entry) = (GroupId(shard.0.into()), &redundancy.map.groups[shard.to_index()]);
+        let source = entry.choose_recovery_source(group, redundancy.statuses.iter().flatten());
+        write_stdout(describe_copies(&redundancy, group, entry, source))?;
+        let server = match source {
+            Some(source) => source.server,
+            None if options.restart_empty.contains(&shard.0) => {
+                choose_empty_server(&redundancy, group)?
+            }
+            None => {
+                unplanned_shards.push(shard);
+                continue;
+            }
+        };
+        recoveries.push(Recovery { shard, server, version: entry.version, source });
+    }
+    check_members_are_stopped(&operator.config, &redundancy, &recoveries, options).await?;
+    ensure!(options.accept_data_loss, "nothing was changed; to recover, add --accept-data-loss");
+
+    // The complete copies come first, because they help to decide the others' transactions.
+    let (complete, incomplete): (Vec<_>, Vec<_>) =
+        recoveries.iter().partition(|it| it.source.is_some_and(|source| source.is_complete));
+    force_recoveries(operator, &complete).await?;
+    let down_shards = lost_shards - complete.iter().map(|recovery| recovery.shard).collect();
+    prepare_rollbacks(operator, redundancy.map.groups.len(), &incomplete, down_shards).await?;
+    force_recoveries(operator, &incomplete).await?;
+    if !recoveries.is_empty() {
+        eprintln!(
+            "Recovered {} shards. Run `varve fsck --repair`. Each server saves its rejected copies \
+             in the subdirectory `rejected` of its directory.",
+            recoveries.len()
+        );
+    }
+    ensure!(
+        unplanned_shards.is_empty(),
+        "some shards have no copy to recover from: start their servers, or give up their contents \
+         with --restart-empty {}",
+        format_option_value(unplanned_shards)
+    );
+    Ok(())
+}
+
+fn format_option_value(indexes: impl IntoIterator<Item = impl ToString>) -> String {
+    Vec::from_iter(indexes.into_iter().map(|index| index.to_string())).join(",")
+}
+
+fn is_leading(replica: &ReplicaStatus) -> bool {
+    matches!(replica.role, ReplicaRole::Leader | ReplicaRole::WaitingLeader)
+}
+
+/// Returns the reports, and the shards that had no leader throughout `FAILOVER_TIMEOUT`. A leader
+/// without a lease counts only if it can change the map, and thus obtain one.
+async fn find_lost_shards(operator: &Operator) -> anyhow::Result<(Redundancy, ShardSet)> {
+    let deadline = Instant::now() + FAILOVER_TIMEOUT;
+    let mut redundancy = operator.fetch_redundancy().await?;
+    let mut shards = ShardSet::from_count(redundancy.map.groups.len());
+    loop {
+        for status in redundancy.statuses.iter().flatten() {
+            for replica in &status.replicas {
+                if replica.role == ReplicaRole::Leader || (is_leading(replica) && status.has_quorum)
+                {
+                    shards.remove(ShardId(replica.group.0 as u8));
+                }
+            }
+        }
+        let is_settled = shards.is_empty() && redundancy.describe_missing_quorum().is_none();
+        if is_settled || Instant::now() >= deadline {
+            return Ok((redundancy, shards));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+        redundancy = operator.fetch_redundancy().await?;
+    }
+}
+
+fn describe_copies(
+    redundancy: &Redundancy,
+    group: GroupId,
+    entry: &GroupEntry,
+    source: Option<RecoverySource>,
+) -> String {
+    let members = MetadataServerSet::from_iter(entry.members.iter().map(|member| member.server));
+    let members = join_servers(&Vec::from_iter(members.iter()));
+    let verdict = match source {
+        None => "No server that is up has a copy, so all of its contents would be lost.".into(),
+        Some(RecoverySource { server, is_complete: true, .. }) => format!(
+            "Of the latest intact copies, the longest log is on server {server}. Nothing is lost, \
+             unless its disk was replaced with an older copy."
+        ),
+        Some(RecoverySource { server, is_complete: false, .. }) => format!(
+            "The latest log is on server {server}, which is not an intact member. The changes that \
+             it lacks are lost."
+        ),
+    };
+    let mut text = format!("Shard {group} was last in sync on servers {members}. {verdict}\n");
+    for (server, replica) in redundancy.iterate_replicas(group) {
+        let kind = match replica.role {
+            ReplicaRole::Damaged => "unusable",
+            _ if replica.is_listed && entry.has_member(server) => "intact member",
+            _ => "not in sync",
+        };
+        text += &match replica.log_end.filter(|end| end.position.0 > 0) {
+            Some(end) => {
+                format!(
+                    "  server {server}: {kind}, epoch {}, position {}\n",
+                    end.epoch, end.position.0
+                )
+            }
+            None => format!("  server {server}: {kind}, no log\n"),
+        };
+    }
+    text
+}
+
+/// Returns a running server on which an empty store replaces no unusable one.
+fn choose_empty_server(
+    redundancy: &Redundancy,
+    group: GroupId,
+) -> anyhow::Result<MetadataServerId> {
+    let mut servers = redundancy.map.iterate_active_servers().filter(|&server| {
+        redundancy.find_status(server).is_some_and(|status| {
+            let mut replicas = status.replicas.iter().filter(|replica| replica.group == group);
+            status.has_quorum && replicas.all(|replica| replica.role == ReplicaRole::OutOfSync)
+        })
+    });
+    servers.next().with_context(|| format!("no running metadata server can take shard {group}"))
+}
+
+/// A member that runs unseen could serve beside the recovered leader. A machine that refuses the
+/// connection shows that its server is stopped; for a silent one, only the operator can tell.
+async fn check_members_are_stopped(
+    config: &ClusterConfig,
+    redundancy: &Redundancy,
+    recoveries: &[Recovery],
+    options: &RecoveryOptions,
+) -> anyhow::Result<()> {
+    let entries = recoveries.iter().map(|it| &redundancy.map.groups[it.shard.to_index()]);
+    let members = entries.flat_map(|entry| &entry.members).map(|member| member.server);
+    let mut silent_servers = Vec::new();
+    for server in MetadataServerSet::from_iter(members).iter() {
+        if let Some(status) = redundancy.find_status(server) {
+            ensure!(
+                status.has_quorum,
+                "nothing was changed: metadata server {server} is a member and runs, but is cut off \
+                 from the others. Reconnect it, or stop it"
+            );
+        } else if !options.confirm_stopped.contains(&server.0) && !is_refusing(config, server).await
+        {
+            silent_servers.push(server);
+        }
+    }
+    ensure!(
+        silent_servers.is_empty(),
+        "nothing was changed: metadata servers {} do not respond, and may still be running. Stop \
+         them or power them off, and then use --accept-data-loss --confirm-stopped {}",
+        join_servers(&silent_servers),
+        format_option_value(
+            options.confirm_stopped.iter().chain(silent_servers.iter().map(|it| &it.0))
+        )
+    );
+    Ok(())
+}
+
+async fn is_refusing(config: &ClusterConfig, server: MetadataServerId) -> bool {
+    let Some(entry) = config.get_server(server.into()) else { return false };
+    let connection = tokio::net::TcpStream::connect(&entry.address);
+    let result = tokio::time::timeout(REQUEST_TIMEOUT, connection).await;
+    matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+}
+
+/// Returns once the shards serve.
+async fn force_recoveries(operator: &Operator, recoveries: &[&Recovery]) -> anyhow::Result<()> {
+    for &&Recovery { shard, server, version, source } in recoveries {
+        let (group, starts_empty) = (GroupId(shard.0.into()), source.is_none());
+        let request = ReplicationRequest::ForceRecovery { group, version, starts_empty };
+        operator.send_request(server, &request).await??;
+    }
+    let is_recovered = |redundancy: &Redundancy| {
+        let shards = redundancy.list_shards();
+        recoveries.iter().all(|recovery| shards[recovery.shard.to_index()].leader.is_some())
+    };
+    tokio::time::timeout(MAP_CHANGE_TIMEOUT, operator.wait_until(is_recovered)).await.context(
+        "a recovered shard does not serve. If its copy has proved to be old, run the command again",
+    )?
+}
+
+/// Has the other shards decide the transactions of `down_shards` as for lost disks. A copy that
+/// lacks a vote could otherwise abort a transaction that has committed.
+async fn prepare_rollbacks(
+    operator: &Operator,
+    shard_count: usize,
+    recoveries: &[&Recovery],
+    down_shards: ShardSet,
+) -> anyhow::Result<()> {
+    let mut config = operator.config.clone();
+    config.raise_shard_count(shard_count);
+    let mut replacements = Vec::new();
+    for recovery in recoveries {
+        replacements
+            .push(retire_disk(&config, recovery.shard, down_shards, MAP_CHANGE_TIMEOUT).await?.0);
+    }
+    // Each call has fenced all of `down_shards` with its own incarnation.
+    let Some(&Replacement { incarnation, .. }) = replacements.last() else { return Ok(()) };
+    for (recovery, replacement) in recoveries.iter().zip(replacements) {
+        let rollback = encode_value(&(Replacement { incarnation, ..replacement }, down_shards));
+        let mut connection =
+            AdminConnection::connect_server(&config, &operator.credentials, recovery.server)
+                .await?;
+        connection
+            .send_request(&AdminRequest::PrepareRollback(recovery.shard, rollback.into()))
+            .await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! Failure domains, added shards and partial partitions.
+
+use std::time::Duration;
+
+use serde_json::json;
+use varve_cluster::Redundancy;
+use varve_net::{AdminRequest, Faults, LinkDelay};
+use varve_proto::MetadataServerId;
+
+use crate::support::*;
+
+#[test]
+fn cluster_that_gains_domains_survives_the_loss_of_one() {
+    let cluster = start_cluster(6);
+    let load = Load::start_jobs(&cluster);
+    let set_domain =
+        |name, servers| cluster.run_command(["set-domain", name, "--metadata-servers", servers]);
+    set_domain("a b", "0").expect_failure(2, &["failure domain \"a b\" is not"]);
+    set_domain("a", "0,6").expect_failure(1, &["has no metadata server 6"]);
+    set_domain("a", "0,1,2,3,4").expect_success();
+    let text = cluster.run_successfully(["status"]);
+    assert!(text.contains("failure domain a has 5 of the 6 voters"), "{text}");
+    assert!(text.contains("failure domain a has several copies of shards"), "{text}");
+
+    set_domain("b", "2,3").expect_success();
+    set_domain("c", "4,5").expect_success();
+    assert_eq!(
+        cluster.load_config().unwrap().metadata_servers[4].failure_domain.as_deref(),
+        Some("c")
+    );
+    wait_for_redundancy(&cluster, "the copies are spread", |redundancy| {
+        redundancy.is_settled() && read_status(&cluster)["domain_warnings"] == json!([])
+    });
+    cluster.kill_servers(&[0, 1].map(|index| MetadataServerId(index).into())).unwrap();
+    load.verify_jobs(&cluster);
+    let shards = fetch_redundancy(&cluster).list_shards();
+    assert!(shards.iter().all(|shard| shard.in_sync.len() == 2), "{shards:?}");
+}
+
+#[test]
+fn added_shards_serve_old_clients_and_combine_with_growth() {
+    let cluster = start_cluster(4);
+    let load = Load::start_jobs(&cluster);
+    let old_path = cluster.get_directory().join("old.toml");
+    std::fs::copy(cluster.get_config_path(), &old_path).unwrap();
+    cluster.run_command(["set-shards", "3"]).expect_failure(1, &["expected 4 to 128"]);
+    cluster.run_successfully(["set-shards", "19"]);
+    let old_option = format!("--config={}", old_path.display());
+    cluster.run_successfully(["mkdir", &old_option, "--servers", "18", "/added"]);
+    cluster
+        .run_command(["grow", &old_option, "--data-servers", "127.0.0.1:1"])
+        .expect_failure(1, &["19 shards"]);
+    run_cluster_command(&cluster, "grow --metadata-servers 5").expect_success();
+    cluster.run_successfully(["mkdir", "--servers", "19", "/added/last"]);
+    wait_for_redundancy(&cluster, "each shard has its own leader and successor", |redundancy| {
+        let pairs = redundancy.map.groups.iter().map(|entry| entry.targets.get(..2));
+        redundancy.is_settled() && std::collections::BTreeSet::from_iter(pairs).len() == 20
+    });
+    cluster.kill_server(MetadataServerId(2)).unwrap();
+    load.verify_jobs(&cluster);
+    assert_eq!(cluster.run_successfully(["ls", &old_option, "/added"]), "last\n");
+}
+
+#[test]
+fn server_that_is_cut_off_from_some_peers_yields_and_fails_no_call() {
+    let cluster = start_cluster(4);
+    let load = Load::start_jobs(&cluster);
+    let server = MetadataServerId(3);
+    for peers in [&[0][..], &[1, 2]] {
+        wait_for_redundancy(&cluster, "all servers lead", Redundancy::is_settled);
+        let delay = LinkDelay {
+            peers: peers.iter().copied().map(MetadataServerId).collect(),
+            delay: Duration::MAX,
+        };
+        let faults = Faults { incoming_delay: delay, outgoing_delay: delay, ..Faults::default() };
+        send_admin_request(&cluster, server, AdminRequest::SetFaults(faults));
+        wait_for_redundancy(&cluster, "the server has left all shards", |redundancy| {
+            redundancy.map.groups.iter().all(|entry| !entry.has_member(server))
+        });
+        load.wait_for_progress();
+        assert_eq!(read_status(&cluster)["servers"][3]["conditions"], json!(["cut off"]));
+        send_admin_request(&cluster, server, AdminRequest::SetFaults(Faults::default()));
+    }
+    load.verify_jobs(&cluster);
+    let log = std::fs::read_to_string(cluster.get_log_path(server)).unwrap();
+    assert!(log.contains("hands shard 3 to server 1, because it is cut off"), "{log}");
+}

@@ -1,0 +1,141 @@
+//! When members leave and return, and partial partitions.
+
+use std::time::Duration;
+
+use varve_proto::MetadataServerId;
+use varve_replica::GroupId;
+
+use crate::cluster::Cluster;
+use crate::scenarios::{SECOND, assert_pause_below, get_targets, start_cluster};
+
+fn count_members(cluster: &Cluster) -> usize {
+    cluster.get_map().groups[0].members.len()
+}
+
+/// Returns the least count of members during `duration`.
+fn find_smallest_set(cluster: &mut Cluster, duration: Duration) -> usize {
+    let counts = (0..duration.as_millis() / 10).map(|_| {
+        cluster.run_for(Duration::from_millis(10));
+        count_members(cluster)
+    });
+    counts.min().unwrap()
+}
+
+#[track_caller]
+fn assert_logged(cluster: &Cluster, server: MetadataServerId, expected: &str) {
+    let mut events = cluster.world.events.iter();
+    let is_logged = events.any(|(_, author, text)| *author == server && text.contains(expected));
+    assert!(is_logged, "{expected:?} is missing:\n{}", cluster.format_state());
+}
+
+#[test]
+fn outage_of_both_followers_for_one_second_removes_neither() {
+    let mut cluster = start_cluster(8);
+    let expected_map = cluster.get_map();
+    get_targets(&cluster)[1..].iter().for_each(|server| cluster.isolate_server(*server));
+    cluster.run_for(SECOND);
+    cluster.world.network.unblock_all();
+    cluster.run_until_stable();
+    assert_eq!(cluster.get_map().groups[0], expected_map.groups[0], "{}", cluster.format_state());
+}
+
+#[test]
+fn lag_of_several_seconds_never_leaves_one_member() {
+    let mut cluster = start_cluster(8);
+    let [leader, second, third] = get_targets(&cluster);
+    cluster.crash_server(third);
+    cluster.run_for(SECOND);
+    assert_logged(
+        &cluster,
+        leader,
+        "2 of 3 copies, on servers 0, 1: server 2 has left, because it sends no",
+    );
+    for milliseconds in (200..4000).step_by(200) {
+        cluster.get_server(second).disk_latency = Duration::from_millis(milliseconds);
+        assert_eq!(find_smallest_set(&mut cluster, SECOND), 2);
+    }
+    cluster.get_server(second).is_disk_hung = true;
+    assert_eq!(find_smallest_set(&mut cluster, Duration::from_millis(1400)), 1);
+    assert_logged(
+        &cluster,
+        leader,
+        "shard 0 has 1 of 3 copies, on servers 0: server 1 has left, because its disk",
+    );
+}
+
+#[test]
+fn former_members_rejoin_from_the_log_before_their_substitutes() {
+    let mut cluster = start_cluster(8);
+    let [leader, second, third] = get_targets(&cluster);
+    cluster.world.copy_time = 1000 * SECOND;
+    [second, third].into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.run_for(20 * SECOND);
+    assert_eq!((count_members(&cluster), cluster.get_map().groups[0].targets.len()), (1, 5));
+    for (server, expected_count) in [(third, 2), (second, 3)] {
+        cluster.start_server(server);
+        cluster.run_for(SECOND);
+        assert_eq!(count_members(&cluster), expected_count);
+    }
+    cluster.run_until_stable();
+    assert!(cluster.servers.iter().flat_map(|it| &it.process).all(|it| it.copies.is_empty()));
+    assert_logged(
+        &cluster,
+        leader,
+        "shard 0 has 2 of 3 copies, on servers 0, 2: server 2 has caught up",
+    );
+}
+
+#[test]
+fn added_group_serves_only_with_two_members() {
+    let mut cluster = start_cluster(4);
+    cluster.world.copy_time = 5 * SECOND;
+    cluster.add_server();
+    cluster.start_all();
+    cluster.run_for(4 * SECOND);
+    assert!(!cluster.is_served(GroupId(4)));
+    cluster.run_until("the added group is served", |it| it.is_served(GroupId(4)));
+    assert!(cluster.get_map().groups[4].members.len() >= 2);
+}
+
+#[test]
+fn one_end_of_a_broken_link_yields_and_the_map_stays_stable() {
+    // Each link is blocked from its first server to its second.
+    let cases: [(_, &[_], _); 8] = [
+        (4, &[(0, 1), (1, 0)], 1),
+        (6, &[(2, 3), (3, 2)], 3),
+        (6, &[(0, 1)], 1),
+        (6, &[(1, 0)], 1),
+        (4, &[(0, 1), (1, 0), (0, 2), (2, 0)], 0),
+        (4, &[(0, 2), (2, 0), (0, 3), (3, 0)], 0),
+        (8, &[(1, 4), (4, 1), (1, 5), (5, 1)], 1),
+        (4, &[(1, 0), (2, 0), (3, 0)], 0),
+    ];
+    for (server_count, links, yielding_index) in cases {
+        println!("{server_count} servers, blocked links {links:?}");
+        let mut cluster = start_cluster(server_count);
+        for &(sender, receiver) in links {
+            cluster.world.network.set_blocked(
+                MetadataServerId(sender),
+                MetadataServerId(receiver),
+                true,
+            );
+        }
+        cluster.run_for(Duration::from_millis(2500));
+        let yielding = MetadataServerId(yielding_index);
+        let map = cluster.get_map();
+        assert!(
+            map.groups.iter().all(|entry| entry.leader != yielding),
+            "{}",
+            cluster.format_state()
+        );
+        cluster.run_for(8 * SECOND);
+        assert_pause_below(&mut cluster, 2200);
+        let expected_map = cluster.get_map();
+        assert!(expected_map.groups.iter().all(|entry| entry.members.len() >= 2));
+        cluster.run_for(30 * SECOND);
+        assert_eq!(cluster.get_map(), expected_map);
+        assert_pause_below(&mut cluster, 20);
+        cluster.world.network.unblock_all();
+        cluster.run_until("the server leads again", Cluster::is_balanced);
+    }
+}
