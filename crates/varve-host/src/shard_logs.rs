@@ -13,6 +13,9 @@ use crate::log::SharedLog;
 use crate::shard::LeaderLease;
 use crate::{Leadership, LogEntry, ReplicaBase};
 
+/// Rewriting logs to release old segments adds at most this fraction to the bytes written.
+const REWRITE_COST_DIVISOR: u64 = 8;
+
 pub(crate) fn to_group(shard: ShardId) -> GroupId {
     GroupId(shard.0.into())
 }
@@ -182,23 +185,34 @@ impl ShardLogs {
         self.physical.advance_trim_position();
     }
 
+    fn count_log_bytes(&self, shard: ShardId, start: LogPosition) -> u64 {
+        let last_orphan = self.orphaned.get(&shard).and_then(|batches| batches.last());
+        let end = last_orphan.map(|batch| batch.get_end().position).or(self.get_end(shard));
+        end.unwrap_or_default().0.saturating_sub(start.0)
+    }
+
     /// Writes each short log again that keeps `pinned_bytes` of segments from being reused. Unlike
     /// a checkpoint, that is possible for a shard without a leader too. `bases` holds the position
-    /// of each store's checkpoint. This adds at most `1 / cost_divisor` to the bytes written.
+    /// of each store's checkpoint. If `is_disk_exhausted`, this may double the bytes written.
     pub(crate) fn release_segments(
         &mut self,
         bases: &[(ShardId, LogPosition)],
         pinned_bytes: u64,
-        cost_divisor: u64,
+        is_disk_exhausted: bool,
     ) {
+        let total_bytes: u64 =
+            bases.iter().map(|&(shard, start)| self.count_log_bytes(shard, start)).sum();
         for &(shard, start) in bases {
-            let orphaned = self.orphaned.get(&shard);
-            let end = orphaned.and_then(|batches| batches.last()).map(|it| it.get_end().position);
-            let end = end.or(self.get_end(shard)).unwrap_or_default();
-            let cost = end.0.saturating_sub(start.0) * bases.len() as u64 * cost_divisor;
+            let cost = match is_disk_exhausted {
+                true => 2 * total_bytes,
+                false => {
+                    self.count_log_bytes(shard, start) * bases.len() as u64 * REWRITE_COST_DIVISOR
+                }
+            };
             if self.physical.get_pinned_bytes(shard) >= pinned_bytes.max(cost) {
                 self.physical.forget_records(shard);
-                for batch in orphaned.cloned().unwrap_or_else(|| self.get_batches(shard, start)) {
+                let orphaned = self.orphaned.get(&shard).cloned();
+                for batch in orphaned.unwrap_or_else(|| self.get_batches(shard, start)) {
                     self.write_batch(shard, &batch);
                 }
             }

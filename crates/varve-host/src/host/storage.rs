@@ -12,8 +12,6 @@ use crate::{Job, JobResult, Leadership, Notice, StoreId, WriteFailure};
 
 /// How often per `HostSettings::pinned_log_bytes` the log is searched for segments to release.
 const TRIM_CHECK_COUNT: u64 = 8;
-/// Rewriting logs to release old segments adds at most this fraction to the bytes written.
-const REWRITE_COST_DIVISOR: u64 = 8;
 /// Replaces `HostSettings::pinned_log_bytes` while the log may get no further segment. It is below
 /// the size of the spare one, so that removals and votes find room in the existing segments.
 const FULL_DISK_PINNED_LOG_BYTES: u64 = 2 << 20;
@@ -90,15 +88,13 @@ impl Host {
     /// Replaces the contents of `batch` with the pending entries. Once they are durable, the driver
     /// may trim the log below the returned position.
     pub fn take_log_batch(&mut self, batch: &mut Vec<u8>) -> LogPosition {
-        let pinned_bytes = self.context.config.settings.pinned_log_bytes;
-        let (pinned_bytes, cost_divisor) = match self.context.is_disk_exhausted() {
-            true => (pinned_bytes.min(FULL_DISK_PINNED_LOG_BYTES), 2),
-            false => (pinned_bytes, REWRITE_COST_DIVISOR),
-        };
+        let is_disk_exhausted = self.context.is_disk_exhausted();
+        let max_bytes = if is_disk_exhausted { FULL_DISK_PINNED_LOG_BYTES } else { u64::MAX };
+        let pinned_bytes = self.context.config.settings.pinned_log_bytes.min(max_bytes);
         if self.context.logs.physical.get_bytes_since_trim() >= pinned_bytes / TRIM_CHECK_COUNT {
             let bases =
                 Vec::from_iter(self.iterate_stores().map(|(it, position)| (it.shard, position)));
-            self.context.logs.release_segments(&bases, pinned_bytes, cost_divisor);
+            self.context.logs.release_segments(&bases, pinned_bytes, is_disk_exhausted);
         }
         self.context.logs.physical.take_batch(batch)
     }

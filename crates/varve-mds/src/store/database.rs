@@ -130,9 +130,9 @@ impl Database {
         if store.id == self.default_store {
             File::create(self.rocksdb.path().join(DELETED_DEFAULT_FILE_NAME))?;
             sync_directory(self.rocksdb.path())?;
-            store.set_option("disable_auto_compactions", true)?;
             // The few files of level 0 remain.
             self.rocksdb.delete_file_in_range_cf(&family, [0], [u8::MAX]).map_err(convert_error)?;
+            store.set_option("disable_auto_compactions", true)?;
         } else {
             self.rocksdb.drop_cf(&store.family_name).map_err(convert_error)?;
         }

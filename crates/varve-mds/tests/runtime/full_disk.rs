@@ -109,3 +109,32 @@ async fn removals_return_their_space_on_a_disk_that_the_namespace_has_filled() {
     client.run_change(create_file_change(parent, "new")).await.unwrap();
     server.stop().unwrap();
 }
+
+#[tokio::test]
+async fn log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks() {
+    // Three segments have 6,144 blocks.
+    const BATCH_COUNT: usize = 7000;
+    let cluster = Cluster::create(1);
+    let volume = Volume::mount(&cluster.directory.path().join("volume"));
+    let mut options = cluster.get_options(0);
+    options.directory = volume.path.join("mds");
+    options.settings.reserve_bytes = 16 << 20;
+    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
+    let server = ServerHandle::start(options).unwrap();
+    let (mut client, parent) = (cluster.connect_client(0).await, cluster.config.get_root());
+    let mut admin = cluster.connect_admin(0).await;
+    let names = Vec::from_iter((0..BATCH_COUNT).map(|index| index.to_string()));
+    // The checkpoints keep the log from growing.
+    for names in names.chunks(1000) {
+        for name in names {
+            client.run_change(create_file_change(parent, name)).await.unwrap();
+        }
+        admin.send_request(&AdminRequest::WriteCheckpoint).await.unwrap();
+    }
+    volume.fill_space();
+    cluster.wait_for_status(0, |status| status.is_full).await;
+    for name in &names {
+        client.run_change(Change::Unlink { parent, name: create_name(name) }).await.unwrap();
+    }
+    server.stop().unwrap();
+}
