@@ -449,8 +449,8 @@ impl Cache {
 
     /// Returns the changes of the queue that the store may lack, oldest first.
     pub(crate) fn copy_unwritten_queue_entries(&self) -> Vec<(InodeId, Option<QueueReason>)> {
-        let unwritten = self.frozen.front().filter(|_| self.has_unwritten_generation);
-        let generations = unwritten.map(Arc::as_ref).into_iter().chain([&self.active]);
+        let unwritten = self.frozen.iter().take(self.has_unwritten_generation.into());
+        let generations = unwritten.map(Arc::as_ref).chain([&self.active]);
         let slots = generations.flat_map(|generation| generation.queue.iter());
         slots.map(|(inode, slot)| (*inode, slot.value)).collect()
     }

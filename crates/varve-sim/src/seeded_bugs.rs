@@ -8,7 +8,7 @@ use std::process::{Command, Output};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use varve_sim::FIRST_FILE_SEED;
+use varve_sim::{FIRST_FILE_SEED, FIRST_MIRROR_SEED};
 
 /// Characters of a failure's cause that the report shows.
 const CAUSE_LENGTH: usize = 90;
@@ -56,6 +56,10 @@ impl SeededBug {
 
 fn load_bugs() -> Result<Vec<SeededBug>> {
     let mut bugs = toml::from_str::<Table>(include_str!("../seeded-bugs.toml"))?.bug;
+    let mirror_bugs = toml::from_str::<Table>(include_str!("../seeded-mirror-bugs.toml"))?.bug;
+    bugs.extend(
+        mirror_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_MIRROR_SEED, ..bug }),
+    );
     let file_bugs = toml::from_str::<Table>(include_str!("../seeded-file-bugs.toml"))?.bug;
     bugs.extend(file_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_FILE_SEED, ..bug }));
     bugs.extend(toml::from_str::<Table>(include_str!("../seeded-client-bugs.toml"))?.bug);

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use std::time::Duration;
 use varve_proto::{
@@ -16,7 +17,7 @@ use super::home::{FileHome, get_data};
 use crate::Error;
 use crate::data_engine::{CopyError, CopyFailure, ObjectWrite, SpaceReservation, StripeAccess};
 
-/// How often an operation that waits rereads the inode.
+/// How often an operation that waits for a silent server rereads the inode.
 const RECHECK_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
@@ -51,6 +52,14 @@ impl<'a> StripeIo<'a> {
         let wait_for_new_copy = async {
             loop {
                 self.home.get_engine().sleep(RECHECK_PERIOD).await;
+                // A server that is merely slow causes no query.
+                let engine = self.home.get_engine();
+                select_all(Vec::from_iter(
+                    known_stripe
+                        .list_in_sync_copies()
+                        .map(|copy| Box::pin(engine.wait_for_silence(copy.server))),
+                ))
+                .await;
                 if Box::pin(self.home.get_state())
                     .await
                     .is_ok_and(|it| it.data.is_some_and(has_new_copy))

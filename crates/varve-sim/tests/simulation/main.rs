@@ -12,6 +12,7 @@ mod leases;
 mod links;
 mod lost_disk;
 mod mirrored_io;
+mod mirroring;
 mod races;
 mod regressions;
 mod replication;

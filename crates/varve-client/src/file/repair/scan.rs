@@ -104,8 +104,8 @@ struct Scan<'a> {
 struct ExpectedObject {
     id: ObjectId,
     version: Option<DiskVersion>,
-    /// That of the latest confirmed truncation, which no disk version reflects.
-    truncation_epoch: Option<DataEpoch>,
+    /// No disk version reflects that the object has applied it.
+    confirmed_epoch: Option<DataEpoch>,
 }
 
 impl Scan<'_> {
@@ -182,13 +182,14 @@ fn list_expected_objects(
 ) -> BTreeMap<DataServerId, Vec<ExpectedObject>> {
     let mut objects = BTreeMap::<_, Vec<_>>::new();
     for &(inode, ref data) in files {
-        let is_truncated = !data.truncations.is_empty() && data.confirmed_epoch > DataEpoch(0);
-        let truncation_epoch = is_truncated.then_some(data.confirmed_epoch);
+        let confirmed_epoch = Some(data.confirmed_epoch).filter(|epoch| *epoch > DataEpoch(0));
         for (_, copy) in data.layout.list_copies().filter(|(_, copy)| !copy.is_joining) {
             let version = data.copy_versions.get_version(copy.get_id());
-            if (version.is_some() || is_truncated) && servers.get_status(copy.server).is_some() {
+            if (version.is_some() || confirmed_epoch.is_some())
+                && servers.get_status(copy.server).is_some()
+            {
                 let id = ObjectId { inode, index: copy.object_index };
-                let object = ExpectedObject { id, version, truncation_epoch };
+                let object = ExpectedObject { id, version, confirmed_epoch };
                 objects.entry(copy.server).or_default().push(object);
             }
         }
@@ -209,7 +210,7 @@ async fn find_outdated_files(
     sample.sort_by_key(|object| object.version.map(|it| (it.incarnation, !it.position)));
     let get_incarnation = |object: &ExpectedObject| object.version.map(|it| it.incarnation);
     sample.dedup_by(|it, later| {
-        it.truncation_epoch.is_none() && get_incarnation(it) == get_incarnation(later)
+        it.confirmed_epoch.is_none() && get_incarnation(it) == get_incarnation(later)
     });
     let has_lost_records =
         worker.get_servers().get_status(server).is_some_and(|it| it.has_lost_records);
@@ -228,7 +229,7 @@ async fn inspect_objects(
     let summaries = ObjectClient::new(worker.client).inspect_objects(server, request).await?;
     let summaries = BTreeMap::from_iter(summaries.into_iter().map(|summary| (summary.id, summary)));
     let is_outdated = |object: &&ExpectedObject| match summaries.get(&object.id) {
-        Some(summary) => summary.size > 0 && Some(summary.epoch) < object.truncation_epoch,
+        Some(summary) => summary.size > 0 && Some(summary.epoch) < object.confirmed_epoch,
         None => object.version.is_some(),
     };
     Ok(objects.iter().filter(is_outdated).map(|object| object.id.inode).collect())

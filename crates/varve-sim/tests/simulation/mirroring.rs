@@ -1,0 +1,168 @@
+//! Several copies of file contents: the quick seeded set, and the time that a failover takes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use varve_client::{File, OpenOptions};
+use varve_proto::{Change, CopyChange, DataChange, DataServerId, DataState, STRIPE_UNIT_BYTES};
+use varve_sim::{
+    Cluster, ClusterConfig, DataFault, FIRST_MIRROR_SEED, Fault, Machine, run_campaign,
+};
+
+use crate::support::SECOND;
+
+const SEED_COUNT: u64 = 500;
+const MAX_CALL_TIME: Duration = Duration::from_secs(3);
+const SERVER_COUNT: u16 = 3;
+const FAULTY_SERVER: DataServerId = DataServerId(0);
+
+const EXPECTED_MARKS: &[&str] = &[
+    "block_corrupted",
+    "copies_may_differ_without_a_writer",
+    "copy_joining_under_writes",
+    "copy_removed",
+    "data_server_returned_with_an_old_disk",
+    "second_copy_added_to_existing_files",
+];
+
+#[test]
+fn quick_mirror_seeds_pass() {
+    let report = run_campaign(FIRST_MIRROR_SEED..FIRST_MIRROR_SEED + SEED_COUNT, 6, 1);
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    assert_eq!(report.passed_count, SEED_COUNT);
+    for name in EXPECTED_MARKS {
+        assert!(report.marks.contains_key(name), "no seed reached {name}");
+    }
+}
+
+/// Returns a cluster without repair workers, and an empty file that both clients have open.
+fn open_mirrored_file() -> (Cluster, [Rc<File>; 2]) {
+    let config = ClusterConfig {
+        data_server_count: SERVER_COUNT,
+        data_replica_count: 2,
+        is_tracing: std::env::var_os("VARVE_TRACE").is_some(),
+        ..ClusterConfig::new(2, 1)
+    };
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.run_task(0, async |client| {
+        client.create_and_open("/file", 0o666).await.unwrap().close().await.unwrap()
+    });
+    let open_file = async |client: varve_client::Client| {
+        Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
+    };
+    let files = [0, 1].map(|index| cluster.run_task(index, open_file));
+    (cluster, files)
+}
+
+/// Writes and syncs one unit of `value` on each stripe.
+async fn write_stripes(file: &File, value: u8) {
+    let length = usize::from(SERVER_COUNT) * STRIPE_UNIT_BYTES as usize;
+    file.write_at(0, &vec![value; length]).await.unwrap();
+    file.sync().await.unwrap();
+}
+
+async fn check_stripes(file: &File, value: u8) {
+    for unit_index in 0..u64::from(SERVER_COUNT) {
+        assert_eq!(file.read_at(unit_index * STRIPE_UNIT_BYTES, 2).await.unwrap()[..], [value; 2]);
+    }
+}
+
+fn read_data_state(cluster: &mut Cluster, file: &File) -> DataState {
+    let inode = file.get_handle().inode;
+    cluster.run_task(1, async move |client| {
+        client.get_file_state(inode, 0).await.unwrap().data.unwrap()
+    })
+}
+
+fn create_crash(loses_power: bool) -> Fault {
+    Fault::DataServer(FAULTY_SERVER, DataFault::Crash { loses_power, downtime: 3600 * SECOND })
+}
+
+#[test]
+fn no_call_waits_over_three_seconds_for_a_failed_server() {
+    let block_link =
+        |source, destination| Fault::SetLinkBlocked { source, destination, is_blocked: true };
+    let (server, clients) = (Machine::DataServer(FAULTY_SERVER), [0, 1].map(Machine::Client));
+    let fault_lists = [
+        vec![create_crash(false)],
+        vec![create_crash(true)],
+        vec![Fault::DataServer(FAULTY_SERVER, DataFault::FormatDisk { downtime: SECOND })],
+        clients.map(|client| block_link(server, client)).into(),
+        clients.map(|client| [block_link(server, client), block_link(client, server)]).concat(),
+    ];
+    // Each list has the clients that write before the fault, and then after it.
+    let writer_lists: [[&[usize]; 2]; 3] = [[&[0], &[0]], [&[0, 1, 0, 1], &[0, 1]], [&[0], &[]]];
+    for faults in fault_lists {
+        for [earlier_writers, later_writers] in writer_lists {
+            let (mut cluster, files) = open_mirrored_file();
+            for &index in earlier_writers {
+                let file = files[index].clone();
+                cluster.run_task(index, async move |_| write_stripes(&file, 1).await);
+            }
+            faults.iter().for_each(|fault| cluster.apply_fault(*fault));
+            let start_time = cluster.get_time();
+            let writes = Vec::from_iter(later_writers.iter().map(|&index| {
+                let file = files[index].clone();
+                cluster.spawn_task(index, async move |_| write_stripes(&file, 2).await)
+            }));
+            writes.iter().for_each(|write| cluster.finish_task(write));
+            let write_time = cluster.get_time() - start_time;
+            let (file, value) = (files[1].clone(), if later_writers.is_empty() { 1 } else { 2 });
+            cluster.run_task(1, async move |_| check_stripes(&file, value).await);
+            let read_time = cluster.get_time() - start_time - write_time;
+            assert!(
+                write_time.max(read_time) <= MAX_CALL_TIME,
+                "{faults:?}, writers {later_writers:?}: wrote for {write_time:?}, read for {read_time:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn lease_holder_fails_over_to_a_copy_that_it_knows_as_joining() {
+    let (mut cluster, [file, _]) = open_mirrored_file();
+    let inode = file.get_handle().inode;
+    let change_data = |cluster: &mut Cluster, change| {
+        cluster.run_task(1, async move |client| {
+            client.change(Change::Data { inode, change }).await.unwrap()
+        });
+    };
+    let data = read_data_state(&mut cluster, &file);
+    let is_partner = |(index, copy): &(usize, &varve_proto::DataCopy)| {
+        copy.server != FAULTY_SERVER && data.layout.stripes[*index].has_server(FAULTY_SERVER)
+    };
+    let changes = data.layout.list_copies().filter(is_partner).flat_map(|(index, copy)| {
+        let (stripe_index, server, incarnation) = (index as u8, copy.server, copy.incarnation);
+        [CopyChange::Remove(copy.get_id()), CopyChange::Add { stripe_index, server, incarnation }]
+    });
+    change_data(
+        &mut cluster,
+        DataChange::ChangeCopies { epoch: data.epoch, changes: changes.collect() },
+    );
+    let writer = file.clone();
+    cluster.run_task(0, async move |_| write_stripes(&writer, 1).await);
+    let DataState { epoch, copy_versions: versions, .. } = read_data_state(&mut cluster, &file);
+    change_data(&mut cluster, DataChange::FinishRepair { epoch, versions });
+
+    cluster.apply_fault(create_crash(false));
+    let task = cluster.spawn_task(0, async move |_| {
+        check_stripes(&file, 1).await;
+        write_stripes(&file, 2).await;
+    });
+    assert!(cluster.run_until(MAX_CALL_TIME, |_| task.is_finished()));
+}
+
+#[test]
+fn paused_client_removes_no_copy() {
+    let (mut cluster, [file, _]) = open_mirrored_file();
+    for delay_microseconds in (0..4000).step_by(250) {
+        let writer = file.clone();
+        let write = cluster.spawn_task(0, async move |_| write_stripes(&writer, 1).await);
+        cluster.run_for(Duration::from_micros(delay_microseconds));
+        cluster.apply_fault(Fault::PauseClient(0));
+        cluster.run_for(10 * SECOND);
+        cluster.apply_fault(Fault::ResumeClient(0));
+        cluster.finish_task(&write);
+        assert_eq!(read_data_state(&mut cluster, &file).removed_copies, []);
+    }
+}
