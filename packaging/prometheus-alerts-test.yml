@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="varve",instance="mds0"}', values: 1x20}
+      - {series: 'varve_mds_degraded_files{server="0"}', values: 0 5 0x18}
       - {series: 'varve_mds_in_doubt_transactions{server="0"}', values: 0 7 0x18}
       - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="0.01"}', values: 0+100x20}
       - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="1"}', values: 0+100x20}
@@ -28,6 +29,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="varve",instance="mds0"}', values: 0x20}
+      - {series: 'varve_mds_degraded_files{server="0"}', values: 5x20}
+      - {series: 'varve_mds_repair_copied_bytes_total{server="0"}', values: 9x20}
       - {series: 'varve_mds_in_doubt_transactions{server="0"}', values: 7x20}
       - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="0.01"}', values: 0+50x20}
       - {series: 'varve_mds_log_sync_seconds_bucket{server="0",le="1"}', values: 0+100x20}
@@ -52,6 +55,8 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="VarveServerDown"}', value: 1}
+          - {labels: '{alertname="VarveFilesLackACopy"}', value: 1}
+          - {labels: '{alertname="VarveDataRepairStalled"}', value: 1}
           - {labels: '{alertname="VarvePeerUnreachable"}', value: 1}
           - {labels: '{alertname="VarveTransactionsInDoubt"}', value: 1}
           - {labels: '{alertname="VarveSlowDisk"}', value: 1}

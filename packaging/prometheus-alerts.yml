@@ -26,6 +26,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards are down to one replica"
+      - alert: VarveFilesLackACopy
+        expr: sum(varve_mds_degraded_files) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files lack a copy of their contents; `varve status` shows the repair"
+      - alert: VarveDataRepairStalled
+        expr: sum(varve_mds_degraded_files) > 0 unless sum(rate(varve_mds_repair_copied_bytes_total[5m])) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} files lack a copy, and no repair is copying"
       - alert: VarveQuorumLost
         expr: varve_mds_quorum_lost > 0
         for: 30s
@@ -88,6 +100,7 @@ groups:
           summary: "Data server {{ $labels.server }} lacks bytes or inodes, so new files avoid it"
       - alert: VarveDamagedData
         expr: varve_data_damaged_objects > 0
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Data server {{ $labels.server }} has lost bytes of {{ $value }} or more files; `varve fsck` lists them"

@@ -97,3 +97,24 @@ async fn servers_are_drained_refilled_and_removed() {
     erase_disk(&cluster, 1);
     check_files(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebalanced_and_new_files_survive_the_loss_of_a_failure_domain() {
+    let cluster = start_mirrored_cluster(4, 600);
+    write_files(&connect_client(&cluster).await).await;
+    let mut config = cluster.load_config().unwrap();
+    for (index, entry) in config.data_servers.iter_mut().enumerate() {
+        entry.failure_domain = Some(format!("rack-{}", index / 2));
+    }
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.kill_servers(&[0, 1, 2, 3].map(get_data_server)).unwrap();
+    cluster.start_all().unwrap();
+    cluster.run_successfully(["rebalance-data"]);
+    let client = connect_client(&cluster).await;
+    let contents = generate_bytes(0, 4 * MIB);
+    write_file(&client, "/later", &contents).await.unwrap();
+
+    cluster.kill_servers(&[0, 1].map(get_data_server)).unwrap();
+    check_files(&cluster).await;
+    assert_same_bytes(&read_file(&client, "/later").await.unwrap(), &contents, "/later");
+}

@@ -93,15 +93,27 @@ impl<'a> Balance<'a> {
             let copies = &data.layout.stripes[stripe_index].copies;
             let sources =
                 copies.iter().filter_map(|it| Some((it, *self.excesses.get(&it.server)?)));
-            let (source, source_excess) =
-                sources.max_by(|left, right| left.1.total_cmp(&right.1))?;
-            let targets =
-                self.excesses.iter().filter(|(it, _)| self.can_replace(copies, source, **it));
-            let (&server, target_excess) =
-                targets.min_by(|left, right| left.1.total_cmp(right.1))?;
+            let rate_source = |&(copy, excess): &(&DataCopy, f64)| {
+                (self.count_neighbors(copies, copy, copy.server), excess as i64)
+            };
+            let (source, source_excess) = sources.max_by_key(rate_source)?;
+            let count_neighbors = |server| self.count_neighbors(copies, source, server);
+            let is_eligible = |server| {
+                copies.iter().all(|copy| copy.server != server)
+                    && self
+                        .servers
+                        .get_status(server)
+                        .is_some_and(|status| !status.is_nearly_full())
+            };
+            let targets = self.excesses.iter().filter(|(server, _)| is_eligible(**server));
+            let (&server, target_excess) = targets
+                .min_by_key(|(server, excess)| (count_neighbors(**server), **excess as i64))?;
             let byte_count = get_copy_bytes(data, file_size, (stripe_index, source)) as f64;
-            if byte_count == 0.0
-                || source_excess - target_excess <= self.tolerance_bytes + byte_count
+            let improves_balance = byte_count > 0.0
+                && source_excess - target_excess > self.tolerance_bytes + byte_count;
+            // Distinct failure domains take precedence over balance.
+            if (count_neighbors(server), !improves_balance)
+                > (count_neighbors(source.server), false)
             {
                 return None;
             }
@@ -115,16 +127,16 @@ impl<'a> Balance<'a> {
         (0..data.layout.stripes.len()).filter_map(plan_stripe).collect()
     }
 
-    /// A move must not put two copies in one failure domain, unless they share one already.
-    fn can_replace(&self, copies: &[DataCopy], source: &DataCopy, target: DataServerId) -> bool {
-        let count_neighbors = |server| {
-            let status = self.servers.get_status(server)?;
-            let others = copies.iter().filter(|copy| *copy != source);
-            let others = others.filter_map(|copy| self.servers.get_status(copy.server));
-            Some(others.filter(|other| other.shares_failure_domain(status)).count())
-        };
-        copies.iter().all(|copy| copy.server != target)
-            && self.servers.get_status(target).is_some_and(|status| !status.is_nearly_full())
-            && count_neighbors(target) <= count_neighbors(source.server)
+    /// Counts the `copies` besides `source` that are in the failure domain of `server`.
+    fn count_neighbors(
+        &self,
+        copies: &[DataCopy],
+        source: &DataCopy,
+        server: DataServerId,
+    ) -> usize {
+        let Some(status) = self.servers.get_status(server) else { return 0 };
+        let others = copies.iter().filter(|copy| *copy != source);
+        let others = others.filter_map(|copy| self.servers.get_status(copy.server));
+        others.filter(|other| other.shares_failure_domain(status)).count()
     }
 }

@@ -1,0 +1,67 @@
+# Who records, finds and repairs the copies of a file?
+
+Losing one of four data disks ruined all large files of a trial. The rules of mirroring came from an exhaustive model of one unit of one
+stripe. This entry has the decisions that the model left open, and what went wrong around it.
+
+## The inode
+
+An empty file that was opened once had 58 bytes of data state, and must not grow. Sizes are for 8 stripes with two copies:
+
+| Encoding | Bytes | |
+|---|---|---|
+| A list of copies, each with server, disk ID and incarnation | about 200 | Computed |
+| Copies on 16 distinct servers, with a table of servers | about 100 | Computed |
+| No layout until the first write | 3 | Rejected: one more round trip for each file that is written |
+| Copies among the same 8 servers, the incarnation in place of the disk ID, and only fields that differ from their defaults | 56 | Chosen; a test asserts at most 58 |
+
+The disk ID only chose between two error messages. A file that has had a copy replaced may need the plain list. Old inodes are converted
+when they are decoded, so a start rewrites none.
+
+The design put the stripe's index in the object's key. A data server cannot know that index for the objects that it already has, so
+each copy names its own `object_index`, which is 0 for those.
+
+## A directory's counts
+
+The client chooses servers before the create, and does not know the directory's settings. Asking would cost a request per create
+without a lease. Instead the client proposes servers, and the home assigns stripes to them. The reply carries the counts only if they are
+set, and the client repeats the same assignment. The counts are ordinary extended attributes, copied to each stripe of the directory,
+so the mount, leases and archivers needed no change.
+
+## Where "drain server 3" is stored
+
+| Option | Problem |
+|---|---|
+| The cluster file | 3,000 running mounts would keep their old copy count |
+| The cluster map | It exists only with replicated metadata |
+| An attribute of the root | Every worker and creating client would poll the root's shards |
+| A versioned value on every data server | Two concurrent commands can lose one's change. Chosen: heartbeats already reach every client |
+
+## Finding the files of a lost disk
+
+A reboot and an old disk look alike, and only inodes can tell them apart. The earlier audit sampled inodes, which finds the disk but
+not all files. The worker now reads all inodes after each start of a data server. Inspecting every object would cost billions of index
+reads per reboot. But a disk that has one version has all earlier ones of that incarnation, so a page of inodes needs one inspection for
+each server and incarnation. Files with a confirmed epoch, and servers whose journal was damaged, are inspected in full.
+
+`status` must not say "healthy" between a restart and that scan, or an operator stops the next server. Each worker reports a hash of the
+incarnations that its last scan saw, and `status` compares it with its own. The stored queue lags by a checkpoint, up to 20 s, so the worker
+overlays the shard's unwritten queue entries. Forcing checkpoints instead would have written two per second during an outage.
+
+## Waiting for a server
+
+A writer removes a silent copy after 2 s. Rebuilding at once would copy terabytes for a reboot, and always waiting leaves small files
+with one copy for ten minutes. A stripe waits for as long as its copy would take at 8 MiB/s.
+
+Each shard balances its own bytes. Balancing by the servers' free space would need coordination among workers to avoid overshooting, and does
+nothing where servers share a disk.
+
+## What the model missed
+
+| Found by | Fault | Fix |
+|---|---|---|
+| End-to-end test, second fault after a repair | A lease holder waited forever. A repair's commit raises no epoch, so the holder still knew the survivor as joining, and a dead server refuses no epoch. The simulator missed it because all its faults end | An operation that waits for a silent server rereads the inode |
+| Simulator, 1 seed in 600 | A client that was paused for over 5 s closed its connections, and removed a healthy server's copies 13 ms later | A pause restarts the 2 s |
+| Simulator, 1 in 1,200 | The scan missed an old disk that lacked only a barrier's epoch | It checks every confirmed epoch, not only truncations |
+| Simulator, 4 in 600 | A damaged object of a reclaimed file kept its server `damaged` | The worker deletes it |
+| Simulator, 1 in 1,000 | Copies differed in a unit that no offset maps to, after a full disk and a new segment | fsck skips such units |
+| Reasoning about the simulator's oracle | A client that had reconnected to only one server created a file with one copy | It waits up to 2 s for others |
