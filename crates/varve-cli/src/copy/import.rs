@@ -12,6 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, ensure};
 use varve_client::{Client, Error, Symlinks};
@@ -23,7 +24,7 @@ use self::target::Target;
 use crate::client::ClientArgs;
 use crate::file::find_node;
 use crate::operand::{Access, Operand, OperandResolver};
-use crate::text::VarvePath;
+use crate::text::{VarvePath, print_diagnostic};
 use crate::tree::get_worker_count;
 
 /// Names the source of a target that an unfinished command has made. Without it, the repeated
@@ -99,6 +100,11 @@ pub(super) fn import_trees(
         for (&source, path) in sources.iter().zip(paths) {
             let result = copy_operand(&importer, client, source, &path, path == target_path).await;
             importer.check_result(source, result)?;
+        }
+        if let count @ 1.. = importer.changed_ownership_count.load(Ordering::Relaxed) {
+            print_diagnostic(format_args!(
+                "varve: {count} copies have another owner or group, which only root can keep"
+            ));
         }
         Ok(importer.failures.get_exit_code())
     })

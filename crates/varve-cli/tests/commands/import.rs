@@ -165,7 +165,7 @@ fn user_who_cannot_keep_the_group_gives_no_other_group_access() {
     command.args(["--reuid=12", "--regid=12", "--clear-groups"]).arg(program);
     command.args(["cp", "-a"]).arg(&import.tree).arg("varve:/copy");
     CommandOutput::capture(command.env("VARVE_CONFIG", import.cluster.get_config_path()))
-        .expect_failure(1, &["foreign", "the group 99"]);
+        .expect_failure(0, &["1 copies have another owner or group"]);
     assert_eq!(run_script(&import.copy, "stat -c '%n %a %g' *"), "foreign 700 12\nown 2750 12\n");
 }
 

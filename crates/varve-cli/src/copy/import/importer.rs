@@ -46,6 +46,7 @@ pub(super) struct Importer {
     /// Old copies with several names that belong to a source. No second source may keep them.
     claimed_inodes: Mutex<FxHashSet<InodeId>>,
     remover: Arc<TreeWalker<Remover>>,
+    pub changed_ownership_count: AtomicUsize,
     pub failures: Arc<Failures>,
     progress: ProgressBar,
 }
@@ -64,6 +65,7 @@ impl Importer {
             directory_permits: Arc::new(Semaphore::new(MAX_DIRECTORY_TASK_COUNT)),
             linked_files: Mutex::default(),
             claimed_inodes: Mutex::default(),
+            changed_ownership_count: AtomicUsize::new(0),
             remover: TreeWalker::with_progress(
                 &workers,
                 Arc::new(Remover),
@@ -128,7 +130,7 @@ impl Importer {
         };
         let file = *first_copy.get_or_try_init(|| ensure_contents).await?;
         if let Some(old_attributes) = kept_attributes {
-            source.copy_attributes(client, Node::File(file), old_attributes).await?;
+            self.copy_attributes(client, source, Node::File(file), old_attributes).await?;
             check_unchanged(source).await?;
         } else if target.old_node != Some(Node::File(file)) {
             let link_file =
@@ -147,7 +149,19 @@ impl Importer {
         let (client, node) = (self.select_client(), Node::Directory(directory));
         let attributes =
             if has_existed { Some(client.get_attributes_of(node).await?) } else { None };
-        source.copy_attributes(client, node, attributes).await
+        self.copy_attributes(client, source, node, attributes).await
+    }
+
+    async fn copy_attributes(
+        &self,
+        client: &Client,
+        source: &Source,
+        node: Node,
+        old_attributes: Option<Attributes>,
+    ) -> anyhow::Result<()> {
+        let keeps_ownership = source.copy_attributes(client, node, old_attributes).await?;
+        self.changed_ownership_count.fetch_add(usize::from(!keeps_ownership), Ordering::Relaxed);
+        Ok(())
     }
 
     /// Returns the copy, and its attributes if it is the old one.

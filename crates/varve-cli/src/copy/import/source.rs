@@ -68,14 +68,15 @@ impl Source {
     }
 
     /// Gives `node` every attribute that it can have, and then fails if one is missing.
-    /// `old_attributes` is `None` if this command has made `node`.
+    /// `old_attributes` is `None` if this command has made `node`. Returns whether the ownership is
+    /// kept: as with cp(1), only root fails for that.
     pub(super) async fn copy_attributes(
         &self,
         client: &Client,
         node: Node,
         old_attributes: Option<Attributes>,
-    ) -> anyhow::Result<()> {
-        let mut omissions = self.omissions.clone();
+    ) -> anyhow::Result<bool> {
+        let (mut omissions, mut ownership_omissions) = (self.omissions.clone(), Vec::new());
         let xattr_changes = self.plan_xattr_changes(client, old_attributes.map(|_| node)).await?;
         let is_current = xattr_changes.is_empty()
             && old_attributes.is_some_and(|old| {
@@ -97,14 +98,17 @@ impl Source {
                     result => drop(result?),
                 }
             }
-            self.set_permissions_and_times(client, node, &mut omissions).await?;
+            self.set_permissions_and_times(client, node, &mut ownership_omissions).await?;
+        }
+        if rustix::process::geteuid().is_root() {
+            omissions.append(&mut ownership_omissions);
         }
         ensure!(
             omissions.is_empty(),
             "the copy is complete except for {}",
             omissions.join(", and ")
         );
-        Ok(())
+        Ok(ownership_omissions.is_empty())
     }
 
     async fn plan_xattr_changes(
