@@ -168,7 +168,8 @@ impl Cluster {
                     .map_or(Ok(()), |id| Err(format!("server {id} has no new checkpoint")))
             });
         }
-        run_fsck(Vec::from_iter(servers.iter().map(|id| self.copy_leader_store(id))).iter());
+        let stores = Vec::from_iter(servers.iter().map(|id| self.copy_leader_store(id)));
+        run_fsck(stores.iter(), self.get_config().get_initial_server_count());
     }
 
     fn copy_leader_store(&self, shard: ShardId) -> MemoryStore {

@@ -11,6 +11,7 @@ use futures::task::LocalSpawnExt;
 use varve_client::Client;
 use varve_client::engine::{ConnectionId, Disconnection, DriverEvent, Engine, EngineConfig};
 use varve_proto::MonotonicTime;
+use varve_proto::limits::MAX_SHARD_COUNT;
 
 use crate::data_client::DataClient;
 use crate::environment::Environment;
@@ -41,6 +42,9 @@ impl ClientMachine {
         let config = EngineConfig {
             options: environment.config.client_options[index].clone(),
             shard_count: environment.config.get_shard_count(),
+            first_leaders: (0..MAX_SHARD_COUNT)
+                .map(|it| environment.config.get_first_leader(it))
+                .collect(),
             is_replicated: environment.config.replica_count > 1,
             ..EngineConfig::new(environment.config.server_count, seed)
         };

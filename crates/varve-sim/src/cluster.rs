@@ -49,7 +49,7 @@ impl<T> Task<T> {
     }
 }
 
-fn draw_clock(environment: &mut Environment) -> Clock {
+pub(crate) fn draw_clock(environment: &mut Environment) -> Clock {
     let (random, drift) = (&mut environment.scheduler.random, environment.config.max_drift_ppm);
     let uptime = random.draw_duration(Duration::from_millis(100), Duration::from_secs(1 << 24));
     Clock::new(uptime, random.draw_from(&[-drift, 0, drift]))
@@ -111,7 +111,7 @@ impl Cluster {
 
     /// Returns the server that runs the latest state machine of `shard`.
     pub fn find_leader(&self, shard: ShardId) -> Option<MetadataServerId> {
-        if self.get_config().replica_count == 1 {
+        if !self.get_config().may_have_replicas() {
             return Some(shard.to_unreplicated_server());
         }
         let find_epoch =

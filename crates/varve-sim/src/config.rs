@@ -6,6 +6,7 @@ use fastrand::Rng;
 use varve_client::ClientOptions;
 use varve_core::{AdmissionSettings, CacheLimits, EngineSettings, Settings};
 use varve_host::HostSettings;
+use varve_proto::MetadataServerId;
 
 use crate::random::RandomExt;
 
@@ -16,6 +17,12 @@ pub struct ClusterConfig {
     pub seed: u64,
     pub server_count: usize,
     pub shards_per_server: usize,
+    /// Servers that can still be added.
+    pub spare_server_count: usize,
+    /// The part of `server_count` that has been added, each with one shard.
+    pub added_server_count: usize,
+    /// Shards that have been added without a server.
+    pub added_shard_count: usize,
     pub replica_count: usize,
     pub data_server_count: u16,
     pub data_replica_count: u8,
@@ -43,6 +50,9 @@ impl ClusterConfig {
             seed,
             server_count,
             shards_per_server: 1,
+            spare_server_count: 0,
+            added_server_count: 0,
+            added_shard_count: 0,
             replica_count: 1,
             data_server_count: 0,
             data_replica_count: 1,
@@ -60,7 +70,28 @@ impl ClusterConfig {
     }
 
     pub fn get_shard_count(&self) -> usize {
+        self.get_formatted_shard_count() + self.added_shard_count
+    }
+
+    pub(crate) fn get_formatted_shard_count(&self) -> usize {
         self.server_count * self.shards_per_server
+    }
+
+    /// Returns what a cluster file says about the shard with `index`, which may be added later.
+    pub(crate) fn get_first_leader(&self, index: usize) -> MetadataServerId {
+        let added_index = index.checked_sub(self.get_shard_count());
+        MetadataServerId(
+            added_index.map_or(index % self.server_count, |it| self.server_count + it) as u8
+        )
+    }
+
+    pub(crate) fn get_initial_server_count(&self) -> usize {
+        self.server_count - self.added_server_count
+    }
+
+    /// Returns whether the cluster has replicas, or will grow to have them.
+    pub(crate) fn may_have_replicas(&self) -> bool {
+        self.replica_count > 1 || self.spare_server_count + self.added_server_count > 0
     }
 
     pub fn get_client_count(&self) -> usize {

@@ -46,10 +46,15 @@ impl Disk {
         LogStart::create_file(&log, LogPosition(0)).expect("the disk has space");
         let create_store = |shard| {
             let mut store = MemoryStore::default();
-            store.apply_writes(&create_initial_writes(shard, config.server_count, time));
+            store.apply_writes(&create_initial_writes(
+                shard,
+                config.get_initial_server_count(),
+                time,
+            ));
             (StoreId { shard, generation: StoreGeneration(0) }, store)
         };
-        let shards = (server.0..config.get_shard_count() as u8).step_by(config.server_count);
+        let shards =
+            (server.0..config.get_formatted_shard_count() as u8).step_by(config.server_count);
         let other_stores = shards.skip(1).map(ShardId).map(create_store).collect();
         let (store_id, store) = create_store(server.to_unreplicated_shard());
         Self { log, store, store_id: Some(store_id), other_stores }

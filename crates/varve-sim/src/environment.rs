@@ -3,7 +3,7 @@
 use varve_core::LogRecord;
 use varve_host::{Host, Leadership, LogReplay};
 use varve_proto::codec::decode_next;
-use varve_proto::{LeaderEpoch, MetadataServerId, MetadataServerSet, ShardId};
+use varve_proto::{MetadataServerId, MetadataServerSet, ShardId};
 
 use crate::audit::LogAudit;
 use crate::config::ClusterConfig;
@@ -63,7 +63,7 @@ impl Environment {
 
     /// With replicas, records on one disk are not durable yet: see [`Self::observe_replicas`].
     fn observe_durable_records(&mut self, server: ShardId, records: &[u8]) {
-        if self.config.is_auditing && self.config.replica_count == 1 {
+        if self.config.is_auditing && !self.config.may_have_replicas() {
             self.audit.observe_records(server, records);
         }
     }
@@ -74,7 +74,7 @@ impl Environment {
         store: &MemoryStore,
         replay: &LogReplay,
     ) {
-        if self.config.replica_count > 1 {
+        if self.config.may_have_replicas() {
             return self.replica_audit.check_replay(leadership.epoch, store, replay);
         }
         for records in &replay.batches {
@@ -86,10 +86,14 @@ impl Environment {
     /// Call before the shards of `host` learn of new durable positions.
     pub(crate) fn observe_replicas(&mut self, server: MetadataServerId, host: &Host) {
         let last_acceptor = self.audit.last_acceptor.take();
-        for Leadership { shard, .. } in
-            host.iterate_leaderships().filter(|it| it.epoch > LeaderEpoch(0))
-        {
-            let mut records = self.replica_audit.take_new_records(shard, host.get_replicator());
+        // While a shard gets its first map, its log becomes durable without a leader.
+        let map = host.get_replicator().get_map();
+        let own_shard = Some(server.to_unreplicated_shard()).filter(|shard| {
+            map.groups.get(shard.to_index()).is_none_or(|entry| entry.epoch.0 == 0)
+        });
+        let shards = host.iterate_leaderships().map(|it| it.shard).chain(own_shard);
+        for shard in shards.filter(|_| self.config.may_have_replicas()) {
+            let mut records = self.replica_audit.take_new_records(shard, host);
             while self.config.is_auditing && !records.is_empty() {
                 let start = records;
                 if let LogRecord::Started { .. } = decode_next(&mut records).expect("it is valid") {
@@ -103,7 +107,7 @@ impl Environment {
     }
 
     pub(crate) fn observe_checkpoint(&mut self, shard: ShardId, store: &MemoryStore) {
-        if self.config.replica_count > 1 && store.is_complete() {
+        if self.config.may_have_replicas() && store.is_complete() {
             self.replica_audit.check_checkpoint(shard, store);
         }
     }

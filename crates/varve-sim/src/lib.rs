@@ -24,6 +24,7 @@ mod injector;
 mod narrowing;
 mod network;
 mod online_fsck;
+mod operator;
 mod overload;
 mod probe;
 mod random;
@@ -44,7 +45,9 @@ pub use fault::Fault;
 pub use files::{FIRST_FILE_SEED, FIRST_MIRROR_SEED};
 pub use overload::{LoadShape, Scenario, Window};
 pub use probe::Probe;
-pub use run::{FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, RunReport, run_seed};
+pub use run::{
+    FIRST_ADMINISTRATION_SEED, FIRST_REPLICATED_SEED, FIRST_STORAGE_SEED, RunReport, run_seed,
+};
 pub use scheduler::Machine;
 pub use server::ExitCause;
 pub use time::SimulatedTime;

@@ -67,7 +67,7 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(config: &ClusterConfig) -> Self {
-        let server_count = config.server_count;
+        let server_count = config.server_count + config.spare_server_count;
         let client_count = config.get_client_count();
         let machine_count = server_count + client_count + usize::from(config.data_server_count);
         Self {

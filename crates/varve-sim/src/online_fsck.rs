@@ -9,9 +9,12 @@ use crate::cluster::Cluster;
 use crate::disk::MemoryStore;
 
 /// Panics if `stores`, one for each shard, hold a damaged namespace.
-pub(crate) fn run_fsck<'a>(stores: impl Iterator<Item = &'a MemoryStore>) {
+pub(crate) fn run_fsck<'a>(
+    stores: impl Iterator<Item = &'a MemoryStore>,
+    initial_server_count: usize,
+) {
     let stores: Vec<_> = stores.map(|store| store as &dyn StoreReader).collect();
-    let report = check_stores(&stores, DirectoryHandle::create_root(stores.len()))
+    let report = check_stores(&stores, DirectoryHandle::create_root(initial_server_count))
         .expect("the stores are readable");
     assert!(report.fault_count == 0, "fsck found {:?}", report.findings);
     if report.half_applied_count > 0 {
@@ -90,7 +93,7 @@ impl OnlineFsck {
         }
         let is_complete = self.stores.iter().all(Option::is_some);
         if is_complete {
-            run_fsck(self.stores.iter().flatten());
+            run_fsck(self.stores.iter().flatten(), self.stores.len());
         }
         is_complete
     }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use varve_core::{Config, Replay, ShardState, StartError, compute_state_digest};
-use varve_host::LogReplay;
+use varve_host::{Host, LogReplay};
 use varve_proto::{LeaderEpoch, LogPosition, ShardId, ShardSet};
-use varve_replica::{GroupId, Replicator};
+use varve_replica::GroupId;
 use varve_txn::coverage::record_mark;
 
 use crate::disk::MemoryStore;
@@ -25,17 +25,22 @@ pub(crate) struct ReplicaAudit {
 }
 
 impl ReplicaAudit {
-    /// Returns the records of `shard` that `replicator` is the first to count as durable.
-    pub(crate) fn take_new_records(&mut self, shard: ShardId, replicator: &Replicator) -> &[u8] {
+    /// Returns the records of `shard` that `host` is the first to count as durable.
+    pub(crate) fn take_new_records(&mut self, shard: ShardId, host: &Host) -> &[u8] {
         let group = GroupId(shard.0.into());
-        if replicator.get_map().get_entry(group).is_some_and(|entry| entry.members.len() == 1) {
+        if host
+            .get_replicator()
+            .get_map()
+            .get_entry(group)
+            .is_some_and(|entry| entry.members.len() == 1)
+        {
             self.single_copy_shards.insert(shard);
         }
         let log = self.logs.entry(shard).or_default();
         let start = log.len();
-        let end = replicator.get_durable_position(group);
+        let end = host.get_durable_position(shard);
         if end.0 > start as u64 {
-            let batches = replicator.get_batches(group, LogPosition(start as u64));
+            let batches = host.get_batches(shard, LogPosition(start as u64));
             for batch in batches.iter().take_while(|batch| batch.position < end) {
                 log.extend_from_slice(&batch.bytes);
                 self.epochs.insert(shard, batch.epoch);

@@ -1,5 +1,6 @@
 //! One seeded run: a workload under random faults, then two phases of recovery, then the checks.
 
+mod administration;
 mod replicated;
 mod storage;
 
@@ -13,6 +14,7 @@ use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
 use varve_proto::{LayoutRequest, MetadataServerId, MetadataServerSet, Name};
 use varve_txn::coverage::record_mark;
 
+pub use self::administration::FIRST_ADMINISTRATION_SEED;
 pub use self::storage::FIRST_STORAGE_SEED;
 use crate::cache_audit::{AuditedClient, CacheAudit};
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
@@ -61,6 +63,8 @@ struct Run {
     probe: Probe,
     tasks: Vec<Task<bool>>,
     fsck: Option<OnlineFsck>,
+    /// A workload has run with faults that can fill a disk.
+    allows_full_disk: bool,
 }
 
 /// Runs `seed`, and panics on any violation.
@@ -71,6 +75,11 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
     let mut run = Run::start_run(seed, is_tracing);
     if seed >= FIRST_STORAGE_SEED {
         return run.run_storage_scenario();
+    }
+    if seed >= FIRST_ADMINISTRATION_SEED {
+        run.run_administration();
+        let operation_count = run.finish_workload();
+        return run.create_report(operation_count);
     }
     let mut injector = Injector::new(run.random.fork(), &mut run.cluster);
 
@@ -84,23 +93,11 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> RunReport {
     } else {
         run.run_with_dead_servers(&mut injector);
     }
-    run.run_with_all_servers();
-
-    let options =
-        CheckOptions { allows_full_disk: injector.can_fill_disks(), ..CheckOptions::default() };
-    let mut history = run.recorder.get_history();
-    narrow_history(&mut history, run.cluster.get_audit().iterate_successes());
-    let report = check_history(&history, &options).unwrap_or_else(|error| panic!("{error}"));
-    run.cluster.check_stores();
+    let operation_count = run.finish_workload();
     if !is_replicated && run.random.draw_one_in(8) {
         run.check_old_disk(backup_server, backup);
     }
-    RunReport {
-        digest: run.cluster.get_digest(),
-        operation_count: report.operation_count,
-        transaction_count: run.cluster.get_audit().iterate_transactions().count(),
-        simulated_time: Duration::from_nanos(run.cluster.get_time().0),
-    }
+    run.create_report(operation_count)
 }
 
 impl Run {
@@ -112,6 +109,8 @@ impl Run {
         }
         if seed >= FIRST_STORAGE_SEED {
             storage::draw_storage_settings(&mut config, &mut random);
+        } else if seed >= FIRST_ADMINISTRATION_SEED {
+            administration::draw_first_servers(&mut config, &mut random);
         }
         if is_tracing {
             println!("{config:#?}");
@@ -162,6 +161,29 @@ impl Run {
             probe,
             tasks: Vec::new(),
             fsck: None,
+            allows_full_disk: false,
+        }
+    }
+
+    /// Checks the history and the stores, and returns the count of checked operations.
+    fn finish_workload(&mut self) -> usize {
+        self.run_with_all_servers();
+
+        let options =
+            CheckOptions { allows_full_disk: self.allows_full_disk, ..CheckOptions::default() };
+        let mut history = self.recorder.get_history();
+        narrow_history(&mut history, self.cluster.get_audit().iterate_successes());
+        let report = check_history(&history, &options).unwrap_or_else(|error| panic!("{error}"));
+        self.cluster.check_stores();
+        report.operation_count
+    }
+
+    fn create_report(&self, operation_count: usize) -> RunReport {
+        RunReport {
+            digest: self.cluster.get_digest(),
+            operation_count,
+            transaction_count: self.cluster.get_audit().iterate_transactions().count(),
+            simulated_time: Duration::from_nanos(self.cluster.get_time().0),
         }
     }
 
@@ -186,7 +208,7 @@ impl Run {
         }) {
             fsck.end_cluster_snapshot(&mut self.cluster);
         } else if self.fsck.is_none()
-            && self.cluster.get_config().replica_count == 1
+            && !self.cluster.get_config().may_have_replicas()
             && self.random.draw_one_in(200)
         {
             self.fsck = OnlineFsck::begin_cluster_snapshot(&mut self.cluster, self.random.u64(..));
@@ -195,6 +217,7 @@ impl Run {
 
     /// Returns as soon as the last operation has started, so that the next phase interrupts some.
     fn run_workload(&mut self, injector: &mut Injector) {
+        self.allows_full_disk |= injector.can_fill_disks();
         let concurrency = self.random.draw_from(&[2, 4, 6, 8]);
         let mut remaining_count = self.random.draw_log_uniform(64, 400);
         let mut start_time = self.cluster.get_time();

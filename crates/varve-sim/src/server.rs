@@ -202,6 +202,22 @@ impl ServerMachine {
         output
     }
 
+    /// Calls `update` in an iteration of the event loop, unless the process is down or paused.
+    pub(crate) fn update_host<T>(
+        &mut self,
+        update: impl FnOnce(&mut varve_host::Host) -> T,
+        environment: &mut Environment,
+    ) -> Option<T> {
+        let mut output = None;
+        if self.deferred_events.is_none() {
+            self.run_process(environment, |process, _, _| {
+                output = Some(update(process.get_host_mut()));
+                Ok(())
+            });
+        }
+        output
+    }
+
     pub(crate) fn read_socket(&mut self, socket: SocketId, environment: &mut Environment) {
         let Environment { scheduler, network, .. } = environment;
         if self.process.is_none() {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use varve_core::{FatalError, ShardStateMachine, StoreRequest, StoreResult};
 use varve_proto::{LogPosition, MonotonicTime, ShardId};
+use varve_replica::Batch;
 use varve_txn::coverage::record_mark;
 
 use super::{Host, HostError};
@@ -79,6 +80,15 @@ impl Host {
                 self.context.jobs.push_back(Job::Request { leadership, store, request });
             }
         }
+    }
+
+    pub fn get_durable_position(&self, shard: ShardId) -> LogPosition {
+        self.context.logs.get_durable_position(shard)
+    }
+
+    /// Returns the log of `shard` from `start` on, which must not be below its store's checkpoint.
+    pub fn get_batches(&self, shard: ShardId, start: LogPosition) -> Vec<Batch> {
+        self.context.logs.get_batches(shard, start)
     }
 
     pub fn has_log_batch(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Empty disks and forced recovery.
 
 use varve_proto::MetadataServerId;
-use varve_replica::{ReplicationRequest, ServerState};
+use varve_replica::{GroupId, ReplicationRequest, ServerState};
 
 use crate::scenarios::{GROUP, SECOND, get_targets, start_cluster, submit_request};
 
@@ -22,25 +22,32 @@ fn empty_majority_founds_no_map() {
 }
 
 #[test]
-fn former_voters_with_empty_disks_found_no_map() {
-    let mut cluster = start_cluster(4);
-    let first_voters = cluster.list_servers();
-    (0..4).for_each(|_| cluster.add_server());
-    cluster.start_all();
-    for &server in &first_voters {
-        cluster.run_until_stable();
-        let request = ReplicationRequest::SetServerState(server, ServerState::Draining);
-        submit_request(&mut cluster, request).unwrap();
-    }
-    cluster.run_until_stable();
+fn first_voters_with_empty_disks_found_no_map() {
+    let mut cluster = start_cluster(5);
     cluster.crash_all();
-    for server in first_voters {
+    for server in cluster.get_map().voters.clone() {
         cluster.format_server(server);
         cluster.start_server(server);
     }
     cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_replicator(MetadataServerId(0)).unwrap().get_map().sequence, 0);
     cluster.start_all();
-    cluster.run_until_stable();
+    cluster.run_until("the intact copy serves", |it| it.is_served(GroupId(4)));
+}
+
+#[test]
+fn recovery_prefers_an_intact_member_to_a_longer_damaged_copy() {
+    let mut cluster = start_cluster(8);
+    let [damaged, intact, lost] = get_targets(&cluster);
+    [intact, lost].into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.run_for(SECOND / 4);
+    cluster.get_replicator(damaged).unwrap().invalidate_replica(GROUP);
+    cluster.start_server(intact);
+    cluster.run_for(5 * SECOND);
+    let damaged_end = cluster.get_server(damaged).disk.stores[&GROUP].get_end();
+    let source = cluster.recover_group(GROUP).unwrap();
+    assert!(damaged_end > source.log_end);
+    assert_eq!((source.server, source.is_complete), (intact, true));
 }
 
 #[test]
@@ -73,7 +80,7 @@ fn empty_sole_member_does_not_serve() {
     cluster.format_server(MetadataServerId(4));
     cluster.start_all();
     cluster.run_for(20 * SECOND);
-    assert!(!cluster.is_served(varve_replica::GroupId(4)));
+    assert!(!cluster.is_served(GroupId(4)));
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Run {
     }
 
     /// Starts calls, and returns while some of them are in progress.
-    fn start_interrupted_operations(&mut self) {
+    pub(super) fn start_interrupted_operations(&mut self) {
         self.start_late_operations();
         let config = self.cluster.get_config();
         let max_delay = (config.disk_latency + config.network_latency) * 32;

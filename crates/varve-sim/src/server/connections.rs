@@ -33,7 +33,10 @@ pub(super) struct Connections {
 impl Connections {
     pub(super) fn start_connections(host: &Host, environment: &mut Environment) -> Self {
         let mut connections = Self {
-            peers: vec![Default::default(); environment.config.server_count],
+            peers: vec![
+                Default::default();
+                environment.config.server_count + environment.config.spare_server_count
+            ],
             clients: BTreeMap::new(),
             client_sockets: BTreeMap::new(),
             ready_endpoints: Vec::new(),

@@ -197,6 +197,7 @@ impl JobRunner {
 
 /// With replicas, a server survives an inapplicable record, which would hide the bug that wrote it.
 fn check_replay_error(error: &StartError, environment: &Environment) {
-    let is_hidden = environment.config.replica_count > 1 && !matches!(error, StartError::Store(_));
+    let is_hidden =
+        environment.config.may_have_replicas() && !matches!(error, StartError::Store(_));
     assert!(!is_hidden, "replay failed on a readable store: {error}");
 }

@@ -82,7 +82,7 @@ impl Process {
             ))),
             server_count: environment.config.server_count,
             first_leaders: (0..environment.config.get_shard_count())
-                .map(|index| MetadataServerId((index % environment.config.server_count) as u8))
+                .map(|index| environment.config.get_first_leader(index))
                 .collect(),
             replica_count: environment.config.replica_count,
             settings: environment.config.host_settings.clone(),
@@ -135,6 +135,10 @@ impl Process {
 
     pub(super) fn get_host(&self) -> &varve_host::Host {
         &self.server
+    }
+
+    pub(super) fn get_host_mut(&mut self) -> &mut varve_host::Host {
+        &mut self.server
     }
 
     /// Returns the epoch and the state machine of `shard`, if this process runs it.

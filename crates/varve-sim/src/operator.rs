@@ -1,0 +1,68 @@
+//! What an administrator does to a simulated cluster.
+
+use std::sync::Arc;
+
+use varve_host::Host;
+use varve_proto::MetadataServerId;
+use varve_replica::{ClusterMap, GroupId, ReplicationRequest};
+
+use crate::cluster::{Cluster, draw_clock};
+use crate::fault::Fault;
+use crate::server::ServerMachine;
+
+impl Cluster {
+    fn iterate_hosts(&self) -> impl Iterator<Item = &Host> {
+        self.servers.iter().filter_map(ServerMachine::get_host)
+    }
+
+    /// Returns the latest map of a running server.
+    pub(crate) fn get_map(&self) -> Arc<ClusterMap> {
+        let maps = self.iterate_hosts().map(|host| host.get_replicator().get_map());
+        maps.max_by_key(|map| map.sequence).expect("a server is running").clone()
+    }
+
+    /// Formats and starts a spare server.
+    pub(crate) fn add_server(&mut self) {
+        let clock = draw_clock(&mut self.environment);
+        let config = &mut self.environment.config;
+        let server = MetadataServerId(config.server_count as u8);
+        config.spare_server_count -= 1;
+        config.added_server_count += 1;
+        config.server_count += 1;
+        self.servers.push(ServerMachine::new(server, clock, config));
+        self.apply_fault(Fault::StartServer(server));
+        let failure_domains = vec![None; self.servers.len()];
+        for machine in &mut self.servers {
+            machine.update_host(
+                |host| host.set_servers(failure_domains.clone()),
+                &mut self.environment,
+            );
+        }
+    }
+
+    pub(crate) fn submit_request(
+        &mut self,
+        server: MetadataServerId,
+        request: ReplicationRequest,
+    ) -> Result<(), String> {
+        let submit = |host: &mut Host| host.update_replicator(|it| it.submit_request(request));
+        let result = self.servers[server.to_index()].update_host(submit, &mut self.environment);
+        result.unwrap_or_else(|| Err(format!("server {server} does not respond")))
+    }
+
+    /// Acts like `varve recover` for a shard that has an intact member.
+    pub(crate) fn recover_shard(&mut self, group: GroupId) {
+        let map = self.get_map();
+        let entry = map.get_entry(group).expect("the shard exists");
+        let statuses =
+            Vec::from_iter(self.iterate_hosts().map(|it| it.get_replicator().get_status()));
+        let source = entry.choose_recovery_source(group, statuses.iter());
+        let source = source.filter(|source| source.is_complete).expect("a member is intact");
+        let request = ReplicationRequest::ForceRecovery {
+            group,
+            version: entry.version,
+            starts_empty: false,
+        };
+        self.submit_request(source.server, request).expect("the shard has no leader");
+    }
+}
