@@ -190,6 +190,7 @@ impl LogRestorer {
                 .and_then(|it| it.map_err(|cause| RestoreError::Checkpoint { store, cause }));
             let has_lost_ranges = summary.as_ref().is_ok_and(|summary| summary.has_lost_ranges);
             let mut batches = self.batches.remove(&shard).unwrap_or_default();
+            let logged_base = base;
             let result = summary
                 .and_then(|it| skip_prefix(store, &mut base.point, &mut batches, it.position));
             let gap = self.gap.as_ref().filter(|gap| {
@@ -198,6 +199,11 @@ impl LogRestorer {
             let error = result
                 .err()
                 .or(gap.map(|gap| RestoreError::LogGap { store, position: gap.position }));
+            // A crash has preceded the checkpoint's `Base` entry. Without that entry, the next start
+            // would need the records below the checkpoint, which a trim may release from now on.
+            if error.is_none() && base != logged_base {
+                self.log.append_entry(LogEntry::Base { shard, base: Some(base) });
+            }
             replicas.insert(shard, RestoredReplica { base, has_lost_ranges, batches, error });
         }
         let (partial_copies, obsolete_stores) = summaries
@@ -310,6 +316,25 @@ mod tests {
             let restored = restore_replica(read_entries(&entries), checkpoint).unwrap();
             assert_eq!(restored, (LeaderEpoch(epoch), text.into(), vec![COPIED]));
         }
+    }
+
+    #[test]
+    fn checkpoint_without_a_base_entry_gets_one_before_its_records_are_trimmed() {
+        let entries =
+            [create_base(FORMATTED, LeaderEpoch(1), 2), create_records(LeaderEpoch(2), 2, "cd")];
+        let summary = || StoreSummary { position: LogPosition(4), has_lost_ranges: false };
+        let mut log = read_entries(&entries).match_stores(vec![FORMATTED], |_| Ok(summary())).log;
+        log.forget_records(SHARD);
+        log.advance_trim_position();
+        let mut batch = Vec::new();
+        let start = log.take_batch(&mut batch);
+
+        let mut restorer = LogRestorer::new(MetadataServerId(SHARD.0), start, 64);
+        restorer.add_batch(start, &batch).unwrap();
+        assert_eq!(
+            restore_replica(restorer, 4).unwrap(),
+            (LeaderEpoch(2), "".into(), vec![COPIED])
+        );
     }
 
     #[test]
