@@ -44,5 +44,5 @@ that this window was negligible, because the random test never met it. Readers t
 Two of nine runs then gave an old size to a `stat` that overlapped an `ftruncate` on its own mount. A trace of `/dev/fuse` on Linux 7.3 showed
 the right size, 256, in the reply, and `fstat` returned 0, the kernel's cached size. A directed test gave an old size in 3,515 of 15,180 calls with
 truncations, and in none of 12,000 with extending writes. Making the `stat` wait for a truncation that the mount has
-received left 32 in 7,520, because the kernel's truncation starts before its request. The random test therefore keeps these two calls of one mount apart.
-Correcting the kernel's size before each `stat` would double the cost of `stat` on every shared file, and was not built.
+received left 32 in 7,520, because the kernel's truncation starts before its request. The random test therefore kept these two calls of one mount apart,
+until the fix in [mapped-pages.md](mapped-pages.md).

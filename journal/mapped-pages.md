@@ -1,0 +1,48 @@
+# Mapped pages, and sizes that the kernel uses without asking
+
+## Problem
+
+Directed programs lost stores to mappings while `msync`, `fsync` and `close` all succeeded, and read old bytes through `sendfile`
+without limit. The random tests had found none of it: they use no mappings, and no faults.
+
+## Which replies the kernel applies
+
+A reply that lowers the size drops the pages beyond it without write-back, private copies included.
+
+| Reply | Applied | Wrong size | Now |
+|---|---|---|---|
+| LOOKUP | Unless something has overtaken it | The committed size during a data server's pause, or 0 for an unreachable inode | A notification with offset -1 overtakes it. That touches no page, so it cannot block |
+| The GETATTR after CREATE | The same | It repeated the CREATE's size 0, after another thread could have mapped the file (reasoned) | The same |
+| LINK, SETATTR, CREATE | Always | One that was read before a slow change (reasoned) | The latest size that the kernel was given |
+
+Carrying the kernel's size in a LOOKUP is not enough. A placeholder's time also differs, so the kernel would write back and drop all
+pages, and a running program would then need the dead server.
+
+## Write-back
+
+The kernel writes a page back whole, and a copy tells which bytes were stored. The copy was discarded too early in four cases: a `pwrite`
+to the page, a direct write, a local truncation, and a lower size. A page that a `pwrite` had created never had one. The mistake was
+to think that the copy follows the file. It follows the kernel's page, and so stays until that is read or written again.
+
+Sending whole pages is still the fast path, until another node, a direct write or a truncation may have changed the file under them.
+A cached write now costs one more copy of its bytes.
+
+A time or mode is set only after a write-back, because the commit of the pages would replace it.
+
+## `stat` during a truncation
+
+Linux 7.3 limits such a `stat` to its cached size, and the truncation starts before its request arrives. So every reply that raises the
+size first stores the last byte. Without a readable handle that byte is a zero, which an open waits out. Storing before every `stat` of
+a closed file would cost two notifications each. But a truncation by path follows its own lookup, so 4,096 recent sizes tell when it is needed.
+
+## `splice`, mappings and `copy_file_range`
+
+| Option | Result |
+|---|---|
+| Invalidate when the lease is revoked | The revocation precedes the write, and a file with a writer has no lease |
+| Serve `copy_file_range` in the mount | The kernel has already limited the length to its cached size |
+| Direct I/O everywhere | No `MAP_SHARED` before FUSE 7.39 |
+| **Refresh open files each second, at a lock, and before an open for writing** | A lease answers for an unchanged file |
+
+The last trigger covers only the file that the thread opened last. It makes the usual copy, which opens its destination after its source,
+include the writes before either open. A refresh of a growing file reads its last byte, so an idle reader now recalls the writer's buffers.
