@@ -129,7 +129,7 @@ impl FileSystem {
             result.map_err(report_stale_inode)?;
         }
         let attributes = namespace.read_changed_attributes(caller, number).await?;
-        reference.file.record_truncation(&attributes);
+        reference.file.record_truncation(&attributes, caller.thread_id);
         Ok(*attributes)
     }
 }

@@ -135,13 +135,14 @@ for text in (b"first", b"and second"):
 
 /// Another mount extends the file, and then this one extends it further while `stat` calls run.
 #[test]
-fn stat_during_a_truncation_includes_earlier_writes() {
+fn stat_during_a_local_extension_includes_earlier_writes() {
     const FINAL_SIZE: u64 = 999;
     let Some(mounts) = MountedCluster::start() else { return };
-    for has_handle in [false, true] {
-        let (path, other_path) = mounts.get_paths(&has_handle.to_string());
+    for call in ["truncate", "ftruncate", "pwrite"] {
+        let (path, other_path) = mounts.get_paths(call);
         let remote = File::create(other_path).unwrap();
-        let local = has_handle.then(|| File::options().write(true).open(&path).unwrap());
+        let local = (call != "truncate")
+            .then(|| File::options().read(call == "pwrite").write(true).open(&path).unwrap());
         let c_path = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
         let (written_size, barrier) = (AtomicU64::new(0), std::sync::Barrier::new(2));
         let sizes = (1..=FINAL_SIZE).step_by(2);
@@ -156,6 +157,7 @@ fn stat_during_a_truncation_includes_earlier_writes() {
                 written_size.store(size, SeqCst);
                 barrier.wait();
                 match &local {
+                    Some(file) if call == "pwrite" => file.write_all_at(b"l", size).unwrap(),
                     Some(file) => file.set_len(size + 1).unwrap(),
                     // SAFETY: `c_path` ends with NUL and outlives the call.
                     None => unsafe {
@@ -163,7 +165,7 @@ fn stat_during_a_truncation_includes_earlier_writes() {
                     },
                 }
             }
-            assert_eq!(observer.join().unwrap(), 0, "has_handle: {has_handle}");
+            assert_eq!(observer.join().unwrap(), 0, "{call}");
         });
     }
 }

@@ -23,6 +23,8 @@ use crate::own_thread::is_own_thread;
 
 /// Bound on the wait of a `stat` for notifications, which may need a dead data server.
 const STAT_DELAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long, a caller is taken to have applied its reply.
+const CALLER_WAKEUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Each attempt fails if a truncation overtakes it.
 const MAX_RAISE_ATTEMPT_COUNT: usize = 32;
 
@@ -84,6 +86,7 @@ pub(crate) struct CachedFile {
     /// Each READ into the page cache holds this shared.
     running_reads: RwLock<()>,
     is_refreshing: AtomicBool,
+    pending_descriptor_hint: AtomicI32,
 }
 
 impl CachedFile {
@@ -102,6 +105,7 @@ impl CachedFile {
             readers: Readers::default(),
             running_reads: RwLock::default(),
             is_refreshing: AtomicBool::new(false),
+            pending_descriptor_hint: AtomicI32::new(-1),
         }
     }
 
@@ -305,6 +309,7 @@ impl CachedFile {
     /// Raises the kernel's size to at least `size`, by storing the last byte in its page. Returns
     /// false if the file has been truncated since it had that size.
     async fn raise_size(self: &Arc<Self>, size: u64, guard: &SizeGuard) -> Result<bool, Error> {
+        self.confirm_pending_size();
         let reader = {
             let mut state = self.state.lock();
             if size <= state.get_minimum_size() {
@@ -333,12 +338,30 @@ impl CachedFile {
         Ok(self.notifier.send_notifications(store_byte).await?)
     }
 
+    /// Avoids a store once the kernel has applied the size, since a mapping may then use that byte.
+    fn confirm_pending_size(&self) {
+        let Some(pending) = self.state.lock().pending_size else { return };
+        let read_kernel_size = || {
+            let (device, hint) = (self.notifier.get_device(), &self.pending_descriptor_hint);
+            CallerDescriptor::find(device, self.number, pending.thread_id, hint)?.read_cached_size()
+        };
+        if pending.time.elapsed() > CALLER_WAKEUP_TIMEOUT
+            || read_kernel_size() == Some(pending.size)
+        {
+            let mut state = self.state.lock();
+            if state.pending_size.take_if(|current| *current == pending).is_some() {
+                state.confirm_size(pending.size);
+            }
+        }
+    }
+
     fn store_last_byte(
         &self,
         notifier: &Notifier,
         offset: u64,
         byte: Bytes,
     ) -> std::io::Result<bool> {
+        self.confirm_pending_size();
         let state = self.state.lock();
         // After a local write or truncation, `byte` could replace a newer one.
         if offset < state.get_minimum_size() || offset >= state.get_latest_size() {
@@ -467,9 +490,9 @@ impl CachedFile {
         change
     }
 
-    pub(crate) fn record_truncation(&self, attributes: &FileAttr) {
+    pub(crate) fn record_truncation(&self, attributes: &FileAttr, thread_id: u32) {
         let mut state = self.state.lock();
-        state.record_truncation(attributes.size);
+        state.record_truncation(attributes.size, thread_id);
         state.modify_time = Some(attributes.mtime);
     }
 

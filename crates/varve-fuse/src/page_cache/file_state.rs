@@ -28,6 +28,14 @@ pub(super) struct Correction {
     stale_count: u64,
 }
 
+/// A size that the kernel applies when `thread_id` next runs, which it does not report.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct PendingSize {
+    pub(super) size: u64,
+    pub(super) thread_id: u32,
+    pub(super) time: Instant,
+}
+
 fn get_version(contents: ContentState) -> Option<FileGeneration> {
     match contents {
         ContentState::Stable(version) => Some(version),
@@ -51,6 +59,7 @@ pub(super) struct FileState {
     pub(super) is_storing_placeholder: bool,
     /// The kernel's size is at least this, whichever replies it has discarded.
     minimum_size: u64,
+    pub(super) pending_size: Option<PendingSize>,
     /// The latest size that the kernel was given, and when.
     latest_size: u64,
     size_time: Option<Instant>,
@@ -76,6 +85,7 @@ impl FileState {
             size_version: None,
             is_storing_placeholder: false,
             minimum_size,
+            pending_size: None,
             latest_size: minimum_size,
             size_time: None,
             modify_time: None,
@@ -196,6 +206,7 @@ impl FileState {
     /// Notes that the kernel may lower its size to `size`.
     pub(super) fn limit_minimum_size(&mut self, size: u64) {
         self.minimum_size = self.minimum_size.min(size);
+        self.pending_size.take_if(|pending| pending.size > size);
     }
 
     /// Notes that the kernel has had at least `size` since it was recorded.
@@ -210,10 +221,12 @@ impl FileState {
         self.confirm_size(range.end);
     }
 
-    /// Notes the reply to a truncation, which the kernel always applies.
-    pub(super) fn record_truncation(&mut self, size: u64) {
-        self.minimum_size = size;
+    /// Notes the reply to a truncation by `thread_id`.
+    pub(super) fn record_truncation(&mut self, size: u64, thread_id: u32) {
+        let time = Instant::now();
+        self.limit_minimum_size(size);
         self.latest_size = size;
-        self.size_time = Some(Instant::now());
+        self.size_time = Some(time);
+        self.pending_size = Some(PendingSize { size, thread_id, time });
     }
 }
