@@ -31,7 +31,7 @@ use crate::file::{OpenRequest, WriteMode};
 use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
-use crate::page_cache::AttributeRequest;
+use crate::page_cache::{AttributeRequest, RequestType};
 use crate::reply::{Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
@@ -98,16 +98,19 @@ impl Adapter {
     fn run_attribute_query<R: Reply<Value = FileAttr>>(
         &self,
         request: &Request,
-        (number, default_lock): (INodeNo, KernelLock),
+        kind: RequestType,
+        number: INodeNo,
         reply: R,
         operation: impl Future<Output = Result<ReplyAttributes, Error>> + Send + 'static,
     ) {
         let Caller { thread_id, call_label, .. } = request.into();
         let classifier = &self.file_system.classifier;
+        let default_lock =
+            if kind == RequestType::Lookup { KernelLock::Inode } else { KernelLock::None };
         let get_lock = move || classifier.find_kernel_lock(thread_id).unwrap_or(default_lock);
         let operation =
             self.file_system.limit_wait(call_label, number, get_lock, Box::pin(operation));
-        let operation = self.prepare_reply(AttributeRequest::from_query(request), operation);
+        let operation = self.prepare_reply(AttributeRequest::new(request, kind), operation);
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);
     }
 
@@ -177,7 +180,7 @@ impl Filesystem for Adapter {
             Err(errno) => return reply.send_errno(errno),
         };
         let operation = self.file_system.look_up_entry(request.into(), key);
-        self.run_attribute_query(request, (parent, KernelLock::Inode), reply, operation);
+        self.run_attribute_query(request, RequestType::Lookup, parent, reply, operation);
     }
 
     fn forget(&self, _: &Request, number: INodeNo, lookup_count: u64) {
@@ -199,7 +202,7 @@ impl Filesystem for Adapter {
             monitor.record_thread(request.pid());
         }
         let operation = namespace.get_attributes(request.into(), number);
-        self.run_attribute_query(request, (number, KernelLock::None), reply, operation);
+        self.run_attribute_query(request, RequestType::GetAttributes, number, reply, operation);
     }
 
     fn setattr(
@@ -210,7 +213,7 @@ impl Filesystem for Adapter {
         // The kernel sends a size with no other change but the time, which truncation sets.
         let Some(size) = changes.size else {
             let operation = self.file_system.set_attributes(caller, number, convert_changes(&changes));
-            let operation = self.prepare_reply(AttributeRequest::from_change(request), operation);
+            let operation = self.prepare_reply(AttributeRequest::new(request, RequestType::Change), operation);
             return self.run_change(request, number, reply, operation);
         };
         let operation = self.file_system.truncate_file(caller, (number, handle), size, is_unprivileged);
@@ -271,7 +274,7 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let operation = async move { namespace.link_file(caller, number, key?).await };
-        let operation = self.prepare_reply(AttributeRequest::from_change(request), operation);
+        let operation = self.prepare_reply(AttributeRequest::new(request, RequestType::Change), operation);
         self.run_change(request, parent, reply, operation);
     }
 
@@ -438,7 +441,7 @@ impl Filesystem for Adapter {
         let caller = self.end_lookups(request, parent);
         let key = create_key(parent, name);
         let open_request = OpenRequest { flags, thread_id: caller.thread_id };
-        let attribute_request = AttributeRequest::from_change(request);
+        let attribute_request = AttributeRequest::new(request, RequestType::Change);
         self.run_change(request, parent, reply, async move {
             let key = key?;
             let start_time = BootClock.get_time();

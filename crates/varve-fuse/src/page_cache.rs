@@ -27,7 +27,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
 use varve_client::{Client, File};
 
-pub(crate) use self::cached_file::{AttributeRequest, CachedFile, ValidationRequest};
+pub(crate) use self::cached_file::{AttributeRequest, CachedFile, RequestType, ValidationRequest};
 use self::clean_pages::{CleanPages, PAGE_BYTES};
 use self::file_state::FileState;
 pub(crate) use self::file_state::PageAccess;

@@ -20,7 +20,8 @@ async fn check_listings_across_restart(removed_range: Range<usize>) {
     try_join_all((0..ENTRY_COUNT).map(|index| client.create(get_path(index), 0o644)))
         .await
         .unwrap();
-    let strict_reader = client.read_directory("/large").await.unwrap();
+    let mut strict_reader = client.read_directory("/large").await.unwrap();
+    strict_reader.read_entry().await.unwrap();
     let mut reader = client.read_directory("/large").await.unwrap().into_resumable();
     let mut library_entries = vec![reader.read_entry().await.unwrap().unwrap()];
     let mut mount_entries = std::fs::read_dir(mounts.first.join("large")).unwrap().peekable();

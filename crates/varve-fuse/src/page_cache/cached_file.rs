@@ -36,17 +36,20 @@ type SizeGuard = Arc<OwnedRwLockWriteGuard<()>>;
 pub(crate) struct AttributeRequest {
     pub(super) thread_id: u32,
     start_time: Instant,
-    is_change: bool,
+    kind: RequestType,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RequestType {
+    Lookup,
+    GetAttributes,
+    /// The kernel always applies the attributes of a change, and no program sees them.
+    Change,
 }
 
 impl AttributeRequest {
-    pub(crate) fn from_query(request: &fuser::Request) -> Self {
-        Self { thread_id: request.pid(), start_time: Instant::now(), is_change: false }
-    }
-
-    /// The kernel always applies the attributes of a change, and no program sees them.
-    pub(crate) fn from_change(request: &fuser::Request) -> Self {
-        Self { is_change: true, ..Self::from_query(request) }
+    pub(crate) fn new(request: &fuser::Request, kind: RequestType) -> Self {
+        Self { thread_id: request.pid(), start_time: Instant::now(), kind }
     }
 }
 
@@ -71,7 +74,9 @@ pub(crate) struct RunningChange<'a>(&'a CachedFile);
 
 impl Drop for RunningChange<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().change_start_time = None;
+        let mut state = self.0.state.lock();
+        state.change_start_time = None;
+        state.is_truncating = false;
     }
 }
 
@@ -240,14 +245,15 @@ impl CachedFile {
     ) -> FileAttr {
         let mut state = self.state.lock();
         let mut attributes = *reply;
+        let is_change = request.kind == RequestType::Change;
         if reply.is_exact || !state.is_readable() {
             state.record_size(reply.size, request.start_time);
             state.modify_time = Some(reply.mtime);
         }
-        if state.is_readable() && (request.is_change || !reply.is_exact) {
+        if state.is_readable() && (is_change || !reply.is_exact) {
             attributes.size = state.get_latest_size();
             attributes.mtime = state.modify_time.unwrap_or(reply.mtime);
-            if !request.is_change
+            if !is_change
                 && (attributes.size != reply.size || state.modify_time != Some(reply.mtime))
             {
                 self.notifier.discard_pending_attributes(self.number);
@@ -274,9 +280,16 @@ impl CachedFile {
             self.invalidate_all_pages().await?;
             self.raise_to_current_size(*reply).await
         };
-        let attributes = match tokio::time::timeout(STAT_DELAY_TIMEOUT, raise_size).await {
-            Ok(Ok(attributes)) => attributes,
-            _ => *reply,
+        let timeout = async {
+            tokio::time::sleep(STAT_DELAY_TIMEOUT).await;
+            // Without the store, a `stat` during a truncation would give an old size.
+            while request.kind == RequestType::GetAttributes && self.state.lock().is_truncating {
+                tokio::time::sleep(STAT_DELAY_TIMEOUT).await;
+            }
+        };
+        let attributes = tokio::select! {
+            result = raise_size => result.unwrap_or(*reply),
+            () = timeout => *reply,
         };
         self.state.lock().mark_stale();
         self.record_reply(request, ReplyAttributes { attributes, ..reply })
@@ -483,6 +496,7 @@ impl CachedFile {
     pub(crate) fn begin_truncation(&self) -> RunningChange<'_> {
         let change = self.begin_change();
         let mut state = self.state.lock();
+        state.is_truncating = true;
         // The kernel may have applied the previous truncation's reply after a store.
         state.limit_minimum_size(0);
         // After a truncation, the client may not know of other nodes' earlier writes.

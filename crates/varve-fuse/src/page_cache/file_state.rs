@@ -70,6 +70,7 @@ pub(super) struct FileState {
     pub(super) direct_extension_count: u32,
     /// Of the request for which the kernel holds the file's lock.
     pub(super) change_start_time: Option<Instant>,
+    pub(super) is_truncating: bool,
     /// Empty without a `PageAccess::Writable` handle.
     pub(super) clean_pages: CleanPages,
 }
@@ -91,6 +92,7 @@ impl FileState {
             modify_time: None,
             direct_extension_count: 0,
             change_start_time: None,
+            is_truncating: false,
             clean_pages,
         }
     }
