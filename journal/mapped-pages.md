@@ -29,11 +29,19 @@ A cached write now costs one more copy of its bytes.
 
 A time or mode is set only after a write-back, because the commit of the pages would replace it.
 
+On Linux 6.1 in QEMU, the kernel's own write-back came during an outage, on a mount with `--timeout`. The kernel marks the page clean
+after the error, so the store was gone. Waiting in write-back would make `msync` and `close` ignore the timeout. The mount now accepts
+such pages, and sends them before any other use of the file.
+
 ## `stat` during a truncation
 
 Linux 7.3 limits such a `stat` to its cached size, and the truncation starts before its request arrives. So every reply that raises the
 size first stores the last byte. Without a readable handle that byte is a zero, which an open waits out. Storing before every `stat` of
 a closed file would cost two notifications each. But a truncation by path follows its own lookup, so 4,096 recent sizes tell when it is needed.
+
+The first version counted a truncation's size as the kernel's once the reply was ready. A `stat` that was answered before the truncating
+thread woke up then got the old size: 1 to 5 of 500 calls, in 10 of 12 runs. Now that size counts only when `statx` shows it, or after
+1 s. The next 8 runs had no wrong size.
 
 ## `splice`, mappings and `copy_file_range`
 

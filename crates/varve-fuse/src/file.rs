@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicI32;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{FileAttr, FileHandle as HandleNumber, FopenFlags, OpenAccMode, OpenFlags, WriteFlags};
-use futures::{StreamExt, TryStreamExt};
 use varve_client::{Client, Error, File, OpenOptions};
 use varve_proto::{
     Attributes, CapabilitySet, Credentials, DirectoryHandle, Errno, FileHandle, FileKind,
@@ -17,13 +17,12 @@ use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
-use crate::page_cache::{FileReference, PageAccess, PageCache, ValidationRequest};
+use crate::page_cache::{FileReference, PageAccess, PageCache, PageChanges, ValidationRequest};
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
 const OPEN_FOR_EXECUTION: i32 = 0x20;
-/// Changed ranges of one write-back that are written concurrently.
-const MAX_CONCURRENT_CHANGE_COUNT: usize = 64;
+const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct OpenFile {
     pub(crate) file: Arc<File>,
@@ -35,6 +34,13 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
+    async fn write_deferred_stores(&self) -> Result<(), Error> {
+        match self.reference.access {
+            PageAccess::Writable => self.reference.file.deferred_stores.write_stores().await,
+            _ => Ok(()),
+        }
+    }
+
     fn is_direct(&self) -> bool {
         self.reference.access < PageAccess::Cached
     }
@@ -271,7 +277,10 @@ impl OpenFiles {
     pub(crate) async fn sync_all_files(&self) -> Result<(), Error> {
         let handles = self.handles.list_numbers().into_iter();
         let files = handles.filter_map(|handle| self.handles.get_handle(handle).ok());
-        let flushes = files.map(|open_file| async move { open_file.file.flush().await });
+        let flushes = files.map(|open_file| async move {
+            open_file.write_deferred_stores().await?;
+            open_file.file.flush().await
+        });
         let results = futures::future::join_all(flushes).await;
         self.client.sync_all_files().await?;
         results.into_iter().collect()
@@ -286,6 +295,7 @@ impl OpenFiles {
     ) -> Result<Bytes, Error> {
         let open_file = self.handles.get_handle(handle)?;
         let OpenFile { file, reference, .. } = &*open_file;
+        reference.file.deferred_stores.write_stores().await?;
         match fills_pages {
             true => reference.file.read_pages(file, offset, length as usize).await,
             false => file.read_at(offset, length as usize).await,
@@ -304,6 +314,7 @@ impl OpenFiles {
         let OpenFile { file, reference, .. } = &*open_file;
         if mode.is_synchronous
             || mode.is_writeback
+            || !reference.file.deferred_stores.is_empty()
             || (open_file.is_direct() && reference.file.may_use_pages())
         {
             return Ok(false);
@@ -335,6 +346,7 @@ impl OpenFiles {
         let (file, cached_file) = (&open_file.file, &open_file.reference.file);
         let end = if mode.is_append { u64::MAX } else { offset + data.len() as u64 };
         let _change = cached_file.begin_change();
+        cached_file.deferred_stores.write_stores().await?;
         let _extension = open_file.is_direct().then(|| cached_file.begin_direct_write(end));
         open_file.record_unprivileged_write(mode.unprivileged_writer);
         let (actual_offset, length) = match mode.is_append {
@@ -362,20 +374,26 @@ impl OpenFiles {
         data: Bytes,
     ) -> Result<(), Error> {
         let (file, cached_file) = (&open_file.file, &open_file.reference.file);
+        let deferred_stores = &cached_file.deferred_stores;
         // Whole pages are cheaper than their changed ranges.
         let write_whole_pages = || cached_file.try_write_whole_pages(file, offset, &data);
-        if !write_whole_pages()? {
-            let write_change = |range: std::ops::Range<usize>| {
-                file.write_at(offset + range.start as u64, &data[range])
+        if !deferred_stores.is_empty() || !write_whole_pages()? {
+            let ranges = cached_file.find_changes(offset, &data);
+            let changes = PageChanges { file: file.clone(), offset, data: data.clone(), ranges };
+            let write_changes = async {
+                deferred_stores.write_stores().await?;
+                // The first write acquires the lease, and learns of other writers.
+                let (first, others) = changes.ranges.split_at(changes.ranges.len().min(1));
+                changes.write_ranges(first).await?;
+                if !others.is_empty() && !write_whole_pages()? {
+                    changes.write_ranges(others).await?;
+                }
+                Ok::<_, Error>(())
             };
-            let mut changes = cached_file.find_changes(offset, &data);
-            // This write acquires the lease, and learns of other writers.
-            if let Some(range) = changes.pop() {
-                write_change(range).await?;
-            }
-            if !changes.is_empty() && !write_whole_pages()? {
-                let changes = futures::stream::iter(changes).map(Ok);
-                changes.try_for_each_concurrent(MAX_CONCURRENT_CHANGE_COUNT, write_change).await?;
+            if let Err(error) = write_changes.await
+                && !(error.is_retryable() && deferred_stores.try_defer(changes))
+            {
+                return Err(error);
             }
         }
         cached_file.record_pages(offset, &data);
@@ -385,22 +403,32 @@ impl OpenFiles {
     pub(crate) async fn sync_file(&self, handle: HandleNumber) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
         let _change = open_file.reference.file.begin_change();
+        open_file.reference.file.deferred_stores.write_or_discard_stores().await?;
         open_file.file.sync().await
     }
 
     /// Serves each `close`, which also ends the `fcntl` locks of the process `owner`.
     pub(crate) async fn flush_file(&self, handle: HandleNumber, owner: u64) -> Result<(), Error> {
         let open_file = self.handles.get_handle(handle)?;
+        let store_result = open_file.write_deferred_stores().await;
         let unlock = open_file.file.release_descriptor_locks(owner);
         let sync_result = open_file.file.flush().await;
-        sync_result.and(unlock.await)
+        store_result.and(sync_result).and(unlock.await)
     }
 
     /// Ends a handle after its last `close` and `munmap`: syncs the pages that were written since,
     /// and releases its `flock` and open file description locks. Nobody waits for the result.
     pub(crate) async fn release_file(&self, handle: HandleNumber) {
         let _running_release = self.running_releases.read().await;
-        let open_file = self.handles.remove_handle(handle).and_then(Arc::into_inner);
+        let Some(open_file) = self.handles.remove_handle(handle) else { return };
+        while open_file.reference.access == PageAccess::Writable
+            && let Err(error) =
+                open_file.reference.file.deferred_stores.write_or_discard_stores().await
+        {
+            tracing::warn!(%error, "cannot write a closed file's mapped pages");
+            tokio::time::sleep(RELEASE_RETRY_DELAY).await;
+        }
+        let open_file = Arc::into_inner(open_file);
         // Otherwise a request still uses the file, whose drop does the same in the background.
         let Some(file) = open_file.and_then(|open_file| Arc::into_inner(open_file.file)) else {
             return;

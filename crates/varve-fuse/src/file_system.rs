@@ -118,6 +118,7 @@ impl FileSystem {
         let reference =
             files.page_cache.add_reference(number, PageAccess::None, None, caller.thread_id);
         let _change = reference.file.begin_truncation();
+        reference.file.deferred_stores.write_stores().await?;
         // `O_TRUNC` also comes with a read-only handle.
         if let Some(handle) = handle
             && !files.handles.get_handle(handle)?.is_read_only

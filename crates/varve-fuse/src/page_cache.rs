@@ -12,6 +12,7 @@
 
 mod cached_file;
 mod clean_pages;
+mod deferred_stores;
 mod file_state;
 mod kernel_size;
 mod notifier;
@@ -29,6 +30,7 @@ use varve_client::{Client, File};
 
 pub(crate) use self::cached_file::{AttributeRequest, CachedFile, RequestType, ValidationRequest};
 use self::clean_pages::{CleanPages, PAGE_BYTES};
+pub(crate) use self::deferred_stores::PageChanges;
 use self::file_state::FileState;
 pub(crate) use self::file_state::PageAccess;
 use self::notifier::KernelNotifier;

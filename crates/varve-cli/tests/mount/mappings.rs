@@ -88,6 +88,31 @@ for servers in (["data-0", "data-1"], ["mds-3"]):
 }
 
 #[test]
+fn stores_outlive_a_write_back_that_times_out() {
+    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let output = mounts.run_python(
+        r#"
+with open(f"{SECOND}/file", "w") as file:
+    file.write("......")
+local = os.open("file", os.O_RDWR)
+mapping = mmap.mmap(local, 0)
+mapping[0]
+with pause_servers(*(f"mds-{index}" for index in range(4))):
+    mapping[:] = b"stored"
+    try:
+        mapping.flush()
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+wait_until(lambda: os.path.exists("file"))
+os.pwrite(local, b"S", 0)
+mapping.flush()
+print(open(f"{SECOND}/file").read())
+"#,
+    );
+    assert_eq!(output, "EIO\nStored\n");
+}
+
+#[test]
 fn mappings_and_splice_follow_another_mount() {
     let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_python(

@@ -12,6 +12,7 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use varve_client::{Client, Error, File};
 use varve_proto::{Attributes, ContentState, Errno, FileHandle, FileKind, InodeId, Node};
 
+use super::deferred_stores::DeferredStores;
 use super::file_state::FileState;
 use super::kernel_size::CallerDescriptor;
 use super::notifier::KernelNotifier;
@@ -87,6 +88,7 @@ pub(crate) struct CachedFile {
     pub(super) state: Mutex<FileState>,
     /// Held exclusively to correct the kernel's size, and shared to invalidate all pages.
     size_order: Arc<RwLock<()>>,
+    pub(crate) deferred_stores: DeferredStores,
     readers: Readers,
     /// Each READ into the page cache holds this shared.
     running_reads: RwLock<()>,
@@ -107,6 +109,7 @@ impl CachedFile {
             notifier,
             state: Mutex::new(state),
             size_order: Arc::default(),
+            deferred_stores: DeferredStores::default(),
             readers: Readers::default(),
             running_reads: RwLock::default(),
             is_refreshing: AtomicBool::new(false),
@@ -216,7 +219,8 @@ impl CachedFile {
     pub(super) fn start_refresh(self: Arc<Self>) {
         if !self.is_refreshing.swap(true, Relaxed) {
             tokio::spawn(async move {
-                if let Err(error) = self.refresh_pages().await {
+                let write_result = self.deferred_stores.write_stores().await;
+                if let Err(error) = self.refresh_pages().await.and(write_result) {
                     tracing::debug!(number = self.number.0, %error, "cannot refresh an open file");
                 }
                 self.is_refreshing.store(false, Relaxed);
@@ -476,11 +480,12 @@ impl CachedFile {
     }
 
     /// Makes the kernel send the stores to mappings.
-    pub(crate) async fn write_back_mappings(&self) -> Result<(), Errno> {
+    pub(crate) async fn write_back_mappings(&self) -> Result<(), Error> {
         if !self.state.lock().may_have_dirty_pages() {
             return Ok(());
         }
-        self.invalidate_all_pages().await
+        self.invalidate_all_pages().await?;
+        self.deferred_stores.write_stores().await
     }
 
     pub(crate) fn get_change_start_time(&self) -> Option<Instant> {
