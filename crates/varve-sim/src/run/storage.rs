@@ -2,6 +2,7 @@
 
 mod bad_blocks;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -90,14 +91,20 @@ impl Run {
         host.get_replicator().get_map().groups[shard.to_index()].targets.clone()
     }
 
-    /// The copies to an empty disk must finish although changes and checkpoints never pause.
+    /// The copies to an empty disk must succeed at once, although changes and checkpoints never pause.
     fn run_copy_under_load(&mut self, server: MetadataServerId) {
         self.cluster.apply_fault(Fault::KillServer(server));
         let disk = Disk::format_disk(server, self.cluster.get_config(), Default::default());
         self.cluster.replace_disk(server, disk);
         self.cluster.apply_fault(Fault::StartServer(server));
         let deadline = self.cluster.get_time() + PROGRESS_TIMEOUT * 2;
+        let mut copies = BTreeMap::new();
         while !self.has_all_replicas(server) {
+            let stores = self.cluster.get_host(server).expect("it is running").iterate_stores();
+            for (store, _) in stores.filter(|(store, _)| store.generation.0 != 0) {
+                let first_copy = *copies.entry(store.shard).or_insert(store);
+                assert_eq!(store, first_copy, "the log did not continue the first copy");
+            }
             assert!(
                 self.cluster.get_time() < deadline,
                 "the copies to server {server} do not finish"
