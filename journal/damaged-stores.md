@@ -46,3 +46,6 @@ still fails if its search for overlap meets a bad block, so a checkpoint then go
 | A second checkpoint at the same position replaced the retained table of the first, so **a slow copy silently lacked changes** | The digests of checkpoints, in 4 of 980 seeds |
 | A follower that missed a table's announcement never got it | 2 of 3,000 seeds |
 | Keys that end in zero bytes share one prefix, which the bisection could not separate | 2 of 3,000 seeds |
+
+In 6 of 6,000 seeds keys could not be merged, each after the shard had been down to one copy. In the one examined, the former follower had the range
+intact, but the leader had restarted and so no longer had the log between their checkpoints.

@@ -152,24 +152,43 @@ impl Cluster {
     pub fn check_stores(&mut self) {
         let servers = self.get_all_shards();
         // The first checkpoint that completes may have begun before the request.
-        for _ in 0..2 {
-            let count_checkpoints =
-                |cluster: &Self, id| cluster.get_status(id).counters.checkpoint_count;
-            let counts: Vec<u64> = servers.iter().map(|id| count_checkpoints(self, id)).collect();
-            self.get_all_servers()
-                .iter()
-                .for_each(|id| self.apply_fault(Fault::RequestCheckpoint(id)));
-            self.wait_until(PROGRESS_TIMEOUT, |cluster| {
-                let is_late =
-                    |id: &ShardId| count_checkpoints(cluster, *id) == counts[id.to_index()];
-                servers
-                    .iter()
-                    .find(is_late)
-                    .map_or(Ok(()), |id| Err(format!("server {id} has no new checkpoint")))
-            });
+        if !(self.write_checkpoints() && self.write_checkpoints()) {
+            // A server may notice an earlier fault only now, and hand over.
+            self.wait_until_settled();
+            assert!(self.write_checkpoints() && self.write_checkpoints(), "leaders keep changing");
         }
         let stores = Vec::from_iter(servers.iter().map(|id| self.copy_leader_store(id)));
         run_fsck(stores.iter(), self.get_config().get_initial_server_count());
+    }
+
+    /// Waits for a further checkpoint of each shard. Returns false if a leader changes before.
+    fn write_checkpoints(&mut self) -> bool {
+        let list_counts = |cluster: &Self| {
+            Vec::from_iter(cluster.get_all_shards().iter().map(|shard| {
+                let count = cluster
+                    .get_state_machine(shard)
+                    .map(|it| it.get_status().counters.checkpoint_count);
+                (cluster.find_leader(shard), count)
+            }))
+        };
+        let initial_counts = list_counts(self);
+        let has_same_leaders = |cluster: &Self| {
+            list_counts(cluster)
+                .iter()
+                .zip(&initial_counts)
+                .all(|(new, old)| new.0.is_some() && new.0 == old.0)
+        };
+        self.get_all_servers().iter().for_each(|id| self.apply_fault(Fault::RequestCheckpoint(id)));
+        self.wait_until(PROGRESS_TIMEOUT, |cluster| {
+            match list_counts(cluster).iter().zip(&initial_counts).position(|(new, old)| new == old)
+            {
+                Some(shard) if has_same_leaders(cluster) => {
+                    Err(format!("shard {shard} has no new checkpoint"))
+                }
+                _ => Ok(()),
+            }
+        });
+        has_same_leaders(self)
     }
 
     fn copy_leader_store(&self, shard: ShardId) -> MemoryStore {

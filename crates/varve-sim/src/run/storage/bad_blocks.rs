@@ -126,9 +126,10 @@ impl Run {
         let deadline = self.cluster.get_time() + PROGRESS_TIMEOUT * 4;
         loop {
             let stores = list_member_stores(&self.cluster, shard);
+            let had_one_copy =
+                self.cluster.environment.replica_audit.single_copy_shards.contains(shard);
+
             if stores.iter().flatten().any(|store| !store.is_complete()) {
-                let had_one_copy =
-                    self.cluster.environment.replica_audit.single_copy_shards.contains(shard);
                 assert!(had_one_copy, "shard {shard} lost keys that a member could read");
                 return false;
             }
@@ -137,6 +138,9 @@ impl Run {
             {
                 return true;
             }
+            // A new replica waits for a former member that may have the keys.
+            let rebuild_delay = self.cluster.get_config().host_settings.replication.rebuild_delay;
+            let deadline = deadline + rebuild_delay * u32::from(had_one_copy);
             assert!(self.cluster.get_time() < deadline, "shard {shard} is not repaired");
             self.cluster.run_for(SECOND / 10);
         }
