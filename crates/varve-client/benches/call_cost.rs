@@ -50,10 +50,14 @@ fn answer_frame(shard: ShardId, sequence: u64, frame: &[u8], output: &mut Vec<u8
     let (header, mut frame) = ChannelHeader::split_frame(frame).unwrap();
     let kind = if header.kind == SectionKind::Open { SectionKind::Opened } else { header.kind };
     ChannelHeader { kind, ..header }.append_encoded(output);
+    if kind == SectionKind::Relay {
+        return append_encoded(&RelayedRenewal { send_nanoseconds: 0, timers: Vec::new() }, output);
+    }
     if kind == SectionKind::Renewal {
         let timer = TimerRenewal { attachment, last_revocation: 0, term_milliseconds: 1000 };
         let renewal = Renewal {
             request: decode_next(&mut frame).unwrap(),
+            socket: 0,
             hold_microseconds: 0,
             queue_delay_milliseconds: 0,
             shards: vec![(shard, Some(timer))],

@@ -3,13 +3,15 @@
 //! The host answers probes and renewals itself, so they wait behind no shard's queue.
 
 mod overflow;
+mod relay;
 mod socket;
 
 use rustc_hash::FxHashMap;
 use varve_core::{LeaseTimer, ProtocolError};
 use varve_proto::codec::decode_value;
-use varve_proto::{ChannelHeader, RenewalRequest, SectionKind, ShardId};
+use varve_proto::{ChannelHeader, MetadataServerId, RenewalRequest, SectionKind, ShardId};
 
+pub use self::relay::RelayMessage;
 use self::socket::{Channel, ClientSocket};
 use crate::context::Context;
 use crate::led_shards::{LedShard, LedShards};
@@ -98,6 +100,7 @@ impl ClientRouter {
                     }
                 }
             }
+            (SectionKind::Relay, _) => relay::forward_request(socket, decode_value(body)?, context),
             (SectionKind::Open, None) => client.send_close(shard, number, context),
             (SectionKind::Open, Some(led)) => {
                 check_overflow(led, self.queue_bytes)?;
@@ -128,6 +131,16 @@ impl ClientRouter {
             (SectionKind::Data | SectionKind::Close, _) => {}
         }
         Ok(())
+    }
+
+    pub(crate) fn handle_relay_message(
+        &mut self,
+        peer: MetadataServerId,
+        message: RelayMessage,
+        shards: &LedShards,
+        context: &mut Context,
+    ) {
+        relay::handle_message(peer, message, &mut self.sockets, shards, context);
     }
 
     /// A requested renewal follows the frame, so that it does not overtake the frame's revocations.

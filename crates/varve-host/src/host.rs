@@ -394,6 +394,9 @@ impl Host {
                 let destination = Leadership { shard: destination, epoch };
                 self.peers.deliver_frame(peer, source, destination, frame, &mut self.shards);
             }
+            HostMessage::Relay(message) => {
+                self.clients.handle_relay_message(peer, message, &self.shards, &mut self.context)
+            }
             HostMessage::EmptyDisk => self.empty_disk.record_empty_peer(peer),
             HostMessage::ShardStarted { shard, epoch } => {
                 if epoch == LeaderEpoch(0) {

@@ -31,6 +31,7 @@ mod store;
 mod store_set;
 mod suspension;
 
+pub use client_router::RelayMessage;
 pub use config::{Conditions, HostConfig, HostSettings};
 pub use context::Notice;
 pub use copy::{ChunkRead, CopyId, CopyRequest, CopyResponse, CopyWrites, KeyChunk};

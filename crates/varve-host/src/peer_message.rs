@@ -8,7 +8,7 @@ use varve_replica::StorageReport;
 
 use crate::frame_queue::FrameQueues;
 use crate::monitor::ShardProgress;
-use crate::{CopyRequest, CopyResponse, Endpoint, StoreId, TableId};
+use crate::{CopyRequest, CopyResponse, Endpoint, RelayMessage, StoreId, TableId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum HostMessage<'a> {
@@ -34,6 +34,7 @@ pub enum HostMessage<'a> {
     Transfer(TransferMessage),
     /// Follows each heartbeat, for the shards that the sender serves.
     Progress(Vec<ShardProgress>),
+    Relay(RelayMessage),
 }
 
 /// Moves the contents of stores.
@@ -74,6 +75,7 @@ impl HostMessage<'_> {
     pub(crate) fn send_to(&self, server: MetadataServerId, queues: &mut FrameQueues) {
         let traffic = match self {
             Self::EmptyDisk
+            | Self::Relay(_)
             | Self::ShardFrame { .. }
             | Self::ShardStarted { .. }
             | Self::ShardStopped { .. } => PeerTraffic::Commit,

@@ -28,6 +28,8 @@ pub enum SectionKind {
     /// A [`MapSummary`], for a connection that has requested a renewal. It precedes the first
     /// `Renewal` after the map has changed. A server sends it at once when it learns of a new server.
     MapSummary,
+    /// A client's [`RelayRequest`], or a server's [`RelayedRenewal`]. It needs no channel.
+    Relay,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,12 +97,29 @@ pub struct RenewalRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     pub request: RenewalRequest,
+    /// The server's number for this connection.
+    pub socket: u64,
     /// From the arrival of `request` to this answer, which is no part of the round trip.
     pub hold_microseconds: u64,
     /// How long a new change waits for admission on this server.
     pub queue_delay_milliseconds: u16,
     /// The shards of the connection's channels that the server serves under a valid leader lease.
     pub shards: Vec<(ShardId, Option<TimerRenewal>)>,
+}
+
+/// Asks the receiver to fetch renewals from other servers, which spares those a packet from and to
+/// the client. Each answer waits for a `Data` section to accompany, and may never come.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayRequest {
+    pub send_nanoseconds: u64,
+    /// Each server, with the [`Renewal::socket`] of the client's connection to it.
+    pub sources: Vec<(MetadataServerId, u64)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayedRenewal {
+    pub send_nanoseconds: u64,
+    pub timers: Vec<(ShardId, TimerRenewal)>,
 }
 
 #[cfg(test)]

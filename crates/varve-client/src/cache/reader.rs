@@ -1,6 +1,7 @@
 //! Answering queries from the leases that are valid at one instant.
 
 use smallvec::SmallVec;
+use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, Attributes, Credentials, DirectoryEntry, DirectoryHandle, Errno,
     FileKind, InodeId, LeaseGeneration, LeaseKey, LeasedFile, Listing, MonotonicTime, Name, Node,
@@ -37,6 +38,8 @@ pub(crate) struct CacheReader<'a> {
     now: MonotonicTime,
     /// Shards whose timer should be renewed by a request of its own.
     pub(crate) renewal_shards: ShardSet,
+    /// Shards whose timer should be renewed if that needs no request of its own.
+    pub(crate) expiring_shards: ShardSet,
     /// Shards with a lease that was needed, but whose timer has run out.
     lapsed_shards: ShardSet,
     /// The leases of `lapsed_shards` are used too.
@@ -53,6 +56,7 @@ impl<'a> CacheReader<'a> {
             cache,
             now,
             renewal_shards: ShardSet::EMPTY,
+            expiring_shards: ShardSet::EMPTY,
             lapsed_shards: ShardSet::EMPTY,
             ignores_timers: false,
             origin: None,
@@ -74,8 +78,11 @@ impl<'a> CacheReader<'a> {
             if !self.ignores_timers {
                 return None;
             }
-        } else if self.now + timer.renewal_margin > timer.expiry {
-            self.renewal_shards.insert(shard);
+        } else if self.now + LEASE_TERM / 2 > timer.expiry {
+            self.expiring_shards.insert(shard);
+            if self.now + timer.renewal_margin > timer.expiry {
+                self.renewal_shards.insert(shard);
+            }
         }
         lease.is_referenced = true;
         if !lease.is_for_path_walks {

@@ -13,6 +13,7 @@ use super::channel::{FrameContext, Transmission};
 use super::connection::NextSection;
 use super::link::{Link, LinkState};
 use super::links::Links;
+use super::relay::Relays;
 use super::renewal::{resume_waiters, wait_for_renewals};
 use super::retry::{plan_retry, shorten_backoff};
 use super::router::{ChannelEvent, Router};
@@ -37,6 +38,7 @@ pub(super) struct Dispatcher {
     pub(super) router: Router,
     /// Includes the calls that wait for renewals.
     pub(super) renewal_waiters: BTreeSet<usize>,
+    pub(super) relays: Relays,
     pub(super) root_squash: bool,
     pub(super) counters: ClientCounters,
     pub(super) notice_handler: NoticeHandler,
@@ -56,6 +58,7 @@ impl Dispatcher {
             cache: Cache::new(config.options.cache_capacity),
             router: Router::new(config),
             renewal_waiters: BTreeSet::new(),
+            relays: Relays::default(),
             root_squash: config.root_squash,
             counters: ClientCounters::default(),
             notice_handler: Arc::new(|_, _| {}),
@@ -83,6 +86,7 @@ impl Dispatcher {
         let mut reader = CacheReader::new(&mut self.cache, now);
         let result = read(&mut reader);
         self.counters.cache_hit_count += reader.hit_count;
+        self.relays.expiring_shards = self.relays.expiring_shards | reader.expiring_shards;
         for shard in reader.renewal_shards.iter() {
             self.router.renew_early(shard, now);
         }
@@ -280,6 +284,9 @@ impl Dispatcher {
         get_time: impl Fn() -> MonotonicTime,
     ) -> bool {
         let (start, time) = (output.len(), LazyCell::new(get_time));
+        if self.relays.take_request(connection.server, &self.router, output, || *time) {
+            return true;
+        }
         while let Some(section) = self.router.take_section(connection, output, || *time) {
             self.counters.probe_count += u64::from(matches!(section, NextSection::AppendedProbe));
             let NextSection::Data(shard) = section else { return true };
@@ -319,7 +326,7 @@ impl Dispatcher {
         output: &mut Vec<u8>,
         now: MonotonicTime,
     ) {
-        let Self { calls, links, cache, body_buffer, router, .. } = self;
+        let Self { calls, links, cache, body_buffer, router, relays, .. } = self;
         let call = &mut calls[index];
         call.queued_on.remove(shard);
         if !call.is_waiting() {
@@ -334,6 +341,9 @@ impl Dispatcher {
             }
             Transmission::Sent => {
                 call.record_send(shard, now);
+                if let CallRequest::Change { .. } = call.request {
+                    relays.record_change(shard, router, now);
+                }
                 self.counters.sent_request_count += 1;
                 // A coordinator that cannot decide a transaction answers probes, but not its request.
                 if let Some(timeout) = links.get_options().unreachable_timeout {

@@ -27,7 +27,7 @@ pub(super) struct Latency {
     /// Includes the queues of the network and of the server's sockets, but no shard's.
     round_trip: Duration,
     queue_delay: Duration,
-    update_time: MonotonicTime,
+    pub(super) update_time: MonotonicTime,
 }
 
 impl Latency {
@@ -57,6 +57,12 @@ impl Latency {
     #[inline]
     pub(super) fn get_probe_delay(self) -> Duration {
         MAX_PROBE_DELAY.min(LEASE_TERM / 4 + self.queue_delay + self.round_trip * 2)
+    }
+
+    /// Like [`Self::get_probe_delay`], while other servers report that the shard has not moved. The
+    /// probe then serves only to detect a fault of the connection.
+    pub(super) fn get_max_probe_delay(self) -> Duration {
+        LEASE_TERM * 2 + self.queue_delay.min(LEASE_TERM * 2)
     }
 
     /// Returns how long after a probe the shards that it has not confirmed are suspect.

@@ -320,12 +320,17 @@ impl Link {
             // If this tick is late, this process was paused, which does not count against the shard.
             start_time = start_time + (now - check_time);
         }
-        let takeover_end = router.get_takeover_end(self.shard);
-        if now < takeover_end {
-            self.silence = Some(Silence { start_time, check_time: takeover_end, is_probed });
+        let latency = router.get_latency(self.shard, now);
+        let mut probe_time = router.get_takeover_end(self.shard);
+        if !is_probed {
+            let max_delay = self.options.unreachable_timeout.unwrap_or(Duration::MAX) / 2;
+            let latest_time = start_time + latency.get_max_probe_delay().min(max_delay);
+            probe_time = probe_time.max(router.get_map_expiry(self.shard).min(latest_time));
+        }
+        if now < probe_time {
+            self.silence = Some(Silence { start_time, check_time: probe_time, is_probed });
             return;
         }
-        let latency = router.get_latency(self.shard, now);
         let delay = if is_probed { latency.get_probe_delay() } else { latency.get_probe_timeout() };
         self.silence = Some(Silence { start_time, check_time: now + delay, is_probed: true });
         self.is_suspect |= is_probed;

@@ -25,6 +25,7 @@ mod links;
 mod pacing;
 mod pending_call;
 mod receive;
+mod relay;
 mod renewal;
 mod retry;
 mod router;

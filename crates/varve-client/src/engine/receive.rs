@@ -11,7 +11,7 @@ use varve_proto::{
 use super::channel::{FIRST_CALL_TAG, SESSION_TAG};
 use super::dispatcher::Dispatcher;
 use super::link::{Link, LinkState};
-use super::renewal::handle_renewal;
+use super::renewal::{handle_relayed_renewal, handle_renewal, renew_timer};
 use super::{CallRequest, CallResponse, ConnectionId};
 use crate::Error;
 use crate::cache::GrantOrigin;
@@ -59,6 +59,7 @@ fn handle_section(
         }
         SectionKind::Data => {}
         SectionKind::Renewal => handle_renewal(dispatcher, connection, &decode_value(body)?, now),
+        SectionKind::Relay => handle_relayed_renewal(dispatcher, decode_value(body)?, now),
         SectionKind::Opened => router.handle_opened(server, header),
         SectionKind::Close => router.handle_close(server, header, decode_value(body)?, now),
         SectionKind::MapSummary => router.handle_map_summary(decode_value(body)?, now),
@@ -232,14 +233,8 @@ impl Receiver<'_> {
             if is_change(&call.request) {
                 origin = GrantOrigin::Change;
             }
-            let margin =
-                self.dispatcher.router.get_latency(update.shard, self.now).get_renewal_margin();
-            self.dispatcher.cache.renew_timer(
-                update.shard,
-                update.get_renewal(),
-                call.send_time,
-                margin,
-            );
+            let send_time = call.send_time;
+            renew_timer(self.dispatcher, update.shard, update.get_renewal(), send_time, self.now);
         }
         self.dispatcher.cache.insert_grants(update, origin);
         Ok(())

@@ -3,7 +3,10 @@
 //! They wait for one probe per server instead of each sending a request. Otherwise a slow server,
 //! whose timers lapse most often, would get the most queries.
 
-use varve_proto::{Errno, MetadataServerId, MonotonicTime, QueryOutput, Renewal, ShardSet};
+use varve_proto::{
+    Errno, MetadataServerId, MonotonicTime, QueryOutput, RelayedRenewal, Renewal, ShardId,
+    ShardSet, TimerRenewal,
+};
 
 use super::dispatcher::Dispatcher;
 use super::{CallRequest, CallResponse, ConnectionId};
@@ -60,6 +63,7 @@ pub(super) fn handle_renewal(
     now: MonotonicTime,
 ) {
     dispatcher.router.handle_renewal(connection, renewal, now);
+    dispatcher.relays.set_socket(connection.server, renewal.socket);
     dispatcher.handle_channel_events(now);
     let send_time = now.min(MonotonicTime(renewal.request.send_nanoseconds));
     for &(shard, timer) in &renewal.shards {
@@ -74,11 +78,36 @@ pub(super) fn handle_renewal(
             dispatcher.confirm_shard(shard, now);
         }
         if let Some(timer) = timer {
-            let margin = dispatcher.router.get_latency(shard, now).get_renewal_margin();
-            dispatcher.cache.renew_timer(shard, timer, send_time, margin);
+            renew_timer(dispatcher, shard, timer, send_time, now);
         }
     }
     resume_waiters(dispatcher, renewal.request.is_probe.then_some(connection.server), now);
+}
+
+#[inline]
+pub(super) fn handle_relayed_renewal(
+    dispatcher: &mut Dispatcher,
+    renewal: RelayedRenewal,
+    now: MonotonicTime,
+) {
+    let send_time = now.min(MonotonicTime(renewal.send_nanoseconds));
+    for (shard, timer) in renewal.timers {
+        renew_timer(dispatcher, shard, timer, send_time, now);
+    }
+    resume_waiters(dispatcher, None, now);
+}
+
+/// `send_time` is that of the request that caused `renewal`.
+#[inline]
+pub(super) fn renew_timer(
+    dispatcher: &mut Dispatcher,
+    shard: ShardId,
+    renewal: TimerRenewal,
+    send_time: MonotonicTime,
+    now: MonotonicTime,
+) {
+    let margin = dispatcher.router.get_latency(shard, now).get_renewal_margin();
+    dispatcher.cache.renew_timer(shard, renewal, send_time, margin);
 }
 
 /// Answers the waiting calls that the cache now can, and sends those that it no longer will.

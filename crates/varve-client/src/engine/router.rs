@@ -23,6 +23,9 @@ use super::{ConnectionId, Disconnection, DriverEvent, EngineConfig};
 /// How long a failed attempt waits for another server's map before its link learns of the failure.
 const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A new leader waits about this long before it serves, so a map of this age delays no call.
+const MAP_LIFETIME: Duration = Duration::from_millis(400);
+
 /// What a shard's link has to be told.
 pub(super) enum ChannelEvent {
     Opened,
@@ -195,6 +198,16 @@ impl Router {
         if self.open_channel(shard, self.routes[shard.to_index()].channel, now) {
             self.events.push_back((shard, ChannelEvent::Opened));
         }
+    }
+
+    /// Returns until when a map from a server other than its leader shows that `shard` has not moved.
+    pub(super) fn get_map_expiry(&self, shard: ShardId) -> MonotonicTime {
+        let leader = self.get_leader(shard);
+        let others = self.connections.iter().flatten().filter(|it| it.id.server != leader);
+        let renewal_time = others.map(|connection| connection.latency.update_time).max();
+        renewal_time
+            .filter(|_| self.is_replicated)
+            .map_or(MonotonicTime(0), |time| time + MAP_LIFETIME)
     }
 
     pub(super) fn get_takeover_end(&self, shard: ShardId) -> MonotonicTime {

@@ -218,6 +218,7 @@ impl Harness {
                 let header = ChannelHeader { kind: SectionKind::Close, ..header };
                 self.send_section(server, header, &encode_value(&Some(leader)));
             }
+            SectionKind::Relay => {}
             SectionKind::Renewal => match decode_value(body).unwrap() {
                 RenewalRequest { is_probe: false, .. } => {}
                 probe if self.silent.contains(MetadataServerId(server)) => {
@@ -266,6 +267,7 @@ impl Harness {
         };
         let renewal = Renewal {
             request,
+            socket: 0,
             hold_microseconds: 0,
             queue_delay_milliseconds: self.queue_delay_milliseconds,
             shards: shards.iter().map(|shard| (shard, Some(renew_timer(shard)))).collect(),

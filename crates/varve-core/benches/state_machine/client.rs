@@ -33,6 +33,7 @@ fn answer_as_host(shard: ShardId, header: ChannelHeader, body: &[u8]) -> Vec<u8>
     }
     header.encode_section(&encode_value(&Renewal {
         request: decode_value(body).unwrap(),
+        socket: 0,
         hold_microseconds: 0,
         queue_delay_milliseconds: 0,
         shards: vec![(shard, None)],
@@ -87,6 +88,7 @@ impl ClientNode {
                     (ChannelHeader { kind: SectionKind::Data, .. }, body) => {
                         shards[shard.to_index()].push_frame(sender, body.to_vec())
                     }
+                    (ChannelHeader { kind: SectionKind::Relay, .. }, _) => {}
                     (header, body) => self
                         .engine
                         .handle_frame(connection, &answer_as_host(*shard, header, body))

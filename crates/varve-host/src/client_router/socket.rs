@@ -1,14 +1,12 @@
 //! One client connection: its channels, and the sections that the host sends on it by itself.
 
-use std::time::Duration;
-
 use serde::Serialize;
 use smallvec::SmallVec;
 use varve_core::{LeaseTimer, ProtocolError};
 use varve_proto::codec::append_encoded;
 use varve_proto::{
-    ChannelHeader, MapSummary, MonotonicTime, Renewal, RenewalRequest, SectionKind, ShardId,
-    ShardSet,
+    ChannelHeader, MapSummary, MetadataServerId, MonotonicTime, RelayedRenewal, Renewal,
+    RenewalRequest, SectionKind, ShardId, ShardSet, TimerRenewal,
 };
 
 use crate::context::Context;
@@ -34,6 +32,8 @@ pub(super) struct ClientSocket {
     pub(super) unread_reply_count: usize,
     /// The unanswered request, with its arrival time.
     pub(super) renewal_request: Option<(RenewalRequest, MonotonicTime)>,
+    /// The latest of each source server, until a frame can carry them.
+    pub(super) relayed_renewals: Vec<(MetadataServerId, RelayedRenewal)>,
     /// The map's sequence number and the server count of the last summary.
     map_version: Option<(u64, usize)>,
 }
@@ -47,6 +47,7 @@ impl ClientSocket {
             blocked_shards: ShardSet::EMPTY,
             unread_reply_count: 0,
             renewal_request: None,
+            relayed_renewals: Vec::new(),
             map_version: None,
         }
     }
@@ -113,25 +114,38 @@ impl ClientSocket {
         self.send_value(ChannelHeader::from_kind(SectionKind::MapSummary), &summary, context);
     }
 
-    /// Answers the renewal request, if there is one.
+    /// Returns each shard with a channel and a valid leader lease, and renews its timer for a request
+    /// that arrived at `receive_time`.
     #[inline]
-    pub(super) fn send_renewal(&mut self, shards: &mut LedShards, context: &mut Context) {
+    pub(super) fn renew_timers(
+        &self,
+        receive_time: MonotonicTime,
+        shards: &LedShards,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = (ShardId, Option<TimerRenewal>)> {
+        self.channels.iter().filter_map(move |Channel { shard, timer, .. }| {
+            let led = &shards.0[shard];
+            let renew_timer =
+                |timer: &LeaseTimer| timer.renew_from_host(receive_time, led.durable_position);
+            (led.is_serving && now < led.lease.output_end)
+                .then(|| (*shard, timer.as_ref().and_then(renew_timer)))
+        })
+    }
+
+    /// Sends the relayed renewals, and answers the renewal request if there is one.
+    #[inline]
+    pub(super) fn send_renewal(&mut self, shards: &LedShards, context: &mut Context) {
+        while let Some((_, renewal)) = self.relayed_renewals.pop() {
+            self.send_value(ChannelHeader::from_kind(SectionKind::Relay), &renewal, context);
+        }
         let Some((request, receive_time)) = self.renewal_request.take() else { return };
         self.send_map_summary(context);
-        let mut served_shards = Vec::with_capacity(self.channels.len());
-        let mut queue_delay = Duration::ZERO;
-        for Channel { shard, timer, .. } in &self.channels {
-            let led = shards.get_shard(*shard);
-            if led.is_serving && context.now < led.lease.output_end {
-                let renewal = timer
-                    .as_ref()
-                    .and_then(|timer| timer.renew_from_host(receive_time, led.durable_position));
-                served_shards.push((*shard, renewal));
-                queue_delay = queue_delay.max(led.queue_delay);
-            }
-        }
+        let served_shards = Vec::from_iter(self.renew_timers(receive_time, shards, context.now));
+        let queue_delays = served_shards.iter().map(|(shard, _)| shards.0[shard].queue_delay);
+        let queue_delay = queue_delays.max().unwrap_or_default();
         let renewal = Renewal {
             request,
+            socket: self.id.0,
             hold_microseconds: (context.now - receive_time).as_micros() as u64,
             queue_delay_milliseconds: queue_delay.as_millis().try_into().unwrap_or(u16::MAX),
             shards: served_shards,
