@@ -1,17 +1,22 @@
-//! `varve mds`, with a thread for each led shard that reclaims and repairs the contents of its files.
-//! That thread is an ordinary client of the metadata and data servers.
+//! `varve mds`, with a worker for each led shard that reclaims and repairs the contents of its files.
 
 use std::io;
 use std::process::ExitCode;
-
-use std::thread::JoinHandle;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
-use varve_client::{ClientOptions, Connector, ShardAccess, run_reclaim_worker, run_repair_worker};
+use tokio::task::JoinHandle;
+use tokio_util::task::LocalPoolHandle;
+use varve_client::{
+    Client, ClientOptions, Connector, ShardAccess, run_reclaim_worker, run_repair_worker,
+};
 use varve_core::{scan_files, scan_queue};
-use varve_proto::{DataRepairStatus, FilePage, InodeId, QueueReason, ShardId};
+use varve_proto::{
+    DataRepairStatus, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+};
 
 use varve_host::HostError;
 use varve_mds::{MdsArgs, ShardHandle};
@@ -23,8 +28,9 @@ const OLD_DISK_EXIT_CODE: u8 = 78;
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn run_metadata_server(args: MdsArgs) -> Result<ExitCode> {
-    match varve_mds::run_server(args, |config, shard| {
-        Ok(Box::new(WorkerThread::start(config, LedShard(shard))?))
+    match varve_mds::run_server(args, |config| {
+        let workers = Workers::new(config)?;
+        Ok(Arc::new(move |shard| Box::new(workers.start_worker(LedShard(shard)))))
     }) {
         Err(error) if matches!(error.downcast_ref(), Some(HostError::OldDisk(_))) => {
             crate::client::report_error(&error);
@@ -34,42 +40,59 @@ pub(crate) fn run_metadata_server(args: MdsArgs) -> Result<ExitCode> {
     }
 }
 
-/// Dropping it stops the thread, which releases the store.
-struct WorkerThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+/// What the workers of all shards share.
+struct Workers {
+    /// Scans of the stores block its thread, so the client has another.
+    pool: LocalPoolHandle,
+    client: Client,
+    _client_runtime: Runtime,
+    rebuild_delay: Duration,
+}
 
-impl WorkerThread {
-    fn start(config: &ClusterConfig, shard: LedShard) -> Result<Self> {
+impl Workers {
+    fn new(config: &ClusterConfig) -> Result<Self> {
         let connector = Connector::with_role(config.clone(), Role::Server)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let rebuild_delay = config.get_data_rebuild_delay();
-        let (stop_sender, stop_receiver) = oneshot::channel();
-        let run_workers = async move || {
-            let unreachable_timeout = Some(UNREACHABLE_TIMEOUT);
-            let client = connector
-                .create_client(ClientOptions { unreachable_timeout, ..Default::default() });
-            tokio::select! {
-                _ = stop_receiver => {}
-                Err(error) = run_repair_worker(&client, &shard, rebuild_delay) => {
-                    tracing::error!(%error, "the repair worker stopped");
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            builder.worker_threads(1).thread_name("worker-client").enable_all().build()?;
+        let options =
+            ClientOptions { unreachable_timeout: Some(UNREACHABLE_TIMEOUT), ..Default::default() };
+        let client = runtime.block_on(async { connector.create_client(options) });
+        Ok(Self {
+            pool: LocalPoolHandle::new(1),
+            client,
+            _client_runtime: runtime,
+            rebuild_delay: config.get_data_rebuild_delay(),
+        })
+    }
+
+    fn start_worker(&self, shard: LedShard) -> WorkerTask {
+        let (client, rebuild_delay) = (self.client.clone(), self.rebuild_delay);
+        let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+        WorkerTask(
+            Some(stop_sender),
+            self.pool.spawn_pinned(move || async move {
+                tokio::select! {
+                    _ = stop_receiver => {}
+                    Err(error) = run_repair_worker(&client, &shard, rebuild_delay) => {
+                        tracing::error!(%error, "the repair worker stopped");
+                    }
+                    Err(error) = run_reclaim_worker(&client, &shard) => {
+                        tracing::error!(%error, "the reclaim worker stopped");
+                    }
                 }
-                Err(error) = run_reclaim_worker(&client, |after, count| shard.scan_queue(after, count)) => {
-                    tracing::error!(%error, "the reclaim worker stopped");
-                }
-            }
-        };
-        let thread = std::thread::Builder::new()
-            .name("data-worker".into())
-            .spawn(move || runtime.block_on(run_workers()))?;
-        Ok(Self(Some((stop_sender, thread))))
+            }),
+        )
     }
 }
 
-impl Drop for WorkerThread {
+/// Dropping it waits until the task has released the store.
+struct WorkerTask(Option<oneshot::Sender<()>>, JoinHandle<()>);
+
+impl Drop for WorkerTask {
     fn drop(&mut self) {
-        if let Some((stop_sender, thread)) = self.0.take() {
-            drop(stop_sender);
-            let _ = thread.join();
-        }
+        self.0 = None;
+        let _ = futures::executor::block_on(&mut self.1);
     }
 }
 
@@ -98,6 +121,19 @@ impl ShardAccess for LedShard {
 
     async fn list_queue_changes(&self) -> io::Result<Vec<(InodeId, Option<QueueReason>)>> {
         self.0.call_server(|shard| shard.list_queue_changes()).await.map_err(convert_call_error)
+    }
+
+    async fn reclaim_files(
+        &self,
+        step: ReclaimStep,
+        inodes: Vec<InodeId>,
+    ) -> io::Result<ReclaimBatch> {
+        let call = self.0.call_server(move |shard| shard.reclaim_files(step, &inodes));
+        let batch = call.await.map_err(convert_call_error)?;
+        if !batch.closed_files.is_empty() {
+            self.0.flush_log().await.map_err(convert_call_error)?;
+        }
+        Ok(batch)
     }
 
     fn publish_status(&self, status: DataRepairStatus) {

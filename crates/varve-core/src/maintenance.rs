@@ -1,8 +1,8 @@
 //! Changes that an administrator makes: repairs, and the replacement of a peer's lost disk.
 
 use serde::{Deserialize, Serialize};
-use varve_namespace::{Action, Stripe, ValidationContext};
-use varve_proto::{LogPosition, Name, Node, ShardId};
+use varve_namespace::{Action, ReadError, ReclaimPlan, Stripe, ValidationContext};
+use varve_proto::{InodeId, LogPosition, Name, Node, ReclaimBatch, ReclaimStep, ShardId};
 use varve_txn::{EngineRecord, SettledRange};
 
 use crate::LogVersion;
@@ -78,6 +78,34 @@ pub(crate) fn attempt_repair(context: &mut Context, action: &Action) -> RepairSt
     }
     context.database.commit_local(&record, &locks, &mut context.outbox);
     RepairStatus::Applied
+}
+
+/// Applies `step` to each of `inodes` that is ready for it.
+pub(crate) fn reclaim_files(
+    context: &mut Context,
+    step: ReclaimStep,
+    inodes: &[InodeId],
+) -> ReclaimBatch {
+    let mut batch = ReclaimBatch::default();
+    for &inode in inodes {
+        match context.database.namespace.plan_reclaim(inode, step) {
+            Ok(ReclaimPlan { action, closed_data }) => {
+                match action.map(|action| attempt_repair(context, &action)) {
+                    None | Some(RepairStatus::Applied) => {
+                        batch.closed_files.extend(closed_data.map(|data| (inode, data)))
+                    }
+                    Some(RepairStatus::Pending) => batch.pending_inodes.push(inode),
+                    Some(_) => {}
+                }
+            }
+            Err(ReadError::Miss(key)) => {
+                context.start_load(key, None);
+                batch.pending_inodes.push(inode);
+            }
+            Err(ReadError::Errno(_)) => {}
+        }
+    }
+    batch
 }
 
 pub(crate) fn get_lost_peer_status(context: &Context, peer: ShardId) -> LostPeerStatus {

@@ -50,7 +50,10 @@ pub struct MdsArgs {
 }
 
 /// Runs a server until SIGTERM or SIGINT, or until an error stops it.
-pub fn run_server(args: MdsArgs, shard_task: ShardTask) -> Result<()> {
+pub fn run_server(
+    args: MdsArgs,
+    create_shard_task: fn(&ClusterConfig) -> Result<ShardTask>,
+) -> Result<()> {
     let config = ClusterConfig::load_file(&args.config)?;
     let mut defaults = ServerOptions::new(config, MetadataServerId(args.server), args.directory);
     defaults.host_settings.copy_bytes_per_second = args.copy_kib_per_second << 10;
@@ -60,7 +63,7 @@ pub fn run_server(args: MdsArgs, shard_task: ShardTask) -> Result<()> {
         store_cache_bytes: (args.store_cache_mib as usize) << 20,
         pins_event_loop: args.pin_event_loop,
         is_fault_injection_enabled: args.enable_fault_injection,
-        shard_task: Some(shard_task),
+        shard_task: Some(create_shard_task(&defaults.config)?),
         ..defaults
     };
     // The usual soft limit of 1,024 is below one descriptor per client node.

@@ -28,10 +28,10 @@ pub(crate) const DEFAULT_STORE_CACHE_MIB: u32 = 1024;
 
 /// Starts background work on a shard that the server has begun to lead. The result is
 /// dropped when it stops leading.
-pub type ShardTask = fn(&ClusterConfig, ShardHandle) -> Result<Box<dyn Send>>;
+pub type ShardTask = Arc<dyn Fn(ShardHandle) -> Box<dyn Send> + Send + Sync>;
 
 /// What a server needs to start.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct ServerOptions {
     pub config: ClusterConfig,
     pub server: MetadataServerId,
@@ -189,8 +189,7 @@ fn create_shard_hook(
     inbox: Arc<Inbox>,
 ) -> ShardHook {
     let list_absent_peers = control.watch_absent_peers(options.settings.start_timeout);
-    let config = options.config.clone();
-    let shard_task = options.shard_task;
+    let shard_task = options.shard_task.clone();
     Box::new(move |led, shard| {
         // Only without replicas does an absent server imply an absent shard.
         if led.leadership.epoch == LeaderEpoch(0) {
@@ -199,6 +198,6 @@ fn create_shard_hook(
                 .set_absent_peers(list_absent_peers().to_unreplicated_shards());
         }
         let handle = ShardHandle { inbox: inbox.clone(), led: led.clone() };
-        shard_task.map(|start_task| start_task(&config, handle)).transpose()
+        Ok(shard_task.as_ref().map(|start_task| start_task(handle)))
     })
 }

@@ -16,6 +16,7 @@ mod operation;
 mod planner;
 mod prefetch;
 mod rank;
+mod reclaim;
 mod repair;
 mod schema;
 mod store;
@@ -36,6 +37,7 @@ pub use namespace::{InodeCounts, Namespace, ReadError};
 pub use planner::{Placement, Plan, PlanContext, PlanError, RemoteStateHints, plan_change};
 pub use prefetch::{PrefetchKey, PrefetchKeys};
 pub use rank::{RankProgress, RankRepair, RankRequest, RankResponse};
+pub use reclaim::ReclaimPlan;
 pub use repair::{Repair, StripeCounts};
 pub use schema::{Inode, InodeExtension, MAX_INLINE_ENTRY_COUNT, ParentLink, Stripe, Times};
 pub use store::{

@@ -345,14 +345,6 @@ pub enum DataChange {
         eviction_count: u64,
         request: LockRequest,
     },
-    /// Closes a file without links to all clients, so that its objects may be deleted. Gives
-    /// `EBUSY` while it has an open lease. The sender has waited one term since the last unlink.
-    /// The layout must still have `revision`.
-    BeginReclaim {
-        revision: u64,
-    },
-    /// Removes the inode of a file whose objects are deleted.
-    FinishReclaim,
     /// Applies all `changes` and raises the epoch, if that is still `epoch`. The generation stays.
     ChangeCopies {
         epoch: DataEpoch,
@@ -435,4 +427,23 @@ pub enum Notice {
     RecallLease { inode: InodeId, generation: FileGeneration, tag: u64 },
     /// The client sends `Query::ReportWrites` with `tag` at once.
     RequestReport { inode: InodeId, tag: u64 },
+}
+
+/// What a shard's worker does to a file that has had no link for one hold term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReclaimStep {
+    /// Unless the file is held, closes it to all clients, so that its objects may be deleted. A file
+    /// without objects is removed at once.
+    Begin,
+    /// Removes the inode of a file whose objects are deleted.
+    Finish,
+}
+
+/// The result of one [`ReclaimStep`] on several files.
+#[derive(Debug, Default)]
+pub struct ReclaimBatch {
+    /// The files for which the step must be repeated shortly.
+    pub pending_inodes: Vec<InodeId>,
+    /// The closed files, whose objects remain.
+    pub closed_files: Vec<(InodeId, DataState)>,
 }

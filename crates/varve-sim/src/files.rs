@@ -6,22 +6,21 @@ mod injector;
 mod mirror;
 mod repair_worker;
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use varve_check::coherence::FileOperation;
 use varve_client::{Client, ClientOptions, run_reclaim_worker};
-use varve_core::{Settings, scan_queue};
-use varve_proto::{DataServerId, Errno, InodeId, QueueReason, STRIPE_UNIT_BYTES};
+use varve_core::Settings;
+use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES};
 
 use self::caller::{Caller, WINDOW_BYTES, Workload};
 use self::history::History;
 use self::injector::FileInjector;
 pub use self::mirror::FIRST_MIRROR_SEED;
 use self::mirror::{Mirroring, draw_mirroring};
+use self::repair_worker::SimulatedShardAccess;
 use crate::cluster::{Cluster, PROGRESS_TIMEOUT, Task};
 use crate::config::ClusterConfig;
 use crate::data_server::DataFault;
@@ -54,8 +53,7 @@ struct FileRun {
     workload: Rc<Workload>,
     history: Rc<History>,
     slots: Vec<Slot>,
-    /// What the reclaim worker sees of all servers' queues.
-    reclaim_queue: Rc<RefCell<BTreeMap<InodeId, QueueReason>>>,
+    shards: Vec<Rc<SimulatedShardAccess>>,
 }
 
 /// Runs `seed` of the file workload, and panics on any violation.
@@ -115,19 +113,21 @@ impl FileRun {
         let mut cluster = Cluster::start_cluster(config);
         cluster.environment.scheduler.stragglers =
             random.bool().then_some(Stragglers { period: 8, max_delay });
-        let reclaim_queue = Rc::<RefCell<BTreeMap<_, _>>>::default();
-        let queue = reclaim_queue.clone();
-        cluster.spawn_task(client_count, async move |client| {
-            let Err(error) =
-                run_reclaim_worker(&client, |_, _| Ok(Vec::from_iter(queue.borrow().clone())))
-                    .await;
-            panic!("the reclaim worker stopped: {error}");
-        });
+        let shards = Vec::from_iter(
+            cluster.get_all_shards().iter().map(|id| Rc::new(SimulatedShardAccess::new(id))),
+        );
+        for shard in shards.clone() {
+            cluster.spawn_task(client_count, async move |client| {
+                let Err(error) = run_reclaim_worker(&client, &*shard).await;
+                panic!("the reclaim worker stopped: {error}");
+            });
+        }
         let history =
             Rc::new(History::new(cluster.get_config(), client_count, workload.has_sole_writer));
         let mut injector = FileInjector::new(random.fork(), client_count, history.clone());
-        let mirroring = is_mirrored
-            .then(|| Mirroring::start_workers(random.fork(), &mut cluster, &mut injector));
+        let mirroring = is_mirrored.then(|| {
+            Mirroring::start_workers(random.fork(), shards.clone(), &mut cluster, &mut injector)
+        });
         let mut run = Self {
             random,
             cluster,
@@ -136,7 +136,7 @@ impl FileRun {
             workload,
             history,
             slots: Vec::new(),
-            reclaim_queue,
+            shards,
         };
         for index in 0..client_count * run.random.draw_from(&[1, 2]) {
             let slot = run.create_slot(index % client_count);
@@ -157,20 +157,16 @@ impl FileRun {
 
     fn run_for(&mut self, duration: Duration) {
         self.injector.run_cluster(&mut self.cluster, duration);
+        self.shards.iter().for_each(|shard| shard.serve_calls(&mut self.cluster));
+        // Runs the tasks that the replies have woken.
+        self.cluster.spawn_task(self.cluster.get_config().get_client_count() - 1, async |_| ());
         if let Some(mirroring) = &self.mirroring {
-            mirroring.serve_workers(&mut self.cluster);
+            mirroring.record_marks();
         }
         for index in 0..self.slots.len() {
             let Slot { client, node, .. } = self.slots[index];
             if node != self.injector.nodes[client] {
                 self.slots[index] = self.create_slot(client);
-            }
-        }
-        let mut queue = self.reclaim_queue.borrow_mut();
-        queue.clear();
-        for disk in self.cluster.get_all_servers().iter().map(|id| self.cluster.get_disk(id)) {
-            for store in disk.list_stores().into_iter().filter_map(|id| disk.find_store(id)) {
-                queue.extend(scan_queue(store, None, usize::MAX).expect("the store is intact"));
             }
         }
     }
@@ -324,7 +320,9 @@ impl FileRun {
             }
         });
         self.run_for(HOLD_TERM);
-        self.wait_until("all files were reclaimed", |run| run.reclaim_queue.borrow().is_empty());
+        self.wait_until("all files were reclaimed", |run| {
+            run.shards.iter().all(|shard| shard.queue.borrow().is_empty())
+        });
         for server in &self.cluster.data_servers {
             let inodes = server.disk.list_files();
             assert!(

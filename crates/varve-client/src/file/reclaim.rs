@@ -1,97 +1,121 @@
 //! The work that a shard queues: deleting objects, confirming epochs, and ending the
 //! write-sharing of idle files.
 
-use std::io;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use varve_proto::{
-    CopyId, DataChange, DataRequest, DataServerId, DataSettings, DataState, InodeId, MonotonicTime,
-    QueueReason,
+    CopyId, DataRequest, DataServerId, DataSettings, DataState, InodeId, MonotonicTime,
+    QueueReason, ReclaimStep,
 };
 
 use super::attributes::stat_file;
 use super::home::FileHome;
-use super::repair::fetch_settings;
+use super::repair::{ShardAccess, fetch_settings};
 use super::sharing::confirm_epoch;
 use crate::data_engine::DataEngine;
 use crate::{Client, Error};
 
 /// Queue entries that one pass holds in memory.
 const MAX_PASS_ENTRY_COUNT: usize = 4 << 20;
-/// Files whose requests are in flight together.
-const BATCH_FILE_COUNT: usize = 512;
+/// Files that the shard handles in one call.
+const BATCH_FILE_COUNT: usize = 256;
+/// The usual time between the starts of two batches. A pass that would then last over half a hold
+/// term uses less, so that it keeps up with any rate of unlinks.
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a step is tried on a file that is locked, leased or not in memory.
+const ATTEMPT_COUNT: u32 = 4;
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(5);
 
-/// Works through one shard's queue, forever. `scan_queue` returns up to the given
-/// count of entries after the given inode, in inode order.
+/// Works through the queue of `shard`, forever.
 ///
 /// Each pass waits one hold term between reading an entry and acting on it. That is what
-/// protects a file that was opened just before its last unlink.
+/// protects a file that was opened just before its last unlink. A file whose work fails stays in
+/// the queue for the next pass.
 pub async fn run_reclaim_worker(
     client: &Client,
-    scan_queue: impl Fn(Option<InodeId>, usize) -> io::Result<Vec<(InodeId, QueueReason)>>,
+    shard: &impl ShardAccess,
 ) -> Result<std::convert::Infallible, Error> {
     let service = client.get_data_service()?;
+    let engine = &service.engine;
     let mut cursor = None;
     let mut settings = DataSettings::default();
     loop {
-        let mut entries = scan_queue(cursor, MAX_PASS_ENTRY_COUNT).unwrap_or_else(|error| {
+        let mut entries = shard.scan_queue(cursor, MAX_PASS_ENTRY_COUNT).unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the reclaim queue");
             Vec::new()
         });
         // Entries that wait for a dead server must not hide the ones after them.
         cursor = entries.get(MAX_PASS_ENTRY_COUNT - 1).map(|(inode, _)| *inode);
-        service.engine.sleep(service.hold_term + service.hold_term / 10).await;
-        settings = fetch_settings(&service.engine, &settings).await;
+        engine.sleep(service.hold_term + service.hold_term / 10).await;
+        settings = fetch_settings(engine, &settings).await;
         entries.retain(|(_, reason)| *reason != QueueReason::RemovedCopy);
+        let batch_count = entries.len().div_ceil(BATCH_FILE_COUNT).max(1) as u32;
+        let interval = BATCH_INTERVAL.min(service.hold_term / 2 / batch_count);
         for entries in entries.chunks(BATCH_FILE_COUNT) {
-            process_entries(client, &settings, entries).await?;
+            let select_inodes = |is_unlinked: bool| {
+                let selected =
+                    entries.iter().filter(move |it| (it.1 == QueueReason::Unlinked) == is_unlinked);
+                Vec::from_iter(selected.map(|(inode, _)| *inode))
+            };
+            let homes =
+                select_inodes(false).into_iter().map(|inode| FileHome { client, service, inode });
+            futures::join!(
+                reclaim_files(client, engine, shard, &settings, select_inodes(true)),
+                join_all(Vec::from_iter(homes.map(settle_writes))),
+                engine.sleep(interval),
+            );
         }
     }
 }
 
-/// A file whose work fails stays in the queue for the next pass.
-async fn process_entries(
+async fn settle_writes(home: FileHome<'_>) -> Option<()> {
+    let data = home.get_state().await.ok()?.data?;
+    if data.sharing.is_shared() {
+        // A stat ends the sharing if the writes have stopped.
+        stat_file(home).await.ok()?;
+    } else if data.get_unconfirmed_truncations().next().is_some() {
+        confirm_epoch(home, &data, home.client.compute_deadline()).await.ok()?;
+    }
+    Some(())
+}
+
+async fn reclaim_files(
     client: &Client,
+    engine: &DataEngine,
+    shard: &impl ShardAccess,
     settings: &DataSettings,
-    entries: &[(InodeId, QueueReason)],
-) -> Result<(), Error> {
-    let service = client.get_data_service()?;
-    let get_home = |inode| FileHome { client, service, inode };
-    let begin_work = |&(inode, reason): &(InodeId, QueueReason)| async move {
-        let home = get_home(inode);
-        let data = home.get_state().await.ok()?.data?;
-        if reason == QueueReason::Unlinked {
-            return Some((inode, begin_reclaim(home, data).await?));
-        } else if data.sharing.is_shared() {
-            // A stat ends the sharing if the writes have stopped.
-            stat_file(home).await.ok()?;
-        } else if data.get_unconfirmed_truncations().next().is_some() {
-            confirm_epoch(home, &data, client.compute_deadline()).await.ok()?;
-        }
-        None
-    };
-    let files = join_all(entries.iter().map(begin_work).collect::<Vec<_>>()).await;
-    let mut files: Vec<_> = files.into_iter().flatten().collect();
-    let engine = &service.engine;
-    for (_, copies) in &mut files {
+    inodes: Vec<InodeId>,
+) {
+    let mut files = Vec::new();
+    for (inode, data) in apply_step(engine, shard, ReclaimStep::Begin, inodes).await {
+        let mut copies = list_object_ids(&data);
         copies.retain(|copy| !settings.removed_servers.contains(&copy.server));
+        files.push((inode, copies));
     }
     let deleted_inodes = delete_objects(engine, &files, client.compute_deadline()).await;
-    let finish_work = |inode| get_home(inode).change_data(DataChange::FinishReclaim);
-    join_all(deleted_inodes.into_iter().map(finish_work).collect::<Vec<_>>()).await;
-    Ok(())
+    apply_step(engine, shard, ReclaimStep::Finish, deleted_inodes).await;
 }
 
-/// Returns the file's objects once no client can use them or add to them.
-async fn begin_reclaim(home: FileHome<'_>, data: DataState) -> Option<Vec<CopyId>> {
-    if !data.is_reclaiming {
-        home.change_data(DataChange::BeginReclaim { revision: data.layout.revision }).await.ok()?;
-        if data.layout.is_empty() {
-            return Some(list_object_ids(&home.get_state().await.ok()?.data?));
+/// Returns the closed files.
+async fn apply_step(
+    engine: &DataEngine,
+    shard: &impl ShardAccess,
+    step: ReclaimStep,
+    mut inodes: Vec<InodeId>,
+) -> Vec<(InodeId, DataState)> {
+    let mut closed_files = Vec::new();
+    for attempt_index in 0..ATTEMPT_COUNT {
+        if inodes.is_empty() {
+            break;
         }
+        engine.sleep(ATTEMPT_INTERVAL * attempt_index).await;
+        let Ok(batch) = shard.reclaim_files(step, inodes).await else { break };
+        closed_files.extend(batch.closed_files);
+        inodes = batch.pending_inodes;
     }
-    Some(list_object_ids(&data))
+    closed_files
 }
 
 /// Returns the copies and the removed copies of a file.

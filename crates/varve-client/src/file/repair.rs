@@ -20,7 +20,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use varve_proto::{DataRepairStatus, FilePage, InodeId, QueueReason, ShardId};
+use varve_proto::{
+    DataRepairStatus, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+};
 
 use self::compare::Throttle;
 use self::queue::QueueCounts;
@@ -34,7 +36,7 @@ use crate::{Client, Error};
 /// How often the worker reads the data servers' latest heartbeats.
 const POLL_PERIOD: Duration = Duration::from_millis(250);
 
-/// What a repair worker needs from the shard that it runs beside. A call gives `NotConnected` before
+/// What a worker needs from the shard that it runs beside. A call gives `NotConnected` before
 /// the shard has started, and after it has stopped.
 pub trait ShardAccess {
     fn get_id(&self) -> ShardId;
@@ -53,6 +55,12 @@ pub trait ShardAccess {
         &self,
     ) -> impl Future<Output = io::Result<Vec<(InodeId, Option<QueueReason>)>>>;
     fn publish_status(&self, status: DataRepairStatus);
+    /// Returns once the changes are durable.
+    fn reclaim_files(
+        &self,
+        step: ReclaimStep,
+        inodes: Vec<InodeId>,
+    ) -> impl Future<Output = io::Result<ReclaimBatch>>;
 }
 
 struct Worker<'a> {

@@ -2,15 +2,15 @@
 
 use varve_namespace::Action;
 use varve_proto::{
-    DataRepairStatus, InodeId, LogPosition, QueueReason, SessionId, ShardCounters, ShardId,
-    ShardSet, ShardStatus,
+    DataRepairStatus, InodeId, LogPosition, QueueReason, ReclaimBatch, ReclaimStep, SessionId,
+    ShardCounters, ShardId, ShardSet, ShardStatus,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
 
 use super::ShardStateMachine;
 use crate::context::Context;
-use crate::maintenance::{attempt_repair, get_lost_peer_status};
+use crate::maintenance::{attempt_repair, get_lost_peer_status, reclaim_files};
 use crate::{
     ClusterSnapshotState, LatencyHistogram, LogRecord, LostPeerStatus, RepairStatus, Replacement,
 };
@@ -142,6 +142,16 @@ impl ShardStateMachine {
         let status = attempt_repair(&mut self.context, action);
         self.run_ready_work();
         status
+    }
+
+    /// The caller deletes no object before the log is durable.
+    pub fn reclaim_files(&mut self, step: ReclaimStep, inodes: &[InodeId]) -> ReclaimBatch {
+        if !self.is_starting_changes() {
+            return ReclaimBatch { pending_inodes: inodes.to_vec(), closed_files: Vec::new() };
+        }
+        let batch = reclaim_files(&mut self.context, step, inodes);
+        self.run_ready_work();
+        batch
     }
 
     pub fn get_lost_peer_status(&self, peer: ShardId) -> LostPeerStatus {

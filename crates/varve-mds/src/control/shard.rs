@@ -55,7 +55,7 @@ impl ShardHandle {
         Ok(())
     }
 
-    pub(super) async fn flush_log(&self) -> Result<()> {
+    pub async fn flush_log(&self) -> Result<()> {
         let position = self.call_server(ShardStateMachine::request_log_flush).await?;
         self.wait_until(move |server| server.is_log_durable(position)).await
     }

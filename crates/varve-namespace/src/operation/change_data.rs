@@ -81,10 +81,6 @@ impl Planner<'_> {
         let mut inode = self.namespace.get_inode(file)?.clone();
         let extension = inode.extension.get_or_insert_default();
         let mut data = match (extension.data.take(), change) {
-            (Some(data), DataChange::FinishReclaim) if data.is_reclaiming => {
-                self.add_step(self.get_shard().into(), Action::RemoveInode { id })?;
-                return Ok(ChangeOutput::Done);
-            }
             (Some(data), _) if data.is_reclaiming => return Err(Errno::ENOENT.into()),
             (Some(data), _) => data,
             (None, DataChange::Initialize { .. } | DataChange::SetCopyCount { .. }) => {
@@ -213,17 +209,6 @@ impl FileUpdate<'_> {
                 self.data.mapping_holder.take_if(|it| *it == holder);
             }
             DataChange::SetLock { .. } => unreachable!("`plan_set_lock` plans locks"),
-            DataChange::BeginReclaim { revision } if revision != self.data.layout.revision => {
-                return Err(Errno::ESTALE);
-            }
-            DataChange::BeginReclaim { .. }
-                if self.inode.link_count == 0 && !self.open_leases.is_file_held(self.id) =>
-            {
-                self.data.is_reclaiming = true;
-            }
-            DataChange::BeginReclaim { .. } | DataChange::FinishReclaim => {
-                return Err(Errno::EBUSY);
-            }
             DataChange::ChangeCopies { epoch, ref changes } => {
                 change_copies(self.data, epoch, changes)?
             }

@@ -80,6 +80,7 @@ pub(super) struct Mirroring {
 impl Mirroring {
     pub(super) fn start_workers(
         mut random: Rng,
+        shards: Vec<Rc<SimulatedShardAccess>>,
         cluster: &mut Cluster,
         injector: &mut FileInjector,
     ) -> Self {
@@ -87,9 +88,6 @@ impl Mirroring {
         let has_victim = config.data_replica_count > 1 && !random.draw_one_in(4);
         injector.victim = has_victim.then(|| DataServerId(random.u16(..config.data_server_count)));
         let worker_client = config.get_client_count() - 1;
-        let shards = Vec::from_iter(
-            cluster.get_all_shards().iter().map(|id| Rc::new(SimulatedShardAccess::new(id))),
-        );
         let rebuild_delay = Duration::from_secs(random.draw_from(&[1, 600]));
         for shard in shards.clone() {
             cluster.spawn_task(worker_client, async move |client| {
@@ -110,10 +108,7 @@ impl Mirroring {
         }
     }
 
-    pub(super) fn serve_workers(&self, cluster: &mut Cluster) {
-        self.shards.iter().for_each(|shard| shard.serve_calls(cluster));
-        // Runs the tasks that the replies have woken.
-        cluster.spawn_task(self.worker_client, async |_| ());
+    pub(super) fn record_marks(&self) {
         for (_, data) in self.list_linked_files() {
             let is_joining = data.layout.list_copies().any(|(_, copy)| copy.is_joining);
             for (name, is_reached) in [

@@ -1,4 +1,4 @@
-//! Connects a production repair worker, which runs on a client's machine, to its simulated shard.
+//! Connects the production workers, which run on a client's machine, to their simulated shard.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -6,7 +6,9 @@ use std::io;
 use futures::channel::oneshot;
 use varve_client::ShardAccess;
 use varve_core::{ShardStateMachine, scan_files, scan_queue};
-use varve_proto::{DataRepairStatus, FilePage, FileState, InodeId, QueueReason, ShardId};
+use varve_proto::{
+    DataRepairStatus, FilePage, FileState, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+};
 
 use crate::cluster::Cluster;
 
@@ -44,7 +46,10 @@ impl SimulatedShardAccess {
         }
     }
 
-    async fn call_shard<T: 'static>(&self, call: fn(&mut ShardStateMachine) -> T) -> T {
+    async fn call_shard<T: 'static>(
+        &self,
+        call: impl FnOnce(&mut ShardStateMachine) -> T + 'static,
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
         self.calls.borrow_mut().push(Box::new(move |shard| drop(sender.send(call(shard)))));
         receiver.await.expect("a call is kept until it runs")
@@ -99,6 +104,25 @@ impl ShardAccess for SimulatedShardAccess {
 
     async fn list_queue_changes(&self) -> io::Result<Vec<(InodeId, Option<QueueReason>)>> {
         Ok(self.call_shard(|shard| shard.list_queue_changes()).await)
+    }
+
+    /// Repeats the step until its result is durable, because a restart may undo it.
+    async fn reclaim_files(
+        &self,
+        step: ReclaimStep,
+        inodes: Vec<InodeId>,
+    ) -> io::Result<ReclaimBatch> {
+        loop {
+            let inodes = inodes.clone();
+            let call = self.call_shard(move |shard| {
+                let batch = shard.reclaim_files(step, &inodes);
+                let position = shard.request_log_flush();
+                shard.is_log_durable(position).then_some(batch)
+            });
+            if let Some(batch) = call.await {
+                return Ok(batch);
+            }
+        }
     }
 
     fn publish_status(&self, status: DataRepairStatus) {

@@ -1,0 +1,45 @@
+//! The last changes of a file without links.
+
+use varve_proto::{DataState, FileHandle, FileKind, InodeId, ReclaimStep};
+
+use crate::{Action, Namespace, ReadError};
+
+/// Both parts are `None` for a file that must stay as it is.
+#[derive(Default)]
+pub struct ReclaimPlan {
+    pub action: Option<Action>,
+    /// Lists the objects to delete once `action` is durable.
+    pub closed_data: Option<DataState>,
+}
+
+impl Namespace {
+    pub fn plan_reclaim(
+        &mut self,
+        id: InodeId,
+        step: ReclaimStep,
+    ) -> Result<ReclaimPlan, ReadError> {
+        let mut inode = self.get_inode(FileHandle { inode: id, kind: FileKind::Regular })?.clone();
+        let Some(data) = inode.extension.as_mut().and_then(|extension| extension.data.as_mut())
+        else {
+            return Ok(ReclaimPlan::default());
+        };
+        let removal = ReclaimPlan { action: Some(Action::RemoveInode { id }), closed_data: None };
+        Ok(match (step, data.is_reclaiming) {
+            (ReclaimStep::Finish, true) => removal,
+            (ReclaimStep::Begin, true) => {
+                ReclaimPlan { action: None, closed_data: Some(data.clone()) }
+            }
+            (ReclaimStep::Finish, false) => ReclaimPlan::default(),
+            _ if inode.link_count > 0 || self.holds.is_file_held(id) => ReclaimPlan::default(),
+            _ if data.layout.is_empty() && data.removed_copies.is_empty() => removal,
+            _ => {
+                data.is_reclaiming = true;
+                let closed_data = Some(data.clone());
+                ReclaimPlan {
+                    action: Some(Action::PutInode { id, inode, is_new: false }),
+                    closed_data,
+                }
+            }
+        })
+    }
+}
