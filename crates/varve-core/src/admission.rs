@@ -23,7 +23,9 @@ use crate::fair_queue::FairQueue;
 /// Period of the check for slow participants.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Every coordinator has a limit for a slow participant, so each is this much lower than its own.
-const PARTICIPANT_LIMIT_DIVISOR: usize = 8;
+const PARTICIPANT_LIMIT_DIVISOR: usize = 4;
+/// The count of votes over which a participant's latency is averaged.
+const VOTE_WINDOW: u32 = 8;
 
 /// Bounds on the work of one shard. They affect speed, never correctness.
 #[derive(Debug, Clone)]
@@ -44,7 +46,7 @@ impl Default for AdmissionSettings {
     fn default() -> Self {
         Self {
             initial_limit: 256,
-            min_limit: 16,
+            min_limit: 64,
             target_latency: Duration::from_millis(150),
             queue_bytes: 64 << 20,
             iteration_request_count: 2048,
@@ -52,19 +54,20 @@ impl Default for AdmissionSettings {
     }
 }
 
+#[derive(Default)]
 struct Participant {
     /// Running changes that lack its vote.
     awaited_vote_count: usize,
     /// When it last voted, or began to owe a vote.
     progress_time: MonotonicTime,
-    /// On `awaited_vote_count`.
-    limit: AdaptiveLimit,
+    mean_vote_latency: Duration,
     queue: FairQueue<Box<ChangeTask>>,
 }
 
 impl Participant {
-    fn is_full(&self) -> bool {
-        self.awaited_vote_count >= self.limit.get_value()
+    fn is_full(&self, shard_limit: &AdaptiveLimit) -> bool {
+        let limit = shard_limit.get_value().div_ceil(PARTICIPANT_LIMIT_DIVISOR);
+        self.awaited_vote_count >= limit.max(self.queue.get_client_count())
     }
 
     fn get_silence(&self, now: MonotonicTime) -> Duration {
@@ -99,19 +102,12 @@ pub(crate) struct Admission {
 impl Admission {
     pub(crate) fn new(settings: AdmissionSettings) -> Self {
         let AdmissionSettings { initial_limit, min_limit, target_latency, .. } = settings;
-        let participant_limit = min_limit.div_ceil(PARTICIPANT_LIMIT_DIVISOR);
-        let create_participant = |_| Participant {
-            awaited_vote_count: 0,
-            progress_time: MonotonicTime::default(),
-            limit: AdaptiveLimit::new(participant_limit, participant_limit, target_latency),
-            queue: FairQueue::default(),
-        };
         Self {
             limit: AdaptiveLimit::new(initial_limit, min_limit, target_latency),
             transaction_count: 0,
             local_commits: VecDeque::new(),
             queue: FairQueue::default(),
-            participants: (0..MAX_SHARD_COUNT).map(create_participant).collect(),
+            participants: (0..MAX_SHARD_COUNT).map(|_| Participant::default()).collect(),
             limited_peers: ShardSet::EMPTY,
             next_check: MonotonicTime::default(),
             start_budget: settings.iteration_request_count,
@@ -133,7 +129,7 @@ impl Admission {
         let is_slow = |peer: &ShardId| {
             let participant = &self.participants[peer.to_index()];
             let silence = participant.get_silence(context.now.monotonic);
-            silence.max(participant.limit.get_median_latency()) > target_latency
+            silence.max(participant.mean_vote_latency) > target_latency
         };
         let mut slow_peers: ShardSet = reachable.iter().filter(is_slow).collect();
         // The cause is then this shard, or the load on all.
@@ -145,18 +141,8 @@ impl Admission {
         let is_awaited = |peer: &ShardId| self.participants[peer.to_index()].awaited_vote_count > 0;
         let unreachable = context.membership.get_all_shards() - reachable;
         slow_peers = slow_peers | unreachable.iter().filter(is_awaited).collect();
-        slow_peers.iter().for_each(|peer| self.start_limiting(peer));
         let has_queue = |peer: &ShardId| !self.participants[peer.to_index()].queue.is_empty();
         self.limited_peers = slow_peers | self.limited_peers.iter().filter(has_queue).collect();
-    }
-
-    fn start_limiting(&mut self, peer: ShardId) {
-        if !self.limited_peers.contains(peer) {
-            self.limited_peers.insert(peer);
-            let participant = &mut self.participants[peer.to_index()];
-            let initial_limit = self.settings.initial_limit / PARTICIPANT_LIMIT_DIVISOR;
-            participant.limit.set_value(initial_limit.max(participant.awaited_vote_count));
-        }
     }
 
     fn iterate_limited(&self) -> impl Iterator<Item = &Participant> {
@@ -172,7 +158,7 @@ impl Admission {
 
     #[inline]
     fn has_capacity(&self) -> bool {
-        self.start_budget > 0 && self.get_usage() < self.limit.get_value()
+        self.start_budget > 0 && self.get_usage() < self.get_limit()
     }
 
     /// Returns whether a new change starts without queueing.
@@ -186,7 +172,7 @@ impl Admission {
     /// Returns whether a change that has waited for a lock, a revocation or the store continues
     /// without queueing again. It has priority, but many such changes may resume together.
     pub(crate) fn may_resume(&self) -> bool {
-        self.get_usage() < self.limit.get_value() * 2
+        self.get_usage() < self.get_limit() * 2
     }
 
     /// Checks the queue for `peer` or, without one, the shard's own queue.
@@ -217,7 +203,7 @@ impl Admission {
     pub(crate) fn find_full_participant(&self, voters: ShardSet) -> Option<ShardId> {
         (voters & self.limited_peers).iter().find(|peer| {
             let participant = &self.participants[peer.to_index()];
-            participant.is_full() || !participant.queue.is_empty()
+            participant.is_full(&self.limit) || !participant.queue.is_empty()
         })
     }
 
@@ -228,7 +214,7 @@ impl Admission {
         now: MonotonicTime,
     ) {
         record_mark("change_queued_for_participant");
-        self.start_limiting(peer);
+        self.limited_peers.insert(peer);
         let ChangeTask { connection, byte_count, .. } = *task;
         task.queue_time = now;
         self.participants[peer.to_index()].queue.push_back(connection, task, byte_count, now);
@@ -247,7 +233,7 @@ impl Admission {
             } else if participant.get_silence(now) >= context.settings.request_timeout {
                 Some((peer, Verdict::Refuse(peer)))
             } else {
-                (!participant.is_full()).then_some((peer, Verdict::Start))
+                (!participant.is_full(&self.limit)).then_some((peer, Verdict::Start))
             }
         })
     }
@@ -269,7 +255,7 @@ impl Admission {
 
     /// Returns when an iteration may find work for [`Self::pop_change`] without further input.
     pub(crate) fn get_next_deadline(&self, context: &Context) -> MonotonicTime {
-        if !self.queue.is_empty() && self.get_usage() < self.limit.get_value()
+        if !self.queue.is_empty() && self.get_usage() < self.get_limit()
             || self.find_due_participant(context).is_some()
         {
             MonotonicTime::default()
@@ -304,7 +290,6 @@ impl Admission {
                 participant.progress_time = now;
             }
             participant.awaited_vote_count += 1;
-            participant.limit.record_usage(participant.awaited_vote_count);
         }
         self.limit.record_usage(self.get_usage());
     }
@@ -326,7 +311,8 @@ impl Admission {
         let participant = &mut self.participants[peer.to_index()];
         participant.awaited_vote_count -= 1;
         participant.progress_time = now;
-        participant.limit.record_completion(start_time, now);
+        participant.mean_vote_latency =
+            (participant.mean_vote_latency * (VOTE_WINDOW - 1) + (now - start_time)) / VOTE_WINDOW;
         if missing_voters.is_empty() {
             self.transaction_count -= 1;
             if (voters & self.limited_peers).is_empty() {
@@ -344,8 +330,10 @@ impl Admission {
         }
     }
 
+    /// A shard for which many clients wait takes a larger share of what it has in common with others.
+    #[inline]
     pub(crate) fn get_limit(&self) -> usize {
-        self.limit.get_value()
+        self.limit.get_value().max(self.queue.get_client_count() / 2)
     }
 
     pub(crate) fn get_commit_latency(&self) -> Duration {
@@ -356,8 +344,9 @@ impl Admission {
         self.queue.len() + self.iterate_limited().map(|peer| peer.queue.len()).sum::<usize>()
     }
 
-    /// Returns how long the only change of a client waits before it starts.
+    /// Returns how long the only change of a client may wait before it starts.
     pub(crate) fn get_queue_delay(&self, now: MonotonicTime) -> Duration {
-        self.queue.get_delay(now)
+        let delays = self.iterate_limited().map(|peer| peer.queue.get_delay(now));
+        delays.fold(self.queue.get_delay(now), Duration::max)
     }
 }

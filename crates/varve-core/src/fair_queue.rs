@@ -49,6 +49,11 @@ impl<T> FairQueue<T> {
         self.request_count
     }
 
+    #[inline]
+    pub(crate) fn get_client_count(&self) -> usize {
+        self.turns.len()
+    }
+
     /// Returns how long a client with one request waits.
     pub(crate) fn get_delay(&self, now: MonotonicTime) -> Duration {
         self.turns.front().map_or(Duration::ZERO, |&(_, start_time)| now - start_time)

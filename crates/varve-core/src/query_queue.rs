@@ -44,15 +44,19 @@ impl QueryQueue {
         query: ClientQuery,
         is_paused: bool,
     ) -> Option<ClientQuery> {
-        // A timer on this shard waits for these.
-        let is_urgent =
-            matches!(query.query, Query::ReportWrites { .. } | Query::RenewOpenLeases { .. });
-        if is_urgent || !is_paused && self.queue.is_empty() && self.try_start(context) {
-            return Some(query);
-        }
         let Origin::Client { connection, tag, .. } = query.origin else {
             unreachable!("a peer's query is never queued");
         };
+        // A timer on this shard waits for these.
+        let is_urgent =
+            matches!(query.query, Query::ReportWrites { .. } | Query::RenewOpenLeases { .. });
+        // The query of a client that does not read its replies is refused as soon as it starts.
+        if is_urgent
+            || context.outbox.is_client_backlogged(connection)
+            || !is_paused && self.queue.is_empty() && self.try_start(context)
+        {
+            return Some(query);
+        }
         record_mark("query_queued");
         let now = context.now.monotonic;
         match self.queue.check_capacity(connection, context.settings.admission.queue_bytes, now) {

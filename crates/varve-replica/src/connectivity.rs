@@ -127,9 +127,13 @@ impl Connectivity {
         map.has_quorum(|voter| self.get_own_report().heard_servers.contains(voter))
     }
 
-    /// Returns when `peer` last reported that it hears this server.
+    /// Returns when `peer` last reported that it hears this server, or `NEVER` if that is its latest
+    /// report. A delayed heartbeat is no evidence of a broken link.
     pub(crate) fn get_mutual_time(&self, peer: MetadataServerId) -> MonotonicTime {
-        self.servers.get(&peer).map(|links| links.mutual_time).unwrap_or_default()
+        match self.servers.get(&peer) {
+            Some(links) if links.report.heard_servers.contains(self.server) => MonotonicTime::NEVER,
+            links => links.map(|links| links.mutual_time).unwrap_or_default(),
+        }
     }
 
     /// Returns `None` if this server has no recent report of `receiver`.

@@ -6,8 +6,8 @@ use varve_proto::MonotonicTime;
 
 /// The limit changes once per window. A window also lasts at least the previous median latency.
 const MIN_WINDOW: Duration = Duration::from_millis(20);
-/// A latency that stays high for this long at the minimum limit is not caused by load.
-const UNLOADED_TIME: Duration = Duration::from_secs(1);
+/// A latency that stays high for this long near the minimum limit is not caused by load.
+const UNLOADED_TIME: Duration = Duration::from_secs(10);
 /// The limit doubles while each window's rate is at least this multiple of the previous one.
 const RATE_GAIN: f64 = 1.1;
 /// Otherwise it grows by this factor, to find out whether the rate can rise again.
@@ -24,7 +24,7 @@ pub(super) struct AdaptiveLimit {
     rate: f64,
     /// Work that started earlier ran under a higher limit, so it says nothing about this one.
     decrease_time: MonotonicTime,
-    /// Since when the latency has exceeded the target at the minimum limit, or `NEVER`.
+    /// Since when the latency has exceeded the target near the minimum limit, or `NEVER`.
     minimum_time: MonotonicTime,
     window_start: MonotonicTime,
     latencies: Vec<Duration>,
@@ -52,10 +52,6 @@ impl AdaptiveLimit {
     #[inline]
     pub(super) fn get_value(&self) -> usize {
         self.value
-    }
-
-    pub(super) fn set_value(&mut self, value: usize) {
-        self.value = value.max(self.minimum);
     }
 
     pub(super) fn get_median_latency(&self) -> Duration {
@@ -90,17 +86,21 @@ impl AdaptiveLimit {
         let median = *self.latencies.select_nth_unstable(sample_count / 2).1;
         let rate = sample_count as f64 / (now - self.window_start).as_secs_f64();
         let headroom = self.get_target_latency().div_duration_f64(median);
+        let factor =
+            headroom.clamp(0.5, if rate >= self.rate * RATE_GAIN { 2.0 } else { PROBE_FACTOR });
+        // Limits share links and followers. The constant term lets a low limit tolerate more latency
+        // than a high one, so the one with the longest path does not starve.
+        let value = (self.value as f64 * factor) as usize + self.minimum.div_ceil(2);
+        if value < self.value {
+            (self.value, self.decrease_time) = (value.max(self.minimum), now);
+        } else if self.peak_usage >= self.value {
+            self.value = value;
+        }
         if headroom >= 1.0 {
-            self.minimum_time = MonotonicTime::NEVER;
             self.unloaded_latency = Some(self.unloaded_latency.unwrap_or(median).min(median));
-            if self.peak_usage >= self.value {
-                let factor = if rate >= self.rate * RATE_GAIN { 2.0 } else { PROBE_FACTOR };
-                self.value = (self.value as f64 * headroom.min(factor)).ceil() as usize;
-            }
-        } else if self.value > self.minimum {
-            let value = self.value.min(self.peak_usage * 2);
-            self.set_value((value as f64 * headroom.clamp(0.5, 0.9)) as usize);
-            self.decrease_time = now;
+        }
+        if headroom >= 1.0 || self.peak_usage > self.minimum * 2 {
+            self.minimum_time = MonotonicTime::NEVER;
         } else if now - self.minimum_time >= UNLOADED_TIME {
             self.unloaded_latency = Some(median);
         } else {

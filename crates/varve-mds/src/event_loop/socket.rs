@@ -90,6 +90,9 @@ impl TlsSocket {
 
     /// Encrypts `frames` and queues them for [`Self::flush_output`].
     pub(super) fn queue_output(&mut self, frames: &[u8]) -> io::Result<()> {
+        // Linux acknowledges each request on a sparse connection in a packet of its own. With
+        // delayed acknowledgements, which it turns off again by itself, the reply carries that.
+        rustix::net::sockopt::set_tcp_quickack(&self.stream, false)?;
         self.tls.writer().write_all(frames)
     }
 

@@ -272,9 +272,7 @@ fn second_outcome_from_a_peer_stops_the_server_and_keeps_the_first() {
 #[test]
 fn replies_to_one_frame_are_bounded_and_the_other_queries_are_refused() {
     const QUERY_COUNT: usize = 20_000;
-    let mut config = varve_sim::ClusterConfig::new(1, 1);
-    config.settings.admission.iteration_request_count = QUERY_COUNT * 2;
-    let mut cluster = varve_sim::Cluster::start_cluster(config);
+    let mut cluster = start_cluster(1);
     let node = Node::File(cluster.create_file("/file"));
     let name = b"user.large".to_vec();
     let change = XattrChange::Set(vec![7; MAX_XATTR_VALUE_BYTES]);
