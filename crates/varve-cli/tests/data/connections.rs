@@ -82,3 +82,32 @@ fn data_server_has_the_listen_backlog_of_a_metadata_server() {
     assert!(backlog > 128, "{backlog}");
     assert_eq!(backlog, get_backlog(&config.metadata_servers[0].address));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn buffered_writes_outlast_another_clusters_server_at_their_address() {
+    let [cluster, other_cluster] = [1, 1].map(start_cluster);
+    let [address, other_address] = [&cluster, &other_cluster]
+        .map(|cluster| cluster.load_config().unwrap().data_servers[0].address.clone());
+    let client = connect_client(&cluster).await;
+    let file = client.create_and_open("/file", 0o644).await.unwrap();
+    file.append(b"first").await.unwrap();
+    cluster.kill_server(get_data_server(0)).unwrap();
+    file.append(b" second").await.unwrap();
+    let listener = TcpListener::bind(address).await.unwrap();
+    let relay_connections = async move {
+        loop {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            let mut server = TcpStream::connect(&other_address).await.unwrap();
+            let _ = tokio::io::copy_bidirectional(&mut stream, &mut server).await;
+        }
+    };
+    tokio::select! {
+        result = file.sync() => assert!(matches!(result, Err(Error::Rejected(_))), "{result:?}"),
+        _ = relay_connections => {}
+    }
+    cluster.start_all().unwrap();
+    let is_connected = async || client.get_data_server_statuses().await[0].is_ok();
+    wait_until("the right server is connected", is_connected).await;
+    file.close().await.unwrap();
+    assert_eq!(read_file(&create_client(&cluster), "/file").await.unwrap(), b"first second");
+}

@@ -19,8 +19,8 @@ use super::stripe::StripeIo;
 use crate::{Cause, Client, Error};
 
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Each attempt sends the whole batch again.
-const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// After a refusal such as `ENOSPC`, each attempt sends the whole batch again.
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns whether background work should try again after `error`.
 pub(super) fn is_transient(error: &Error) -> bool {
@@ -38,7 +38,7 @@ pub(super) fn is_transient(error: &Error) -> bool {
 pub(super) async fn flush_batches(file: Arc<OpenFile>) {
     while let Some(mut batch) = Batch::take_next(&file) {
         while let Err(error) = batch.flush_writes().await {
-            let delay = if error == Errno::ENOSPC { FULL_DISK_RETRY_DELAY } else { RETRY_DELAY };
+            let delay = if is_transient(&error) { RETRY_DELAY } else { REFUSAL_RETRY_DELAY };
             file.state.lock().flush_queue.stalls.record_error(error);
             file.progress.notify_waiters();
             file.service.engine.sleep(delay).await;
@@ -57,6 +57,8 @@ struct Batch<'a> {
     abandonment: Abandonment,
     /// The buffer is one write without reserved space, whose caller is waiting.
     is_write_through: bool,
+    /// The disks of all copies of a stripe have failed the write, or have lost the object.
+    has_failed_stripe: bool,
     epoch: DataEpoch,
     /// The versions of the stripes that have received their part of the batch in `epoch`.
     copy_versions: CopyVersions,
@@ -82,6 +84,7 @@ impl<'a> Batch<'a> {
             epoch: state.get_data().epoch,
             copy_versions: CopyVersions::default(),
             layout_change: None,
+            has_failed_stripe: false,
             may_have_released: false,
         })
     }
@@ -90,7 +93,7 @@ impl<'a> Batch<'a> {
         self.file.state.lock().get_lease().and_then(ExclusiveLease::get_batch).cloned()
     }
 
-    /// Commits or discards the writes, and makes the releases that are due. An error is transient.
+    /// Commits or discards the writes, and makes the releases that are due. An error keeps them.
     async fn flush_writes(&mut self) -> Result<(), Error> {
         let file = self.file;
         let keep_transient = |result| match result {
@@ -107,8 +110,10 @@ impl<'a> Batch<'a> {
         let _ = keep_transient(self.fence_abandoned_writes().await)?;
         self.abandonment = Abandonment::default();
         if let Err(error) = keep_transient(self.commit_exclusive().await)? {
-            if error == Errno::ENOSPC && !self.is_write_through && self.get_buffer().is_some() {
-                // These writes have returned, so they wait for space. Later ones fail.
+            // A retryable error that is not transient means that the client is closed.
+            let may_succeed = !self.has_failed_stripe && !error.is_retryable();
+            if may_succeed && !self.is_write_through && self.get_buffer().is_some() {
+                // These writes have returned, so they wait for space or a repair. Later ones fail.
                 self.require_write_through();
                 return Err(error);
             } else if self.get_buffer().is_some() {
@@ -316,7 +321,16 @@ impl<'a> Batch<'a> {
                 Ok(Some(writes)) => self.copy_versions.merge_versions(&writes.copy_versions),
                 Ok(None) => outcome = outcome.map(|_| false),
                 Err(error) if is_transient(&error) => outcome = outcome.and(Err(error)),
-                Err(error) => outcome = Err(error),
+                Err(error) => {
+                    let engine = &self.file.service.engine;
+                    let mut statuses =
+                        data.layout.list_copies().map(|(_, it)| engine.get_status(it.server));
+                    let is_connection_error =
+                        statuses.any(|status| status.as_ref().err() == Some(&error));
+                    self.has_failed_stripe |=
+                        matches!(error, Error::Rejected(_)) && !is_connection_error;
+                    outcome = Err(error);
+                }
             }
         }
         outcome

@@ -3,9 +3,9 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use varve_proto::{DataState, DataStripe, Errno, STRIPE_UNIT_BYTES};
+use varve_proto::{DataState, DataStripe, STRIPE_UNIT_BYTES};
 
-use super::flush::{RETRY_DELAY, flush_batches};
+use super::flush::{RETRY_DELAY, flush_batches, is_transient};
 use super::open_file::OpenFile;
 use super::state::{ExclusiveLease, State};
 use crate::{Cause, Client, Error};
@@ -146,7 +146,7 @@ impl OpenFile {
                 // The flush has no timeout, so it stalls when `unreachable_timeout` has passed.
                 let has_timeout = engine.get_config().options.unreachable_timeout.is_some();
                 match state.flush_queue.stalls.check_since(stall_count) {
-                    Err(error) if has_timeout || error == Errno::ENOSPC => return Err(error),
+                    Err(error) if has_timeout || !is_transient(&error) => return Err(error),
                     _ => {}
                 }
             }

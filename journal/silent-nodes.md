@@ -1,0 +1,29 @@
+# Silent nodes
+
+## Problem
+
+At d7b9d99 a read of a file with another node's exclusive lease waited until that node answered or its hold term ended, and then took
+the lease. So `cat` of a dead node's log took 68 s, and `cat` of a paused node's output made the job lose lines and exit with 0. The
+home also could not tell a dead holder from one with 256 MiB to flush, and its timer of 1.1 s ran while it read no client.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How does a holder acknowledge a recall? | The home sends the notice of a `stat` with it | An answer to the recall itself. That notice waits until the inode's last commit is durable, so a slow log would make a running holder silent, and reads would miss its writes |
+| Which clock times the answer? | That of the open leases, which stops without the leader lease, and advances at most 500 ms across a pause | The monotonic clock: a home that resumes runs its timers before it reads the answer |
+| A holder that has not connected since a takeover | It gets 5 s from the shard's start | 1.1 s, which is less than a client may need to find the successor. The 5 s are reasoned, not measured |
+| When does a silence end? | At a report, a renewal, a new lease or a new connection | At a report alone: a notice that was never delivered left the holder silent at its next disconnection |
+| The first write after a pause | A client whose timer is over 500 ms late asks the home before it buffers again | Nothing: the write returns while the home still has the node as silent. A real lease of 1 s on buffering: writes would stop in every failover |
+| Who evicts? | Writers and conflicting locks | Readers after the hold term, which is the loss above |
+| A node that lost only its claim on mappings | It continues, unless it has locks on the file | `ESTALE`: every `O_RDWR` open has that claim, so a Fortran program failed although it had lost nothing. Continuing with locks too: SQLite would use shared memory that another node has changed |
+
+## Costs
+
+A dead node's lease stays until someone opens the file for writing, and until then each read asks the home and has no read-ahead. A
+node cannot detect a partition as it does a pause, so its writes count as a silent node's until its first message arrives.
+
+## What the simulator found
+
+The file runs now fail if a call without a timeout returns a retryable error. One of 6,000 seeds did: the choice of a layout gave up
+after 2 s if the only server with space was connected but slow.
