@@ -136,7 +136,12 @@ async fn truncation_reaches_a_server_that_was_down() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn writes_queued_at_a_paused_server_do_not_overwrite_later_ones() {
-    let cluster = start_cluster(1);
+    let cluster = create_cluster(1);
+    // The second write is buffered only if the space grant outlasts the connection.
+    let mut config = cluster.load_config().unwrap();
+    config.hold_term_seconds = None;
+    config.save_file(&cluster.get_config_path()).unwrap();
+    cluster.start_all().unwrap();
     let client = connect_client(&cluster).await;
     let file = client.create_and_open("/file", 0o644).await.unwrap();
     cluster.signal_server(get_data_server(0), Signal::STOP).unwrap();

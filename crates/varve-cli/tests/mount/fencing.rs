@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
@@ -42,11 +43,8 @@ fn write_durably(file: &File, byte: u8) -> std::io::Result<()> {
     file.sync_all()
 }
 
-#[test]
-fn paused_mount_does_not_overwrite_the_next_lock_holder() {
-    if !require_fuse() {
-        return;
-    }
+/// Returns the process of the first mount, and the roots of both.
+fn start_mounts() -> (TestCluster, MountProcess, [PathBuf; 2]) {
     let specification = ClusterSpecification {
         metadata_server_count: 2,
         data_server_count: 2,
@@ -67,6 +65,15 @@ fn paused_mount_does_not_overwrite_the_next_lock_holder() {
     let paused_mount = MountProcess::start(
         cluster.create_command().args(arguments).arg("--foreground").arg(&paused_root),
     );
+    (cluster, paused_mount, [paused_root, running_root])
+}
+
+#[test]
+fn paused_mount_does_not_overwrite_the_next_lock_holder() {
+    if !require_fuse() {
+        return;
+    }
+    let (cluster, paused_mount, [paused_root, running_root]) = start_mounts();
     let names: Vec<_> = (0..FILE_COUNT).map(|index| index.to_string()).collect();
     for name in &names {
         File::create(running_root.join(name)).unwrap();
@@ -111,4 +118,29 @@ fn paused_mount_does_not_overwrite_the_next_lock_holder() {
         assert!(fs::read(&path).unwrap() == vec![b'B'; WRITE_BYTES], "{path:?} was overwritten");
     }
     cluster.run_successfully(["fsck"]);
+}
+
+#[test]
+fn reading_the_output_of_a_paused_mount_loses_none_of_it() {
+    if !require_fuse() {
+        return;
+    }
+    let (_cluster, paused_mount, roots) = start_mounts();
+    let [paused_path, running_path] = roots.map(|root| root.join("output"));
+    fs::write(&running_path, b"1").unwrap();
+    wait_until("the mount is ready", || paused_path.exists());
+    run_with_private_descriptors(|| {
+        let file = File::options().read(true).write(true).open(&paused_path).unwrap();
+        file.write_all_at(b"2", 1).unwrap();
+        paused_mount.send_signal(libc::SIGSTOP);
+        for _ in 0..HOLD_TERM_SECONDS + 2 {
+            let contents = fs::read(&running_path).unwrap();
+            assert!(contents == b"1" || contents == b"12", "{contents:?}");
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        paused_mount.send_signal(libc::SIGCONT);
+        file.write_all_at(b"3", 2).unwrap();
+        assert_eq!(fs::read(&running_path).unwrap(), b"123");
+        file.sync_all().unwrap();
+    });
 }

@@ -162,10 +162,12 @@ impl OpenFile {
             // A write that overlaps the end of the file is returned whole or not at all.
             plan.range.end = range.end.min(known_end.next_multiple_of(STRIPE_UNIT_BYTES));
         }
-        let Some((parts, size)) = self.fetch_units(client, &plan, deadline).await? else {
+        let Some((mut parts, size)) = self.fetch_units(client, &plan, deadline).await? else {
             return Ok(None);
         };
-        Ok(Some(assemble_parts(range.start, size.clamp(known_end, plan.range.end), parts)))
+        let end = size.clamp(known_end, plan.range.end);
+        parts.iter_mut().for_each(|(offset, part)| part.truncate((end - *offset) as usize));
+        Ok(Some(assemble_parts(range.start, end, parts)))
     }
 
     /// Waits until the appends that start before the end of `plan` are written or have expired, or

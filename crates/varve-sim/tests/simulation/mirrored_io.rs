@@ -114,15 +114,17 @@ fn get_data(cluster: &mut Cluster, file: &File) -> DataState {
 fn bytes_that_were_read_survive_the_loss_of_their_writer_and_the_primary() {
     for ends_sharing in [false, true] {
         let mut scenario = Scenario::new(&[0, 1, 0]);
+        // The barrier makes only the last unit of each stripe equal.
+        assert!(scenario.start_write(0, 3 * STRIPE_UNIT_BYTES, b"last").is_finished());
         scenario.leave_write_on_primary(b"later");
         if ends_sharing {
             scenario.cluster.run_for(2 * SECOND);
         }
-        assert_eq!(scenario.read_bytes(), b"later");
+        assert_eq!(scenario.read_bytes()[..5], *b"later");
         let sharing = get_data(&mut scenario.cluster, &scenario.files[1]).sharing;
         assert_eq!(sharing == Sharing::None, ends_sharing);
         scenario.stop_server(scenario.primary);
-        assert_eq!(scenario.read_bytes(), b"later");
+        assert_eq!(scenario.read_bytes()[..5], *b"later");
     }
 }
 
