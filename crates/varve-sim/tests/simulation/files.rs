@@ -93,6 +93,53 @@ fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     assert!(error.is_retryable(), "{error}");
 }
 
+#[test]
+fn expired_append_does_not_take_a_failed_write_through_for_a_truncation() {
+    let (mut cluster, files) = open_shared_file();
+    for client in [0, 1, 0, 1] {
+        let file = files[client].clone();
+        cluster.run_task(client, async move |_| file.append(b"line").await.unwrap());
+    }
+    let [slow_file, other_file] = files;
+    block_data_link(&mut cluster, 0, true);
+    let append = cluster.spawn_task(0, async move |_| slow_file.append(b"late").await);
+    cluster.run_for(HOLD_TERM + SECOND);
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(true)));
+    // This write exceeds its grant, so its failure aborts the lease.
+    cluster.run_task(1, async move |_| {
+        let result = other_file.append(&vec![1; 33 << 20]).await;
+        assert_eq!(result.unwrap_err(), Errno::ENOSPC);
+    });
+    cluster.run_for(100 * MILLISECOND);
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(false)));
+    block_data_link(&mut cluster, 0, false);
+    let error = cluster.finish_task(&append).unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+}
+
+#[test]
+fn appends_of_two_clients_outlast_a_long_outage_of_their_data_server() {
+    let (mut cluster, files) = open_shared_file();
+    for client in [0, 1, 0, 1] {
+        let file = files[client].clone();
+        cluster.run_task(client, async move |_| file.append(b"-").await.unwrap());
+    }
+    let crash = DataFault::Crash { loses_power: true, downtime: 4 * HOLD_TERM };
+    cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
+    let appends = [0, 1].map(|client| {
+        let file = files[client].clone();
+        cluster.spawn_task(client, async move |_| {
+            for _ in 0..2 {
+                file.append(b"+").await.unwrap();
+            }
+        })
+    });
+    appends.iter().for_each(|append| cluster.finish_task(append));
+    let [file, _] = files;
+    let bytes = cluster.run_task(0, async move |_| file.read_at(0, 100).await.unwrap());
+    assert_eq!(bytes, b"first----++++"[..]);
+}
+
 /// Starts to overwrite and sync the five bytes.
 fn start_write(
     cluster: &mut Cluster,
