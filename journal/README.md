@@ -10,6 +10,8 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [sessions-and-leases](sessions-and-leases.md) | What bounds the reply table, and why do leases need no epoch? |
 | | [cluster-growth](cluster-growth.md) | How do processes learn of an added server? |
 | | [replication](replication.md) | How does a shard fail over, also from an old disk? |
+| | [empty-disks-and-recovery](empty-disks-and-recovery.md) | What may a formatted server assume, and which copy does a recovery take? |
+| | [placement](placement.md) | When does a member leave, and where do copies and successors go? |
 | | [client-caching](client-caching.md) | Which reads can a client answer itself? |
 | | [link-counts](link-counts.md) | How do many links to one file commit at once? |
 | Metadata server | [server-runtime](server-runtime.md) | Which threads and connections does a server have? |

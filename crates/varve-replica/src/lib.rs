@@ -27,6 +27,7 @@ mod replicator;
 mod server_list;
 mod settings;
 mod storage;
+mod surplus;
 mod takeover;
 
 pub use admin::*;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MetadataServerSet, MonotonicTime};
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerId, MonotonicTime};
 
 use crate::disk_monitor::WriteNumber;
 use crate::effect::StateKey;
@@ -10,9 +10,10 @@ use crate::environment::Environment;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::{LogSummary, ReplicaLog};
-use crate::message::{Body, FollowerMessage, LeaderMessage};
+use crate::message::{FollowerMessage, LeaderMessage};
 use crate::recovery::RejectedCopy;
 use crate::storage::StoreCondition;
+use crate::surplus::SurplusCheck;
 use crate::takeover::{Candidate, LogReport, Takeover};
 use crate::{
     Batch, Effect, GroupEntry, GroupId, LogPoint, Member, ReplicaRole, ReplicaStatus, Write,
@@ -42,9 +43,7 @@ pub(crate) struct Replica {
     member: Member,
     /// The latest version that this server knows.
     entry: GroupEntry,
-    entry_time: MonotonicTime,
-    /// The servers that have reported since then that they run the incarnation in `entry`.
-    running_members: MetadataServerSet,
+    surplus_check: SurplusCheck,
     /// `None` without a store.
     log: Option<ReplicaLog>,
     disk_state: DiskState,
@@ -74,8 +73,7 @@ impl Replica {
             member: Member { server: environment.server, incarnation: environment.random.u64(1..) },
             follower: Follower::new(group, entry.epoch, environment),
             entry,
-            entry_time: environment.now,
-            running_members: MetadataServerSet::EMPTY,
+            surplus_check: SurplusCheck::new(environment.now),
             log: None,
             disk_state,
             disk_state_write: WriteNumber::default(),
@@ -134,8 +132,7 @@ impl Replica {
             self.takeover.log_cause(self.group, &self.entry, entry, environment);
         }
         self.entry = entry.clone();
-        self.entry_time = environment.now;
-        self.running_members = MetadataServerSet::EMPTY;
+        self.surplus_check = SurplusCheck::new(environment.now);
         self.takeover.set_version(entry.version);
         if self.is_member() {
             self.set_disk_state(DiskState::MembershipRecorded, environment);
@@ -364,9 +361,7 @@ impl Replica {
     }
 
     pub(crate) fn record_comparison(&mut self, version: u64, sender: Member, report: LogReport) {
-        if version == self.entry.version && self.entry.members.contains(&sender) {
-            self.running_members.insert(sender.server);
-        }
+        self.surplus_check.record_response(&self.entry, version, sender);
         self.takeover.record_comparison(&self.entry, version, sender, report);
     }
 
@@ -478,31 +473,9 @@ impl Replica {
         }
     }
 
-    /// Returns whether all members have confirmed their copies, and asks those that have not. The
-    /// entry alone does not show that they have kept their disks.
-    fn confirm_members(&self, environment: &mut Environment) -> bool {
-        let members = MetadataServerSet::from_iter(self.entry.members.iter().map(|it| it.server));
-        for server in (members - self.running_members).iter() {
-            let request = Body::CompareRequest { group: self.group, version: self.entry.version };
-            environment.send_message(server, request);
-        }
-        members == self.running_members
-    }
-
-    /// Deletes the store once all targets have been members for some time.
     fn drop_surplus_store(&mut self, environment: &mut Environment) {
-        let is_replaced = self.entry.epoch > LeaderEpoch(0)
-            && self.entry.targets.iter().all(|&server| {
-                self.entry.has_member(server) && environment.health.is_reachable(server)
-            });
-        let has_intact_target = self.entry.targets.iter().any(|&server| {
-            environment.storage.get_condition(server, self.group) == StoreCondition::Intact
-        });
         if (self.log.is_some() || self.is_damaged)
-            && is_replaced
-            && has_intact_target
-            && environment.measure_wait(self.entry_time) >= environment.settings.stabilization_delay
-            && self.confirm_members(environment)
+            && self.surplus_check.confirm_replacement(self.group, &self.entry, environment)
         {
             self.renew_incarnation(environment);
             self.log = None;

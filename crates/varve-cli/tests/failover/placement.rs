@@ -4,10 +4,32 @@ use std::time::Duration;
 
 use serde_json::json;
 use varve_cluster::Redundancy;
+use varve_cluster::testing::TestCluster;
 use varve_net::{AdminRequest, Faults, LinkDelay};
 use varve_proto::MetadataServerId;
 
 use crate::support::*;
+
+#[test]
+fn init_and_grow_take_a_domain_after_each_address() {
+    let cluster = TestCluster::reserve(PROGRAM, Default::default());
+    let address =
+        |offset, suffix| format!("127.0.0.1:{}{suffix}", cluster.get_base_port() + offset);
+    cluster.run_successfully([
+        "init",
+        "--metadata-servers",
+        &address(0, "@rack-1"),
+        &address(1, ""),
+    ]);
+    cluster
+        .run_command(["grow", "--data-servers", &address(2, "@")])
+        .expect_failure(1, &["failure domain \"\" is not"]);
+    cluster.run_successfully(["grow", "--data-servers", &address(2, "@rack-2")]);
+    let config = cluster.load_config().unwrap();
+    let entries = config.metadata_servers.iter().chain(&config.data_servers);
+    let domains = Vec::from_iter(entries.map(|entry| entry.failure_domain.as_deref()));
+    assert_eq!(domains, [Some("rack-1"), None, Some("rack-2")]);
+}
 
 #[test]
 fn cluster_that_gains_domains_survives_the_loss_of_one() {

@@ -51,6 +51,23 @@ fn recovery_prefers_an_intact_member_to_a_longer_damaged_copy() {
 }
 
 #[test]
+fn recovery_prefers_a_former_member_that_is_ahead_of_a_members_old_disk() {
+    let mut cluster = start_cluster(8);
+    let [lost, member, former] = get_targets(&cluster);
+    let old_disk = cluster.get_server(member).disk.clone();
+    cluster.run_for(SECOND);
+    cluster.crash_server(former);
+    cluster.run_for(SECOND);
+    [lost, member].into_iter().for_each(|server| cluster.crash_server(server));
+    cluster.get_server(member).disk = old_disk;
+    [member, former].into_iter().for_each(|server| cluster.start_server(server));
+    cluster.run_for(5 * SECOND);
+    cluster.world.oracle.accept_loss(GROUP);
+    let source = cluster.recover_group(GROUP).unwrap();
+    assert_eq!((source.server, source.is_complete), (former, false));
+}
+
+#[test]
 fn empty_voters_do_not_revive_the_map_of_an_outdated_one() {
     let mut cluster = start_cluster(4);
     let [current, outdated, ..] = get_targets(&cluster);

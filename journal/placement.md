@@ -1,0 +1,46 @@
+# Second copies, partial partitions and placement
+
+## When a follower leaves
+
+A 1 s outage of both followers left one copy, and then started two full copies although the followers were back.
+
+| Option | Verdict |
+|---|---|
+| Never acknowledge with one copy | Two failures would stop a shard for the length of a full copy |
+| **The last follower leaves only when it has failed** | Chosen. Two simultaneous failures pause the shard for 1.2 s instead of 0.5 s |
+| A list of former members in the map | Not needed: a failed server stays a target beside its substitute, and the first to be ready win |
+
+Lag is measured as time without *progress*, so a disk that answers after 4 s stays a member. Lag also counts only relative to
+the other follower, because under overload both lag. At first a failed target moved to the end of the list. Its return then
+changed the successors, and started copies to even them out again. It now keeps its rank.
+
+## Partial partitions
+
+A mkdir once waited 13 s while a server was cut off from two peers. Each shard's set adapts to such a cut, but a transaction
+needs links between all its *leaders*, and nothing moved them. The simulator shows it: without the rule below, a striped mkdir
+fails at its timeout. With it, the longest of 400 calls in 20 different cuts takes 2.1 s.
+
+| Who decides which server yields | Verdict |
+|---|---|
+| The map proposer | It may be one end of the link, and then there are two proposers |
+| Each end | It cannot see the other end's links, so both or neither may yield |
+| **Any server that hears both** | Chosen. Heartbeats list whom the sender hears. The server with most broken links yields, and otherwise the higher index |
+
+Two findings of the scenarios. A leader that had lost both followers removed them before they took over; a yielding leader now
+waits. And a follower that was isolated for 1 s deposed a healthy leader with a proposal that was delivered after its return; it
+now proposes only while it hears a quorum.
+
+## Placement
+
+One local search replaces separate rules for leaders and followers. It counts pairs, in this order: copies of a shard in one
+domain, shards with one leader, shards with one leader and one successor, and copies on one server. Every move lowers that
+count, so it ends. With four shards per server on 5, 6 and 16 servers, each server holds 12 copies and has four different
+successors. On 16, that also holds with two and with four domains.
+
+| What failed | Cause | Fix |
+|---|---|---|
+| A new cluster of 5 servers and 20 shards made 46 copies instead of 40 | Plans for the first followers raced with the first leaders' proposals | The first map already contains the placement |
+| A failover gave one server two shards | The dead server was the map proposer. The planned successor repeated its proposal 150 ms late, and met the next candidate's | Proposals are forwarded at once to a new proposer, and the next candidate waits 0.4 s instead of 0.2 s |
+
+Domains are stored in the map, because a planner that read its own cluster file would move copies back and forth while the
+files differ. For the same reason the map, not the file, numbers added shards, and their first stores are created at run time.
