@@ -20,13 +20,13 @@ The same mistake had four more forms.
 
 | Form | Rule |
 |---|---|
-| Two empty voters and an outdated one are a majority, and revive an old in-sync set | A read needs stored votes from half of the voters, or replies from all |
+| Two empty voters and an outdated one are a majority, and revive an old in-sync set | A read needs stored votes from half of the voters, or replies from all servers. Replies from all voters do not suffice, because another server may have the latest map |
 | A shard that never had two members accepted an empty disk as its sole member | A shard serves only once its entry is *established*, and an empty disk cannot lead it from then on |
 | Without replicas, or with a cluster file from before `set-replicas`, an empty server served after 250 ms of silence | It waits for a running shard, or for all servers to report empty disks |
 | A former member deleted its copy because the entry listed three members, all of them formatted since | It first asks the members for their incarnations |
 
 An operator's override of the read rule was written and removed. A returning voter can hold higher epochs than the revived
-map, and two logs would then share an epoch. Formatting all lost voters removes that voter, and is no harder.
+map, and two logs would then share an epoch. Formatting all lost servers removes that voter, and is no harder.
 
 ## Recovery
 

@@ -80,7 +80,7 @@ impl Redundancy {
             let servers = servers.filter(|server| !has_responded(*server));
             Vec::from_iter(servers.map(|server| server.to_string())).join(", ")
         };
-        let mut voters = self.map.voters.iter().copied();
+        let voters = self.map.voters.iter().copied();
         if self.map.sequence == 0 {
             let servers = format_absent_servers(&mut self.map.iterate_active_servers());
             let cause =
@@ -96,7 +96,7 @@ impl Redundancy {
         } else if !self.map.can_read_latest_vote(has_responded, has_vote) {
             Some(format!(
                 "too many voters have new disks, so failover needs the metadata servers {}",
-                format_absent_servers(&mut voters)
+                format_absent_servers(&mut self.map.iterate_used_servers())
             ))
         } else {
             None

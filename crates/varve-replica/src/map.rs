@@ -237,15 +237,23 @@ impl ClusterMap {
         has_majority(&self.voters) && self.next_voters.iter().all(has_majority)
     }
 
-    /// Returns whether the responding voters hold the latest chosen map, if any voter still does:
-    /// either those with a stored vote meet every majority, or no voter is absent.
+    /// Returns the servers that have not been drained.
+    pub fn iterate_used_servers(&self) -> impl Iterator<Item = MetadataServerId> {
+        let servers = self.iterate_servers();
+        servers
+            .filter(|&(server, state)| state == ServerState::Active || self.involves_server(server))
+            .map(|(server, _)| server)
+    }
+
+    /// Returns whether the responding servers hold the latest chosen map, if any server still does:
+    /// either the voters with a stored vote meet every majority, or no server is absent.
     pub fn can_read_latest_vote(
         &self,
         has_responded: impl Fn(MetadataServerId) -> bool,
         has_vote: impl Fn(MetadataServerId) -> bool,
     ) -> bool {
         2 * self.voters.iter().filter(|voter| has_vote(**voter)).count() >= self.voters.len()
-            || self.voters.iter().copied().all(has_responded)
+            || self.iterate_used_servers().all(has_responded)
     }
 
     /// Returns the lowest index of a server in the failure domain of `server`.

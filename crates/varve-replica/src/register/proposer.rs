@@ -35,7 +35,14 @@ struct Attempt {
 impl Attempt {
     fn send_requests(&mut self, environment: &mut Environment) {
         let voters = self.previous_map.iterate_voters().chain(self.vote.map.iterate_voters());
-        for voter in voters.chain(self.get_founders().iter()) {
+        let has_empty_voter = !self.is_writing && self.informed_voters != self.responded_voters;
+        let witnesses = self
+            .vote
+            .map
+            .iterate_used_servers()
+            .chain(self.previous_map.iterate_used_servers())
+            .take_while(|_| has_empty_voter);
+        for voter in voters.chain(witnesses).chain(self.get_founders().iter()) {
             if self.asked_voters.insert(voter) {
                 let map = self.is_writing.then(|| self.vote.map.clone());
                 let request = RegisterMessage::Request {

@@ -129,6 +129,9 @@ fn run_seed(seed: u64) -> bool {
     if !run.run_until_converged() {
         return false;
     }
+    // A graceful stop may end only now. The losses below need every active server to be current.
+    run.cluster.run_for(5 * SECOND);
+    run.cluster.start_all();
     for inject_loss in [recover_from_one_member, lose_disks] {
         run.cluster.run_until_stable();
         inject_loss(&mut run.cluster, &mut random);

@@ -86,6 +86,22 @@ fn empty_voters_do_not_revive_the_map_of_an_outdated_one() {
 }
 
 #[test]
+fn empty_voters_wait_for_the_server_that_has_the_latest_map() {
+    let mut cluster = start_cluster(10);
+    let [outdated, current] = [8, 9].map(MetadataServerId);
+    cluster.crash_server(outdated);
+    cluster.run_for(5 * SECOND);
+    cluster.crash_all();
+    let expected_map = cluster.get_map();
+    expected_map.voters.iter().for_each(|server| cluster.format_server(*server));
+    expected_map.voters.iter().chain([&outdated]).for_each(|server| cluster.start_server(*server));
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_map(), expected_map);
+    cluster.start_server(current);
+    cluster.run_until("the current copy serves", |it| it.is_served(GroupId(8)));
+}
+
+#[test]
 fn empty_sole_member_does_not_serve() {
     let mut cluster = start_cluster(4);
     submit_request(&mut cluster, ReplicationRequest::SetReplicaCount(1)).unwrap();
