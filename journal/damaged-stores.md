@@ -49,3 +49,10 @@ still fails if its search for overlap meets a bad block, so a checkpoint then go
 
 In 6 of 6,000 seeds keys could not be merged, each after the shard had been down to one copy. In the one examined, the former follower had the range
 intact, but the leader had restarted and so no longer had the log between their checkpoints.
+
+## Random bits in real tables
+
+Four servers with four shards were killed under load, and two random bits were flipped in each server's tables. 15 of 16 such clusters repaired
+themselves, with a clean fsck. In the other, each copy of one shard had its bit in a small table of level 0, whose range spans the store, so the gaps overlapped.
+That shard served its files but stayed damaged, and fsck failed. Fetching those tables from a peer, where they are usually equal, would repair it. That needs
+a way to verify and identify one table file, which the RocksDB binding lacks.
