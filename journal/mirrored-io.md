@@ -24,6 +24,12 @@ has the only four operations on stripes, and one result for every curable failur
 | A write without a grant | It is the only content of the buffers, and its caller waits for the commit | A direct write beside the flush: a cancelled call would leave requests running while the lease is released |
 | A server of buffered bytes is nearly full | The next write goes through, and adds the segment | Adding it in the flush, which moves bytes away from their reserved space |
 
+## Cost
+
+A shared write is three round trips with an fsync each, where it was one: primary, other copies, inode. The second needs the first's
+stamp, and the third needs the second's disk version, so the client cannot overlap them. The goal of twice the earlier time would
+need a primary that returns its stamp before its fsync, which the model does not cover.
+
 ## Wrong guesses
 
 Both concern buffered bytes whose space another program has taken. The simulator found each within 1,000 seeds.
