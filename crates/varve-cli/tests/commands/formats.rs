@@ -235,3 +235,14 @@ fn replicated_image_with_an_outdated_server_opens() {
     });
     check_contents(cluster);
 }
+
+#[test]
+fn files_of_every_released_version_get_a_second_copy() {
+    for disk_version in 1..=LAST_RELEASED_DISK_VERSION {
+        let cluster = unpack_image(&get_fixture_path(disk_version), 3);
+        cluster.start_all().unwrap();
+        run_lines(&cluster, &["set-data-replicas 2 --wait", "fsck --compare-contents"]);
+        cluster.kill_server(ServerAddress::from_data_index(disk_version as u16 % 2)).unwrap();
+        check_contents(cluster);
+    }
+}

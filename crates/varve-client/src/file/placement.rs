@@ -28,10 +28,13 @@ pub(super) async fn get_statuses(engine: &DataEngine) -> Vec<Result<DataServerSt
     join_all(servers.map(|server| get_status(engine, server))).await
 }
 
-/// Returns whether all servers of `layout` are connected.
+/// Returns whether each stripe of `layout` has an in-sync copy on a connected server.
 pub(super) async fn is_connected(engine: &DataEngine, layout: &DataLayout) -> bool {
     let statuses = layout.list_copies().map(|(_, copy)| get_status(engine, copy.server));
-    join_all(statuses.collect::<Vec<_>>()).await.iter().all(Result::is_ok)
+    join_all(statuses.collect::<Vec<_>>()).await;
+    let mut stripes = layout.stripes.iter();
+    stripes
+        .all(|stripe| stripe.list_in_sync_copies().any(|it| engine.get_status(it.server).is_ok()))
 }
 
 /// Returns each server's status, after asking the connected ones: a heartbeat may be a second old,

@@ -31,6 +31,8 @@ pub const FIRST_MIRROR_SEED: u64 = 3_000_000_000_000;
 enum EventKind {
     OldDisk,
     EmptyDisk,
+    /// The victim stays down until all calls have returned, unless another fault restarts it.
+    DestroyedServer,
     BadBlock,
     DamagedJournal,
     /// From here on, any server may fail, and none loses data.
@@ -48,6 +50,7 @@ const EVENT_KINDS: &[EventKind] = {
         OldDisk,
         OldDisk,
         EmptyDisk,
+        DestroyedServer,
         BadBlock,
         DamagedJournal,
         VictimRelease,
@@ -162,6 +165,10 @@ impl Mirroring {
             (EventKind::EmptyDisk, Some(victim)) => {
                 schedule_fault(victim, DataFault::FormatDisk { downtime })
             }
+            (EventKind::DestroyedServer, Some(victim)) => schedule_fault(
+                victim,
+                DataFault::FormatDisk { downtime: Duration::from_secs(86_400) },
+            ),
             (EventKind::BadBlock, Some(victim)) => {
                 self.has_bad_blocks = true;
                 schedule_fault(victim, DataFault::CorruptBlock);

@@ -16,8 +16,8 @@ use super::Worker;
 use crate::data_engine::{CopyError, DataEngine, StripeAccess};
 
 /// Units in flight from one data server, and from all, for one worker.
-const SERVER_WINDOW_UNIT_COUNT: usize = 2;
-const TOTAL_WINDOW_UNIT_COUNT: usize = 8;
+const SERVER_WINDOW_UNIT_COUNT: usize = 4;
+const TOTAL_WINDOW_UNIT_COUNT: usize = 24;
 /// What a transfer counts as at least.
 const MIN_TRANSFER_BYTES: u32 = 128 << 10;
 /// Bounds the pause after a transfer that a fault has delayed.
