@@ -101,14 +101,14 @@ impl SimulatedDisk {
         let mut state = self.state.lock();
         state.operation_budget = None;
         state.has_crashed = false;
+        state.is_replaying = true;
         self.journal.set_operation_budget(None);
     }
 
     /// Loses or keeps each unsynced sector, length, creation and removal.
     pub fn cut_power(&self) {
         self.clear_crash();
-        let State { random, files, removed_files, is_replaying, .. } = &mut *self.state.lock();
-        *is_replaying = true;
+        let State { random, files, removed_files, .. } = &mut *self.state.lock();
         self.journal.cut_power(random.u64(..));
         files.retain(|_, file| file.is_name_durable || random.bool());
         files.extend(std::mem::take(removed_files).into_iter().filter(|_| random.bool()));
