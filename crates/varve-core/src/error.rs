@@ -10,7 +10,7 @@ use crate::checkpoint::STATE_VERSION;
 pub enum ProtocolError {
     #[error(transparent)]
     Malformed(#[from] DecodeError),
-    #[error("a request for another shard reached metadata server {0}")]
+    #[error("a request for another shard reached shard {0}")]
     WrongShard(ShardId),
     #[error("{name} is {value}, above the limit of {limit}")]
     LimitExceeded { name: &'static str, value: usize, limit: usize },

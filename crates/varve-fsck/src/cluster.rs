@@ -22,7 +22,7 @@ const MAX_RECONNECTION_COUNT: usize = 50;
 
 pub(crate) struct ShardConnection {
     pub(crate) shard: ShardId,
-    server: MetadataServerId,
+    pub(crate) server: MetadataServerId,
     connection: AdminConnection,
     timeout: Duration,
 }
@@ -122,7 +122,8 @@ impl Cluster {
                 && status.shard_count > shard_count
             {
                 bail!(
-                    "the cluster file lists {shard_count} shards, but shard {shard} knows of {}",
+                    "the cluster file lists {} metadata servers with {shard_count} shards, but shard {shard} knows of {} shards",
+                    config.metadata_servers.len(),
                     status.shard_count
                 );
             }

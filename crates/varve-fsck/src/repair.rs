@@ -102,7 +102,10 @@ pub async fn repair_cluster(
         if let Some(fault @ Fault::InvalidKey { shard, .. }) =
             faults.iter().find(|it| matches!(it, Fault::InvalidKey { .. }))
         {
-            bail!("the store of shard {shard} is corrupt, so replace its disk first: {fault}");
+            let server = repairer.cluster.connections[shard.to_index()].server;
+            bail!(
+                "the store of shard {shard} on metadata server {server} is corrupt, so replace its disk first: {fault}"
+            );
         }
         report_findings(&report.findings)?;
         match repairer.repair_faults(&faults).await {
