@@ -73,10 +73,7 @@ impl Attempt {
     }
 
     fn start_write_phase(&mut self, proposals: &Proposals) {
-        // The vote is older than a chosen map only if several voters have lost their disks.
-        if self.vote.map.sequence >= self.previous_map.sequence {
-            self.previous_map = self.vote.map.clone();
-        }
+        self.previous_map = self.vote.map.clone();
         let mut map = ClusterMap::clone(&self.previous_map);
         proposals.iterate_changes().for_each(|change| map.apply_change(change));
         if self.previous_map.sequence == 0 {
@@ -162,6 +159,9 @@ impl Proposer {
         });
         if let Some(attempt) = self.attempt.as_mut().filter(|attempt| !attempt.is_writing) {
             attempt.previous_map = chosen_map.clone();
+            if attempt.vote.map.sequence < chosen_map.sequence {
+                attempt.vote.map = chosen_map.clone();
+            }
         }
     }
 
@@ -196,7 +196,10 @@ impl Proposer {
             Response::Promised { .. } if attempt.is_writing => return None,
             Response::Promised { last_vote: Some(vote) } => {
                 attempt.informed_voters.insert(voter);
-                if vote.ballot > attempt.vote.ballot {
+                // A vote from before the chosen map may name servers that no longer exist.
+                if vote.ballot > attempt.vote.ballot
+                    && vote.map.sequence >= attempt.previous_map.sequence
+                {
                     attempt.vote = vote;
                 }
             }

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use varve_replica::{GroupId, ReplicationRequest, ServerState};
 
 use crate::cluster::Cluster;
-use crate::seeds::{FAULT_KIND_COUNT, Run, TEMPORARY_FAULT_KIND_COUNT, run_seeds};
+use crate::seeds::{Run, TEMPORARY_FAULT_KIND_COUNT, run_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -117,9 +117,10 @@ fn run_seed(seed: u64) -> bool {
     let mut random = Rng::with_seed(seed);
     let mut run = grow_cluster(&mut random);
     for _ in 0..40 {
+        // The kind after the temporary ones replaces a disk.
         match random.bool() {
             true => administer_cluster(&mut run, &mut random),
-            false => run.inject_fault(random.usize(..FAULT_KIND_COUNT)),
+            false => run.inject_fault(random.usize(..TEMPORARY_FAULT_KIND_COUNT + 1)),
         }
         if !run.run_within_fault_model(draw_interval(&mut random)) {
             return false;

@@ -11,7 +11,7 @@ use crate::cluster::Cluster;
 use crate::disk::Disk;
 
 const THREAD_COUNT: usize = 6;
-pub(crate) const FAULT_KIND_COUNT: usize = 16;
+const FAULT_KIND_COUNT: usize = 16;
 /// The first kinds, which lose no disk and change no setting.
 pub(crate) const TEMPORARY_FAULT_KIND_COUNT: usize = 10;
 
