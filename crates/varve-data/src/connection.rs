@@ -134,7 +134,24 @@ impl Service {
             let replies = replies.clone();
             tokio::task::spawn_blocking(move || {
                 let uptime = service.start_time.elapsed();
-                let response = service.store.execute_request(&session, &request, &payload, uptime);
+                // The permit of the final reply, which follows it, bounds the queue for both.
+                let send_output = |tag, output| {
+                    let permit = buffer.semaphore().clone().try_acquire_many_owned(0);
+                    let permit = permit.expect("the semaphore is never closed");
+                    let _ = replies.send(BulkFrame::new(
+                        tag,
+                        &DataReply::Ok(output),
+                        Vec::new(),
+                        permit,
+                    ));
+                };
+                let response = service.store.execute_request(
+                    &session,
+                    &request,
+                    &payload,
+                    uptime,
+                    &send_output,
+                );
                 drop(payload);
                 let Some(mut response) = response else { return };
                 if let Ok(DataOutput::Status(status)) = &mut response.reply {

@@ -20,7 +20,8 @@ impl Incarnations {
         Self { current, end_positions: end_positions.collect(), next_stamp_counter }
     }
 
-    /// Returns a stamp that equals no other, on any server.
+    /// Returns a stamp that equals no other, on any server. Its counter exceeds all earlier ones
+    /// of this incarnation.
     pub(crate) fn create_unique_stamp(&self, length: u32) -> UnitStamp {
         UnitStamp { epoch: None, counter: self.next_stamp_counter.fetch_add(1, Relaxed), length }
     }

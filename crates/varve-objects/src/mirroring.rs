@@ -27,6 +27,8 @@ pub(crate) struct WriteRequest<'a, D: Disk> {
     pub header: &'a WriteHeader,
     pub payload: &'a Bytes,
     pub id: Option<WriteId>,
+    /// Gets [`DataOutput::Stamps`].
+    pub send_stamps: Option<&'a dyn Fn(DataOutput)>,
 }
 
 impl<'a, D: Disk> WriteRequest<'a, D> {
@@ -37,8 +39,8 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         if self.id.is_some_and(|id| self.database.index.is_duplicate(first_unit, self.holder, id)) {
             return Ok(create_unchanged_output(object.row.status, &old_units));
         }
-        // It exceeds the counters of all earlier writes, even if a failure has torn their units.
-        let counter = self.database.journal.get_end_position();
+        // No counter is reused, even after a failed write, which another copy may have applied.
+        let counter = self.database.incarnations.create_unique_stamp(0).counter;
         let epoch = Some(self.reference.epoch);
         let mut new_units = old_units.clone();
         for range in &self.header.ranges {
@@ -104,7 +106,7 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         mut object: LockedObject<D>,
         mut old_units: UnitRows,
         new_units: UnitRows,
-        update_time: impl FnOnce(Timestamp) -> Timestamp,
+        update_time: impl Fn(Timestamp) -> Timestamp,
     ) -> Result<DataOutput, Failure> {
         let get_change = |(index, old): (&u64, &UnitRow)| StampChange {
             previous: old.stamp,
@@ -126,11 +128,18 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
         let is_atomic = self.id.is_some();
         let reservation = Some((self.holder, self.header.reserved));
         let write = Write { payload, old_units, new_units, is_atomic, write_ids, reservation };
-        let (status, grant) = write.apply_to_object(&mut object, |status, version| {
-            status.size = status.size.max(end);
-            status.modify_time = update_time(status.modify_time);
-            status.version = Some(version);
-        })?;
+        let modify_time = update_time(object.row.status.modify_time);
+        let send_stamps = || {
+            if let Some(send_stamps) = self.send_stamps {
+                send_stamps(DataOutput::Stamps { stamps: stamps.clone(), modify_time });
+            }
+        };
+        let (status, grant) =
+            write.apply_to_object(&mut object, send_stamps, |status, version| {
+                status.size = status.size.max(end);
+                status.modify_time = update_time(status.modify_time);
+                status.version = Some(version);
+            })?;
         self.database.stamp_waiters.wake_waiters((object.id, unit_index), stamps[0].current);
         Ok(DataOutput::Written { status, stamps, grant })
     }
@@ -217,11 +226,15 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
             write_ids: Some(WriteIdUpdate { unit_index: index, is_replacement: true, ids }),
             reservation,
         };
-        let (status, grant) = write.apply_to_object(&mut object, |status, version| {
-            status.size = status.size.max(size);
-            status.modify_time = status.modify_time.max(source.modify_time);
-            status.version = Some(version);
-        })?;
+        let (status, grant) = write.apply_to_object(
+            &mut object,
+            || {},
+            |status, version| {
+                status.size = status.size.max(size);
+                status.modify_time = status.modify_time.max(source.modify_time);
+                status.version = Some(version);
+            },
+        )?;
         if previous.length > 0 {
             // Writes to the new holes precede their records, so this change must be final first.
             database.commit_records(database.index.get_object_position(id))?;
@@ -231,6 +244,9 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         if previous.length > image.stamp.length
             && let Some(file) = database.disk.open_object(id)?
         {
+            // A replay of earlier writes would need this space again.
+            object.finalize_file(&file)?;
+            database.commit_records(database.index.get_object_position(id))?;
             database.disk.discard_range(&file, holes);
         }
         database.stamp_waiters.wake_waiters((id, index), image.stamp);
@@ -263,7 +279,7 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
                 write_ids: None,
                 reservation: None,
             };
-            write.apply_to_object(&mut object, |_, _| {})?;
+            write.apply_to_object(&mut object, || {}, |_, _| {})?;
             tracing::info!(object = %object.id, unit_index = index, "rewrote bad blocks");
         }
         Ok(blocks.into_intact_bytes().map(drop)?)

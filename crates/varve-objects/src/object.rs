@@ -171,6 +171,14 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         Ok([(unit_index, unit)].into())
     }
 
+    /// Syncs `file`, and appends a record after which no replay repeats the operations that it has.
+    pub(crate) fn finalize_file(&self, file: &D::File) -> Result<(), Failure> {
+        let synced_position = self.database.sync_object(self.id, file, self.row.is_name_durable)?;
+        let change = Change { synced_position, ..Change::default() };
+        self.database.append_change(self.id, change, |row, _| Some(row))?;
+        Ok(())
+    }
+
     pub(crate) fn read_file_length(&self) -> io::Result<Option<u64>> {
         let disk = &self.database.disk;
         disk.open_object(self.id)?.map(|file| disk.get_length(&file)).transpose()

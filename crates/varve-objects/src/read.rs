@@ -73,7 +73,8 @@ pub(crate) fn read_blocks<D: Disk>(
     let mut bytes = Vec::new();
     if let Some(file) = object.database.disk.open_object(object.id)? {
         if checksums.contains(&Checksum::TORN) {
-            stabilize_torn_blocks(object, &file)?;
+            // Otherwise a power loss or a replay could change the block after it was read.
+            object.finalize_file(&file)?;
         }
         bytes = read_file(object, &file, start, &checksums);
     }
@@ -104,15 +105,6 @@ pub(crate) fn read_blocks<D: Disk>(
         record_bad_blocks(object, units, &bad_indexes)?;
     }
     Ok(Blocks { indexes, bytes, bad_indexes })
-}
-
-/// Without this, a power loss or a replay could change a torn block after it was read.
-fn stabilize_torn_blocks<D: Disk>(object: &LockedObject<D>, file: &D::File) -> Result<(), Failure> {
-    let LockedObject { database, id, row, .. } = *object;
-    let synced_position = database.sync_object(id, file, row.is_name_durable)?;
-    database
-        .append_change(id, Change { synced_position, ..Change::default() }, |row, _| Some(row))?;
-    Ok(())
 }
 
 /// Reads the blocks with `checksums` from offset `start` on. Those that the device cannot read are

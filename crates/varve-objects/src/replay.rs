@@ -78,12 +78,19 @@ pub(crate) fn replay_journal<D: Disk>(
     // This comes first, because it makes the records durable.
     let journal = Journal::open_storage(storage.clone(), log_offset, start, checkpoint_bytes)?;
     let mut obsolete_positions = FxHashMap::<ObjectId, u64>::default();
+    // The positions and lengths of the truncations that no later one makes irrelevant.
+    let mut truncations = FxHashMap::<ObjectId, Vec<(u64, u64)>>::default();
     let extent = visit_records(&storage, log_offset, start, |record: Record, position| {
         let Record { update, operations, synced_position, .. } = record;
         if let IndexUpdate::Object { id, .. } = update {
             let known = obsolete_positions.entry(id).or_default();
             *known = FileOperation::get_obsolete_position(&operations, synced_position, position)
                 .max(*known);
+            if let [FileOperation::Shrink { length }] = operations[..] {
+                let truncations = truncations.entry(id).or_default();
+                truncations.retain(|(_, earlier_length)| *earlier_length < length);
+                truncations.push((position, length));
+            }
         }
         Ok(())
     })?;
@@ -92,7 +99,15 @@ pub(crate) fn replay_journal<D: Disk>(
         let Record { mut update, operations, previous_position, .. } = record;
         if let IndexUpdate::Object { id, ref mut update, .. } = update {
             if position > obsolete_positions[&id] {
-                operations.iter().try_for_each(|operation| operation.apply_to_disk(disk, id))?;
+                // Bytes that are truncated later would need space that other objects may have taken.
+                let mut truncations = truncations.get(&id).into_iter().flatten();
+                let end = truncations.find(|it| it.0 > position).map_or(u64::MAX, |it| it.1);
+                for mut operation in operations {
+                    if let FileOperation::Write { offset, data } = &mut operation {
+                        data.truncate(end.saturating_sub(*offset) as usize);
+                    }
+                    operation.apply_to_disk(disk, id)?;
+                }
             }
             // The loss of an object's last records is found by their disk version instead.
             let is_destroyed = |range: &Range<u64>| range.contains(&(previous_position - 1));
@@ -116,8 +131,9 @@ pub(crate) fn replay_journal<D: Disk>(
 
     let LogExtent { end_position, damaged_ranges } = extent;
     tracing::error!(?damaged_ranges, "the journal is damaged, and its other records were replayed");
-    // A new ID invalidates all fragments of the old log.
-    let log_header = LogHeader { log_id: log_header.log_id.wrapping_add(1), ..log_header };
+    // A new ID invalidates all fragments of the old log. With a similar ID, a damaged one could pass.
+    let log_id = fastrand::Rng::with_seed(log_header.log_id).u64(..);
+    let log_header = LogHeader { log_id, ..log_header };
     disk.sync_all_objects()?;
     disk.write_index_rows(vec![IndexWrite::Put { key: LOSS_KEY.into(), value: Vec::new() }])?;
     index.write_checkpoint(disk, end_position, Some(log_header.log_id))?;

@@ -101,17 +101,19 @@ impl<D: Disk> Store<D> {
 
     /// Returns `None` if the request must stay unanswered, because the client has a newer
     /// connection or the store has stopped. `uptime` is the time since the store was opened.
+    /// `send_output` sends an additional output with the given tag at once.
     pub fn execute_request(
         &self,
         session: &Session,
         request: &DataRequest,
         payload: &Bytes,
         uptime: Duration,
+        send_output: &dyn Fn(u64, DataOutput),
     ) -> Option<Response> {
         let _guard = session.begin_request()?;
         let is_write = !payload.is_empty() || matches!(request, DataRequest::Allocate { .. });
         self.running_write_count.fetch_add(is_write.into(), Relaxed);
-        let result = self.dispatch_request(session.holder, request, payload, uptime);
+        let result = self.dispatch_request(session.holder, request, payload, uptime, send_output);
         self.running_write_count.fetch_sub(is_write.into(), Relaxed);
         let (reply, payload) = match result {
             Ok((output, payload)) => (Ok(output), payload),
@@ -256,6 +258,7 @@ impl<D: Disk> Store<D> {
         request: &DataRequest,
         payload: &Bytes,
         uptime: Duration,
+        send_output: &dyn Fn(u64, DataOutput),
     ) -> Result<(DataOutput, Bytes), Failure> {
         validate_request(request, payload.len())?;
         let database = &self.database;
@@ -288,9 +291,11 @@ impl<D: Disk> Store<D> {
                     lock_unit(object, unit_index, Access::Shared)?.export_image()?;
                 output
             }
-            DataRequest::Write { object: ref reference, ref header, shared } => {
+            DataRequest::Write { object: ref reference, ref header, shared, stamps_tag } => {
+                let send_stamps = stamps_tag.map(|tag| move |output| send_output(tag, output));
+                let send_stamps = send_stamps.as_ref().map(|send| send as &dyn Fn(_));
                 let (id, time) = shared.unzip();
-                WriteRequest { database, holder, reference, header, payload, id }
+                WriteRequest { database, holder, reference, header, payload, id, send_stamps }
                     .apply_as_primary(time)?
             }
             DataRequest::MirrorWrite {
@@ -299,8 +304,10 @@ impl<D: Disk> Store<D> {
                 id,
                 ref stamps,
                 modify_time,
-            } => WriteRequest { database, holder, reference, header, payload, id }
-                .apply_as_mirror(stamps, modify_time)?,
+            } => {
+                WriteRequest { database, holder, reference, header, payload, id, send_stamps: None }
+                    .apply_as_mirror(stamps, modify_time)?
+            }
             DataRequest::ReplaceUnit { ref object, ref unit, source, reserved } => {
                 let target = lock_unit(object, unit.index, Access::Exclusive)?;
                 target.replace_contents(unit, payload, source, Some((holder, reserved)))?

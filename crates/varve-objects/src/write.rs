@@ -105,10 +105,12 @@ impl Extent {
 }
 
 impl Write {
-    /// `update_status` gets the object's latest status and the version of the write's record.
+    /// `report_start` is called once only the disk can fail the write. `update_status` gets the
+    /// object's latest status and the version of the write's record.
     pub(crate) fn apply_to_object<D: Disk>(
         mut self,
         object: &mut LockedObject<D>,
+        report_start: impl FnOnce(),
         update_status: impl FnOnce(&mut ObjectStatus, DiskVersion),
     ) -> Result<(ObjectStatus, SpaceGrant), Failure> {
         let LockedObject { database, id, .. } = *object;
@@ -128,6 +130,7 @@ impl Write {
         let bytes = holes.map(|extent| (extent.data.len() as u64).next_multiple_of(BLOCK_BYTES));
         let cost = Space { bytes: bytes.sum(), object_count: is_new_file.into() };
         let (admission, grant) = database.admit_write(self.reservation, cost)?;
+        report_start();
         let file = file.map_or_else(|| disk.open_or_create_object(id), Ok)?;
         let bypass_extents = extents.iter().filter(|extent| extent.may_bypass_journal);
         let is_large = bypass_extents.map(|extent| extent.data.len()).sum::<usize>()

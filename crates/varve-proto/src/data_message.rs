@@ -120,6 +120,9 @@ pub enum DataRequest {
         /// A shared write has an ID and a modification time. It lies within one unit, is atomic,
         /// and is applied at most once. Of any other write, a failure may leave a part.
         shared: Option<(WriteId, Timestamp)>,
+        /// The server sends `Stamps` with this tag when it starts to write, so that other copies can
+        /// write meanwhile.
+        stamps_tag: Option<u64>,
     },
     /// Repeats a `Write` on another copy, in the units that have their `previous` stamp. `stamps`
     /// and `modify_time` are from the primary's reply. Returns `Written`.
@@ -189,6 +192,11 @@ pub enum DataOutput {
         status: ObjectStatus,
         units: Vec<UnitSummary>,
         end_unit_index: u64,
+    },
+    /// What `Written` will state if the write succeeds. Unlike any other reply, it is not durable.
+    Stamps {
+        stamps: Vec<StampChange>,
+        modify_time: Timestamp,
     },
     Grant(SpaceGrant),
     Status(DataServerStatus),

@@ -3,6 +3,7 @@
 //! Each request runs after its own random delay, so requests overtake each other and outlive their
 //! connection, as on the real server's threads.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -332,7 +333,18 @@ impl DataServerMachine {
                     let reply = Ok(DataOutput::Settings(self.settings.clone()));
                     Some(Response { reply, payload: Bytes::new(), position: 0 })
                 } else {
-                    process.store.execute_request(&session, &request, &payload, uptime)
+                    let environment = RefCell::new(&mut *environment);
+                    let send_output = |tag, output| {
+                        let frame: DataFrame<DataReply> = (tag, Ok(output), Bytes::new());
+                        environment.borrow_mut().send_frame(socket, encode_value(&frame));
+                    };
+                    process.store.execute_request(
+                        &session,
+                        &request,
+                        &payload,
+                        uptime,
+                        &send_output,
+                    )
                 };
                 if let Some(response) = response {
                     process.responses.push((socket, tag, response));

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use varve_proto::{
-    DataError, DataOutput, DataRequest, DataServerId, DataServerStatus, Errno, MonotonicTime,
-    compute_payload_checksum,
+    DataError, DataOutput, DataReply, DataRequest, DataServerId, DataServerStatus, Errno,
+    MonotonicTime, StampChange, Timestamp, compute_payload_checksum,
 };
 
 use super::{DataConnectionId, DataEngine};
@@ -77,6 +77,40 @@ impl Drop for WriteFence<'_> {
             let cause = Disconnection::Failed("a write was not answered in time".into());
             link.end_connection(cause, engine.get_time());
         });
+    }
+}
+
+/// Receives the `Stamps` of a write.
+pub(super) struct StampReceiver<'a> {
+    engine: &'a DataEngine,
+    server: DataServerId,
+    pub(super) tag: u64,
+    receiver: oneshot::Receiver<(DataReply, Bytes)>,
+}
+
+impl<'a> StampReceiver<'a> {
+    pub(super) fn new(engine: &'a DataEngine, server: DataServerId) -> Self {
+        let (sender, receiver) = oneshot::channel();
+        Self {
+            engine,
+            server,
+            tag: engine.update_link(server, |link| link.register_tag(sender)),
+            receiver,
+        }
+    }
+
+    /// Returns the stamps and the modification time. The server may never send them.
+    pub(super) async fn receive_stamps(mut self) -> Option<(Vec<StampChange>, Timestamp)> {
+        match (&mut self.receiver).await {
+            Ok((Ok(DataOutput::Stamps { stamps, modify_time }), _)) => Some((stamps, modify_time)),
+            _ => None,
+        }
+    }
+}
+
+impl Drop for StampReceiver<'_> {
+    fn drop(&mut self) {
+        self.engine.update_link(self.server, |link| link.unregister_tag(self.tag));
     }
 }
 

@@ -220,11 +220,18 @@ impl Link {
         connection: DataConnectionId,
         sender: ReplySender,
     ) -> Option<u64> {
-        self.is_current(connection).then(|| {
-            self.last_tag += 1;
-            self.reply_senders.insert(self.last_tag, sender);
-            self.last_tag
-        })
+        self.is_current(connection).then(|| self.register_tag(sender))
+    }
+
+    /// Returns a new tag, whose reply goes to `sender` unless a connection ends first.
+    pub(super) fn register_tag(&mut self, sender: ReplySender) -> u64 {
+        self.last_tag += 1;
+        self.reply_senders.insert(self.last_tag, sender);
+        self.last_tag
+    }
+
+    pub(super) fn unregister_tag(&mut self, tag: u64) {
+        self.reply_senders.remove(&tag);
     }
 
     pub(super) fn send_due_renewal(&mut self, driver: &dyn DataDriver) {

@@ -4,6 +4,7 @@
 //! stamp ends only when each other copy covers it: through the same write, or else through the
 //! primary's whole unit. The caller then commits [`StripeAccess::get_summary`] in the same epoch.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use varve_proto::{
     UnitSummary, WriteHeader, WriteId, WriteSummary, list_unit_indexes,
 };
 
+use super::exchange::StampReceiver;
 use super::stripe_copies::{PRIMARY, StripeCopies};
 use super::{CopyError, CopyFailure, DataEngine, ObjectWrite, SpaceReservation};
 
@@ -110,29 +112,57 @@ impl<'a> StripeAccess<'a> {
         };
         let unit_indexes = list_unit_indexes(&write.ranges);
 
-        let (header, own_reservation) = create_header(PRIMARY);
-        let request = DataRequest::Write { object: self.0.locate_copy(PRIMARY), header, shared };
-        let (output, _) = self.execute_on_primary(&request, &write.payload).await?;
-        drop(own_reservation);
-        let (status, stamps) = self.decode_written(PRIMARY, output, unit_indexes.len())?;
-
-        let update_copy = async |index| {
-            let (header, own_reservation) = create_header(index);
-            let request = DataRequest::MirrorWrite {
-                object: self.0.locate_copy(index),
-                header,
-                id: shared.map(|(id, _)| id),
-                stamps: stamps.clone(),
-                modify_time: status.modify_time,
-            };
-            let own_stamps = match self.0.send_request(index, &request, &write.payload).await? {
-                Err(DataError::DamagedObject { .. }) => None,
+        let write_primary = async |stamps_tag| {
+            let (header, _own_reservation) = create_header(PRIMARY);
+            let object = self.0.locate_copy(PRIMARY);
+            let request = DataRequest::Write { object, header, shared, stamps_tag };
+            let (output, _) = self.execute_on_primary(&request, &write.payload).await?;
+            self.decode_written(PRIMARY, output, unit_indexes.len())
+        };
+        // Returns the copy's stamps afterwards, unless the write has met a bad block.
+        let write_copy = async |index, stamps, modify_time| {
+            let (header, _own_reservation) = create_header(index);
+            let (object, id) = (self.0.locate_copy(index), shared.map(|(id, _)| id));
+            let request = DataRequest::MirrorWrite { object, header, id, stamps, modify_time };
+            match self.0.send_request(index, &request, &write.payload).await? {
+                Err(DataError::DamagedObject { .. }) => Ok(None),
                 reply => {
                     let (output, _) = self.0.check_reply(index, reply)?;
-                    Some(self.decode_written(index, output, stamps.len())?.1)
+                    Ok::<_, CopyError>(Some(
+                        self.decode_written(index, output, unit_indexes.len())?.1,
+                    ))
                 }
-            };
-            drop(own_reservation);
+            }
+        };
+        let other_indexes = PRIMARY + 1..self.0.list_copies().len();
+        let write_copies = |stamps: &Vec<StampChange>, time| {
+            join_all(Vec::from_iter(
+                other_indexes.clone().map(|it| write_copy(it, stamps.clone(), time)),
+            ))
+        };
+
+        let receiver = (!other_indexes.is_empty())
+            .then(|| StampReceiver::new(engine, self.0.get_id(PRIMARY).server));
+        let mut primary_write = pin!(write_primary(receiver.as_ref().map(|it| it.tag)));
+        let ((status, stamps), copy_results) = tokio::select! {
+            biased;
+            Some((stamps, time)) = async { receiver?.receive_stamps().await } => {
+                let (result, copy_results) = futures::join!(primary_write, write_copies(&stamps, time));
+                (result?, copy_results)
+            }
+            result = &mut primary_write => {
+                let (status, stamps) = result?;
+                let copy_results = match is_duplicate(&stamps) {
+                    true => Vec::new(),
+                    false => write_copies(&stamps, status.modify_time).await,
+                };
+                ((status, stamps), copy_results)
+            }
+        };
+
+        // Only the durable `stamps` count. They differ from the early ones if the write was resent.
+        let complete_copy = async |index: usize| {
+            let own_stamps = copy_results[index - 1].as_ref().map_err(CopyError::clone)?;
             let is_covered = |position: usize| {
                 let own_stamp = own_stamps.as_ref().map(|stamps| stamps[position].current);
                 own_stamp
@@ -145,12 +175,11 @@ impl<'a> StripeAccess<'a> {
             let results = stream::iter(transfers).buffer_unordered(MAX_CONCURRENT_UNIT_COUNT);
             CopyError::merge_results(results.collect().await)
         };
-        if stamps[0].previous == stamps[0].current {
-            // An earlier attempt was applied.
+        if is_duplicate(&stamps) {
             let compare_copy = |index| self.cover_stamp(index, unit_indexes[0], stamps[0].current);
             self.run_on_copies(PRIMARY + 1, compare_copy).await?;
         } else {
-            self.run_on_copies(PRIMARY + 1, &update_copy).await?;
+            self.run_on_copies(PRIMARY + 1, &complete_copy).await?;
         }
         self.record_unit(unit_indexes[stamps.len() - 1], stamps[stamps.len() - 1].current, status);
         Ok(())
@@ -414,6 +443,11 @@ impl<'a> StripeAccess<'a> {
             output => Err(self.0.reject_output(index, &output)),
         }
     }
+}
+
+/// Returns whether the primary, which has replied with `stamps`, had applied an earlier attempt.
+fn is_duplicate(stamps: &[StampChange]) -> bool {
+    stamps[0].previous == stamps[0].current
 }
 
 fn limit_length(mut bytes: Bytes, length: u32) -> Bytes {

@@ -15,8 +15,13 @@ fn create_objects() -> (Fixture, Vec<ObjectReference>) {
         let object = ObjectReference { id, ..fixture.get_object(DataEpoch(0), &[]) };
         let data = Bytes::from(index.to_le_bytes().to_vec());
         let request = create_write(object.clone(), 0, 8, &data);
-        let response =
-            fixture.store.execute_request(&fixture.session, &request, &data, Duration::ZERO);
+        let response = fixture.store.execute_request(
+            &fixture.session,
+            &request,
+            &data,
+            Duration::ZERO,
+            &|_, _| {},
+        );
         let Ok(DataOutput::Written { status, .. }) = response.unwrap().reply else {
             panic!("{index}")
         };

@@ -38,6 +38,7 @@ fn create_write(object: ObjectReference, offset: u64, length: u32, data: &[u8]) 
         object,
         header: WriteHeader { ranges, checksum, reserved: Space::ZERO },
         shared: None,
+        stamps_tag: None,
     }
 }
 
@@ -89,8 +90,10 @@ impl Fixture {
         payload: &[u8],
     ) -> Result<(DataOutput, Bytes), DataError> {
         let payload = Bytes::copy_from_slice(payload);
-        let response =
-            self.store.execute_request(&self.session, &request, &payload, Duration::ZERO).unwrap();
+        let response = self
+            .store
+            .execute_request(&self.session, &request, &payload, Duration::ZERO, &|_, _| {})
+            .unwrap();
         let (sender, receiver) = std::sync::mpsc::channel();
         self.store.call_when_durable(response.position, move || sender.send(()).unwrap());
         receiver.recv().unwrap();

@@ -40,6 +40,7 @@ fn generate_write(
             object: object.clone(),
             header: WriteHeader { ranges, checksum, reserved: Space::ZERO },
             shared: id.map(|id| (id, Timestamp(1))),
+            stamps_tag: None,
         },
         payload.into(),
     )
@@ -83,6 +84,7 @@ fn run_seed(seed: u64) -> u32 {
                         &request,
                         &payload,
                         Duration::ZERO,
+                        &|_, _| {},
                     );
                     response.unwrap().reply.unwrap();
                 }

@@ -27,13 +27,18 @@ fn create_write(
     id: Option<WriteId>,
 ) -> DataRequest {
     let shared = id.map(|id| (id, Timestamp(1)));
-    DataRequest::Write { object: object.clone(), header: create_header(offset, data), shared }
+    DataRequest::Write {
+        object: object.clone(),
+        header: create_header(offset, data),
+        shared,
+        stamps_tag: None,
+    }
 }
 
 /// Writes to `primary`, and returns the request for another copy.
 fn write_primary(primary: &Server, write: DataRequest, data: &[u8]) -> DataRequest {
     let stamps = get_stamps(primary.execute_request(write.clone(), data));
-    let DataRequest::Write { object, header, shared } = write else { unreachable!() };
+    let DataRequest::Write { object, header, shared, .. } = write else { unreachable!() };
     let id = shared.map(|(id, _)| id);
     DataRequest::MirrorWrite { object, header, id, stamps, modify_time: Timestamp(1) }
 }

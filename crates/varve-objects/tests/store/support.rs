@@ -43,8 +43,13 @@ impl Server {
         request: &DataRequest,
         payload: &Bytes,
     ) -> Option<(DataReply, Bytes)> {
-        let response =
-            self.store.execute_request(&self.session, request, payload, Duration::ZERO)?;
+        let response = self.store.execute_request(
+            &self.session,
+            request,
+            payload,
+            Duration::ZERO,
+            &|_, _| {},
+        )?;
         self.store.call_when_durable(response.position, || {});
         let is_answered = self.store.is_durable(response.position) && !self.disk.has_crashed();
         is_answered.then_some((response.reply, response.payload))
@@ -62,7 +67,7 @@ impl Server {
     ) -> DataReply {
         let header = create_header(offset, data);
         self.execute_request(
-            DataRequest::Write { object: object.clone(), header, shared: None },
+            DataRequest::Write { object: object.clone(), header, shared: None, stamps_tag: None },
             data,
         )
     }
