@@ -33,6 +33,8 @@ impl Work {
 struct Interface {
     /// When the outgoing and the incoming queue are empty. They lose no packet.
     idle_times: [SimulatedTime; 2],
+    /// The link takes this many times longer than usual, minus one.
+    extra_time_factor: u32,
     /// Of the current iteration.
     work: Work,
 }
@@ -88,8 +90,10 @@ impl Capacity {
         let mut delay = Duration::ZERO;
         for (direction, machine) in transmission.machines.into_iter().enumerate() {
             let Machine::Server(server) = machine else { continue };
-            let Interface { idle_times, work } = &mut self.interfaces[server.to_index()];
-            idle_times[direction] = idle_times[direction].max(now) + link_time;
+            let Interface { idle_times, extra_time_factor, work } =
+                &mut self.interfaces[server.to_index()];
+            idle_times[direction] =
+                idle_times[direction].max(now) + link_time * (1 + *extra_time_factor);
             delay += idle_times[direction] - now;
             if direction == 0 {
                 work.packet_count += packet_count;
@@ -106,6 +110,11 @@ impl Capacity {
             work.packet_count += packet_count;
             work.received_bytes += transmission.byte_count as u32 * self.scale;
         }
+    }
+
+    /// Divides the capacity of a server's link by `divisor`.
+    pub(crate) fn slow_link(&mut self, server_index: usize, divisor: u32) {
+        self.interfaces[server_index].extra_time_factor = divisor - 1;
     }
 
     pub(crate) fn take_work(&mut self, server_index: usize) -> Work {

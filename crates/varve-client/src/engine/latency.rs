@@ -89,6 +89,10 @@ impl Latency {
     /// Returns how long before the end of a lease timer a cache hit requests its renewal.
     #[inline]
     pub(super) fn get_renewal_margin(self) -> Duration {
-        (self.round_trip * 2).clamp(MIN_RENEWAL_MARGIN, LEASE_TERM / 3)
+        match self.round_trip * 2 {
+            // Such a margin would double the probes on a link that is already congested.
+            margin if margin > LEASE_TERM / 4 => Duration::ZERO,
+            margin => margin.max(MIN_RENEWAL_MARGIN),
+        }
     }
 }

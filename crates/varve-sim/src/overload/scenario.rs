@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use varve_proto::MetadataServerId;
+use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::workload::flood_cluster;
 use super::{LoadShape, LoadedCluster, PROCESSES_PER_SERVER, Window};
 use crate::fault::Fault;
 use crate::scheduler::Machine;
 
+/// These two are multiples of the usual rate.
 const OVERLOAD: f64 = 4.0;
+const MIN_PEAK_LOAD: f64 = 5.0 / 3.0;
 const FAULTY_SERVER: MetadataServerId = MetadataServerId(2);
 const MAX_REQUESTS_PER_OPERATION: f64 = 2.2;
 const MAX_FAILOVER_CALL_DURATION: Duration = Duration::from_secs(2);
@@ -22,6 +24,10 @@ pub enum Scenario {
     OverloadWithLostServer,
     /// One client runs half as many processes as all others, without pauses.
     Flood,
+    /// One server's link has a quarter of its capacity for 10 s, which is less than the load needs.
+    SlowLink,
+    /// All links have a quarter of their capacity for 10 s.
+    SlowNetwork,
     KilledServer,
     PausedServer,
     /// A server loses its peers, but not its clients.
@@ -53,11 +59,15 @@ impl Violations {
     }
 
     fn expect_no_added_messages(&mut self, window: &Window, usual: &Window) {
+        // Heartbeats and relayed renewals, at most a fifth of the usual bytes, do not fall with the rate.
+        let periodic_bytes =
+            usual.peer_bytes_per_operation / 5.0 * (usual.rate / window.rate - 1.0).max(0.0);
         expect!(self, window, window.requests_per_operation <= MAX_REQUESTS_PER_OPERATION);
         expect!(
             self,
             window,
-            window.peer_bytes_per_operation <= usual.peer_bytes_per_operation * 1.1
+            window.peer_bytes_per_operation
+                <= usual.peer_bytes_per_operation * 1.1 + periodic_bytes
         );
     }
 
@@ -90,6 +100,8 @@ impl Scenario {
         match self {
             Self::Overload => check.check_overload(),
             Self::OverloadWithLostServer => check.check_overload_with_lost_server(),
+            Self::SlowLink => check.check_slow_links(FAULTY_SERVER.into(), 4),
+            Self::SlowNetwork => check.check_slow_links(check.run.cluster.get_all_servers(), 4),
             Self::Flood => check.check_flood(),
             Self::KilledServer => check.check_failover([Fault::KillServer(FAULTY_SERVER)]),
             Self::PausedServer => check.check_failover([Fault::PauseServer(FAULTY_SERVER)]),
@@ -125,7 +137,7 @@ impl Check<'_> {
         let window = run.run_window("overload", OVERLOAD, seconds);
         violations.expect_no_failure(&window);
         violations.expect_no_added_messages(&window, usual);
-        expect!(violations, window, window.rate >= usual.offered_rate * 5.0 / 3.0);
+        expect!(violations, window, window.rate >= usual.offered_rate * MIN_PEAK_LOAD);
         window
     }
 
@@ -162,6 +174,29 @@ impl Check<'_> {
         let window = run.run_window("without the server", OVERLOAD, 3);
         expect!(violations, window, window.errors.is_empty(), window.leader_change_count == 0);
         expect!(violations, window, window.rate >= peak.rate * 0.75);
+        self.end_overload();
+    }
+
+    fn slow_links(&mut self, servers: MetadataServerSet, divisor: u32) {
+        let capacity =
+            self.run.cluster.environment.network.capacity.as_mut().expect("it is limited");
+        servers.iter().for_each(|server| capacity.slow_link(server.to_index(), divisor));
+    }
+
+    fn check_slow_links(&mut self, servers: MetadataServerSet, divisor: u32) {
+        self.slow_links(servers, divisor);
+        let Self { run, usual, violations } = self;
+        let windows = ["slow links, first half", "slow links, second half"]
+            .map(|name| run.run_window(name, 1.0, 5));
+        windows.iter().for_each(|window| violations.expect_no_failure(window));
+        let [_, window] = windows;
+        violations.expect_no_added_messages(&window, usual);
+        expect!(
+            violations,
+            window,
+            window.rate * f64::from(divisor) >= usual.offered_rate * MIN_PEAK_LOAD
+        );
+        self.slow_links(servers, 1);
         self.end_overload();
     }
 

@@ -1,0 +1,35 @@
+//! The scenarios of `varve-sim overload`, on a small cluster.
+
+use varve_sim::{LoadShape, Scenario};
+
+const SHAPE: LoadShape = LoadShape { server_count: 6, shards_per_server: 4, scale: 30, seed: 1 };
+
+fn check_scenario(scenario: Scenario) {
+    let violations = scenario.run_scenario(SHAPE, |window| println!("{window}"));
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
+#[test]
+fn overload_costs_only_waiting() {
+    check_scenario(Scenario::Overload);
+}
+
+#[test]
+fn server_that_is_lost_under_overload_moves_only_its_own_shards() {
+    check_scenario(Scenario::OverloadWithLostServer);
+}
+
+#[test]
+fn flooding_client_leaves_the_others_their_rate() {
+    check_scenario(Scenario::Flood);
+}
+
+#[test]
+fn slow_link_costs_only_waiting() {
+    check_scenario(Scenario::SlowLink);
+}
+
+#[test]
+fn slow_network_costs_only_waiting() {
+    check_scenario(Scenario::SlowNetwork);
+}
