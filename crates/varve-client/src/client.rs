@@ -33,7 +33,8 @@ pub struct ClientOptions {
     pub cache_capacity: usize,
     /// How long a call may wait for others to share its frame while its server has many requests
     /// from this client in progress. It waits over 2 ms only if all replies of that server are
-    /// slow. Zero sends every call at once, at a higher CPU cost.
+    /// slow. A congested network can delay it by up to 0.54 s instead.
+    /// Zero sends every call at once, at a higher CPU cost.
     pub max_frame_delay: Duration,
 }
 

@@ -11,6 +11,7 @@ mod admission;
 mod caller;
 mod checkpoint;
 mod cluster_snapshot;
+mod congestion;
 mod context;
 mod coordinator;
 mod database;

@@ -19,6 +19,7 @@ use crate::activity::ActivitySampler;
 use crate::caller::CallerPolicy;
 use crate::checkpoint::Checkpointer;
 use crate::cluster_snapshot::ClusterSnapshots;
+use crate::congestion::CongestionPause;
 use crate::context::Context;
 use crate::coordinator::{ChangeRequest, Coordinator, handle_lease_update, handle_refusal};
 use crate::fair_queue::REQUEST_OVERHEAD_BYTES;
@@ -84,6 +85,7 @@ pub struct ShardStateMachine {
     queries: QueryQueue,
     checkpointer: Checkpointer,
     cluster_snapshots: ClusterSnapshots,
+    congestion_pause: CongestionPause,
     callers: CallerPolicy,
     activity: ActivitySampler,
     prefetcher: Prefetcher,
@@ -116,6 +118,7 @@ impl ShardStateMachine {
         Self {
             prefetcher: Prefetcher::new(context.id),
             peer_batch: PeerBatch::new(),
+            congestion_pause: CongestionPause::new(context.settings.lease_term),
             callers: CallerPolicy::new(context.settings.root_squash),
             context,
             coordinator,
@@ -143,6 +146,11 @@ impl ShardStateMachine {
     /// Limits the renewals of clients' leases to `deadline`, the end of this leader's own lease.
     pub fn set_leader_lease(&mut self, deadline: MonotonicTime) {
         self.context.leases.set_leader_lease(deadline);
+    }
+
+    /// Reports a renewal of the leader lease until `lease_end`. New requests wait while one is overdue.
+    pub fn record_lease_renewal(&mut self, lease_end: MonotonicTime) {
+        self.congestion_pause.record_lease(lease_end, self.context.now.monotonic);
     }
 
     /// States that all leases of earlier incarnations have run out, as after a takeover's wait.
@@ -773,7 +781,9 @@ impl ShardStateMachine {
 
     #[inline]
     fn is_starting_queries(&self) -> bool {
-        self.is_serving() && !self.checkpointer.is_behind(&self.context, QUERY_BACKLOG_FACTOR)
+        self.is_serving()
+            && !self.congestion_pause.is_active(self.context.now.monotonic)
+            && !self.checkpointer.is_behind(&self.context, QUERY_BACKLOG_FACTOR)
     }
 
     #[inline]
@@ -781,6 +791,7 @@ impl ShardStateMachine {
         let outbox = &self.context.outbox;
         let unsynced_bytes = outbox.get_end_position().0 - outbox.get_durable_position().0;
         self.is_serving()
+            && !self.congestion_pause.is_active(self.context.now.monotonic)
             && unsynced_bytes < MAX_UNSYNCED_BYTES
             && !self.checkpointer.is_behind(&self.context, CHANGE_BACKLOG_FACTOR)
     }

@@ -169,6 +169,7 @@ impl Shard {
             Input::LogDurable(position) => self.server.handle_log_durable(position),
             Input::SetLease(lease) => {
                 self.lease_end = lease.output_end;
+                self.server.record_lease_renewal(lease.output_end);
                 self.server.set_leader_lease(lease.grant_end);
             }
             Input::StoreResult(result) => self.server.handle_store_result(result),

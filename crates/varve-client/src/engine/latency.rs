@@ -19,6 +19,9 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// A sample raises the estimate to at most this plus twice its value, because a pause of either
 /// process gives one very long sample.
 const ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
+/// A network queue up to this length delays no call.
+const MAX_UNPACED_QUEUE: Duration = Duration::from_millis(125);
+const MAX_PACING_PERIOD: Duration = Duration::from_millis(500);
 /// Older measurements are not used.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(8);
 
@@ -26,6 +29,8 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(8);
 pub(super) struct Latency {
     /// Includes the queues of the network and of the server's sockets, but no shard's.
     round_trip: Duration,
+    /// The part of the round trip that no queue causes.
+    min_sample: Option<Duration>,
     queue_delay: Duration,
     pub(super) update_time: MonotonicTime,
 }
@@ -40,6 +45,7 @@ impl Latency {
         *self = Self {
             round_trip: limit.min((estimate + sample) / 2),
             queue_delay: Duration::from_millis(renewal.queue_delay_milliseconds.into()),
+            min_sample: Some(self.min_sample.unwrap_or(sample).min(sample)),
             update_time: now,
         };
     }
@@ -74,6 +80,24 @@ impl Latency {
     /// Returns after how long without an answer a connection or a channel is replaced.
     pub(super) fn extend_silence_timeout(self, silence_timeout: Duration) -> Duration {
         silence_timeout.saturating_add(self.round_trip * 4)
+    }
+
+    /// Returns whether the latest measurement, however old, has found a congested network.
+    #[inline]
+    pub(super) fn is_congested(self) -> bool {
+        !self.get_excess_round_trip().is_zero()
+    }
+
+    #[inline]
+    fn get_excess_round_trip(self) -> Duration {
+        self.round_trip.saturating_sub(self.min_sample.unwrap_or_default() + MAX_UNPACED_QUEUE)
+    }
+
+    /// Returns until when a congested network makes a call wait. The periods are powers of two, so
+    /// that the calls for all shards of the server share a packet.
+    pub(super) fn compute_flush_time(self, now: MonotonicTime) -> MonotonicTime {
+        let period = MAX_PACING_PERIOD.min(self.get_excess_round_trip() * 2).as_nanos() as u64;
+        MonotonicTime(now.0.next_multiple_of(period.next_power_of_two()))
     }
 
     /// Returns the time to add to the backoff of a refused request.

@@ -170,6 +170,11 @@ impl Router {
         connection.map(|connection| connection.latency.get_current(now)).unwrap_or_default()
     }
 
+    #[inline]
+    pub(super) fn is_congested(&self, shard: ShardId) -> bool {
+        self.find_connection(self.get_leader(shard)).is_some_and(|it| it.latency.is_congested())
+    }
+
     /// Returns whether the count has risen.
     pub(super) fn raise_server_count(&mut self, server_count: usize) -> bool {
         let server_count = server_count.clamp(self.server_count, MAX_METADATA_SERVER_COUNT);

@@ -210,9 +210,12 @@ impl<'a> GrantBuilder<'a> {
         policy
     }
 
-    /// Sends the grants for a read that another shard answers.
+    /// Sends the grants for a read that another shard answers. They cost a packet, so they are left
+    /// out while a congested link has shortened the leader lease.
     pub(crate) fn send_without_reply(mut self) {
-        if !self.grants.is_empty() {
+        let Context { leases, now, settings, .. } = &self.context;
+        let max_term = leases.get_leader_lease_end() - now.monotonic;
+        if !self.grants.is_empty() && max_term >= settings.lease_term * 3 / 5 {
             let (update, policy) = self.create_update(Duration::ZERO);
             let message = ShardMessage::Leased { tag: None, update };
             self.context.outbox.send_to_client(self.connection, &message, policy);
