@@ -8,8 +8,8 @@ use std::time::Duration;
 use varve_proto::limits::LEASE_TERM;
 use varve_proto::{MonotonicTime, Renewal};
 
-/// Bounds each delay's part in the time to a probe. Unless a server had a queue, a client thus
-/// suspects its silence by about the time at which its successor serves.
+/// Bounds the time to a probe, so that a client that hears from no other server suspects a silent
+/// one by about the time at which its successor serves.
 const MAX_PROBE_DELAY: Duration = LEASE_TERM;
 /// Time without a reply after which a read that several shards can answer goes to a second one.
 const BASE_HEDGE_DELAY: Duration = Duration::from_millis(20);
@@ -62,8 +62,7 @@ impl Latency {
     /// Returns how long a request waits without any sign of its shard before the server is probed.
     #[inline]
     pub(super) fn get_probe_delay(self) -> Duration {
-        MAX_PROBE_DELAY.min(LEASE_TERM / 4 + self.round_trip * 4)
-            + self.queue_delay.min(MAX_PROBE_DELAY) * 2
+        MAX_PROBE_DELAY.min(LEASE_TERM / 4 + self.queue_delay + self.round_trip * 4)
     }
 
     /// Like [`Self::get_probe_delay`], while other servers report that the shard has not moved. The
