@@ -91,6 +91,7 @@ impl Machines {
             (1..machine_count).step_by(2).map(|machine| create_entry(machine, 7500)).collect(),
         );
         config.replica_count = replica_count;
+        config.data_replica_count = if replica_count > 1 { 2 } else { 1 };
         config.create_files(&cluster.get_config_path())?;
         let servers = cluster.list_servers()?;
         cluster.network_namespaces = (servers.iter())
