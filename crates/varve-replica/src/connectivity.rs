@@ -84,7 +84,7 @@ impl Connectivity {
             }
         }
         self.record_report(self.server, report, now);
-        let chosen_servers = self.choose_yielding_servers(stable_servers);
+        let chosen_servers = self.choose_yielding_servers(stable_servers, health);
         for (&server, links) in &mut self.servers {
             links.choice_start =
                 chosen_servers.contains(server).then(|| links.choice_start.unwrap_or(now));
@@ -105,8 +105,12 @@ impl Connectivity {
     }
 
     /// Returns a part of `servers` without which all of them hear each other. The server with the
-    /// most broken links goes first, and of two equal ones that with the higher index.
-    fn choose_yielding_servers(&self, servers: MetadataServerSet) -> MetadataServerSet {
+    /// most broken links goes first, then one that already yields, then the higher index.
+    fn choose_yielding_servers(
+        &self,
+        servers: MetadataServerSet,
+        health: &Health,
+    ) -> MetadataServerSet {
         let mut remaining = servers;
         loop {
             let mut broken_link_counts = BTreeMap::<_, usize>::new();
@@ -116,7 +120,10 @@ impl Connectivity {
                     *broken_link_counts.entry(receiver).or_default() += 1;
                 }
             }
-            match broken_link_counts.into_iter().max_by_key(|&(server, count)| (count, server)) {
+            match broken_link_counts
+                .into_iter()
+                .max_by_key(|&(server, count)| (count, health.is_server_yielding(server), server))
+            {
                 Some((server, _)) => remaining.remove(server),
                 None => return servers - remaining,
             }

@@ -187,7 +187,11 @@ impl Health {
     }
 
     pub(crate) fn is_yielding(&self) -> bool {
-        self.get_own_report().is_yielding
+        self.is_server_yielding(self.server)
+    }
+
+    pub(crate) fn is_server_yielding(&self, server: MetadataServerId) -> bool {
+        self.servers.get(&server).is_some_and(|health| health.report.is_yielding)
     }
 
     /// Returns whether `server` should be given replicas and leaderships.

@@ -3,7 +3,7 @@
 //! Each change with an unknown outcome or a late reply multiplies the orders that the checker must
 //! search. Narrowing only removes orders, so a history that passes afterwards is linearizable.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use varve_check::history::{ChangeRecord, History, Outcome, Submission};
 use varve_core::RequestRecord;
@@ -25,7 +25,7 @@ pub(crate) struct Success {
 struct Group {
     /// The outputs of the successes that no client has seen.
     unseen_outputs: Vec<ChangeOutput>,
-    times: BTreeSet<u64>,
+    successes: Vec<Success>,
     unanswered: Vec<ChangeRecord>,
 }
 
@@ -36,7 +36,8 @@ fn has_outcome(record: &ChangeRecord, outcome: Outcome) -> bool {
 impl Group {
     /// Returns the unanswered changes that may have been applied.
     fn resolve_changes(mut self) -> Vec<ChangeRecord> {
-        let (Some(&output), Some(&end_time)) = (self.unseen_outputs.first(), self.times.last())
+        let (Some(&output), Some(end_time)) =
+            (self.unseen_outputs.first(), self.successes.iter().map(|it| it.time).max())
         else {
             return Vec::new();
         };
@@ -62,7 +63,7 @@ pub(crate) fn narrow_history(history: &mut History, successes: impl Iterator<Ite
     for success in successes {
         let group = groups.entry(success.digest).or_default();
         group.unseen_outputs.push(success.output);
-        group.times.insert(success.time);
+        group.successes.push(success);
     }
     for mut record in std::mem::take(&mut history.changes) {
         let body =
@@ -82,8 +83,10 @@ pub(crate) fn narrow_history(history: &mut History, successes: impl Iterator<Ite
         }
         // The commit may precede the submission that got the reply, but not the first one.
         for submission in &mut record.submissions {
-            if matches!(submission.outcome, Outcome::Replied(Ok(_)))
-                && let Some(&time) = group.times.range(..submission.end_time).next_back()
+            if let Outcome::Replied(Ok(output)) = submission.outcome
+                && let commits = group.successes.iter().filter(|it| it.output == output)
+                && let Some(time) =
+                    commits.map(|it| it.time).filter(|it| *it < submission.end_time).max()
             {
                 submission.end_time = time;
             }

@@ -139,3 +139,16 @@ fn one_end_of_a_broken_link_yields_and_the_map_stays_stable() {
         cluster.run_until("the server leads again", Cluster::is_balanced);
     }
 }
+
+#[test]
+fn links_that_return_one_at_a_time_make_no_second_server_yield() {
+    let mut cluster = start_cluster(6);
+    let [server, first, second] = [0, 2, 4].map(MetadataServerId);
+    cluster.split_network(&[server], &[first, second]);
+    cluster.run_for(10 * SECOND);
+    let expected_map = cluster.get_map();
+    cluster.world.network.unblock_all();
+    cluster.split_network(&[server], &[second]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_map(), expected_map);
+}
