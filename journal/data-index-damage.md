@@ -35,3 +35,7 @@ Writing each record twice would reduce the loss from an object to a block, but d
 checkpoint every 30 s and at each stop limits the exposure instead, and a second copy of the file covers the rest.
 
 In 400 seeds with one changed bit in the journal of a killed server, no seed lost more than one object or read a wrong byte.
+
+The simulator then found two failed starts. The new log's ID was the old one plus 1, and the ID salts header checksums by XOR, so the
+one fragment with a changed lowest checksum bit was valid in the new log. And a replay wrote bytes that a later record truncated,
+into space that other objects had taken since. It now omits them.

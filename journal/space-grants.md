@@ -30,6 +30,8 @@ client's window less its reservations is at most the server's.
   ungranted, it now writes a checkpoint and reuses its segments.
 - **An outage longer than the hold term** expires the client's grant, although the restarted server withholds the space. The client
   would have claimed nothing, and then found the disk full of withheld space. It now always claims what it has reserved.
+- **A shared write gave `ENOSPC` for its second copy, and appeared anyway,** because the primary had it. Without a grant, the client
+  now asks the other copies first. If one fills up after that, the write succeeds and that copy is removed.
 - **A command that exits** would have kept up to a quarter of the free space for 66 s. `Client::close` returns it.
 
 The logged bound has 25% of slack, and is logged again outside 100 to 150% of the sum. In the unit test, 3,000 clients that connect

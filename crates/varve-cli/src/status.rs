@@ -242,6 +242,9 @@ fn list_data_conditions(status: &DataServerStatus) -> Vec<(&'static str, String)
             format!("it has lost bytes of {count} or more files; `varve fsck` lists them");
         conditions.push(("damaged", details));
     }
+    if status.is_stalled {
+        conditions.push(("stalled", "its disk has completed no write for 10 s".into()));
+    }
     if status.disk_error_count > 0 {
         let count = HumanCount(status.disk_error_count);
         conditions.push(("failing", format!("{count} disk operations failed since its start")));

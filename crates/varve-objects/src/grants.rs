@@ -120,6 +120,27 @@ impl Grants {
         })
     }
 
+    /// Fails if [`Self::admit_write`] would. Returns the granted space that the write may use.
+    pub(crate) fn check_space(
+        &self,
+        reservation: Option<(ClientId, Space)>,
+        cost: Space,
+        free: Space,
+    ) -> Result<Space, DataError> {
+        let (holder, reserved) = reservation.unzip();
+        let own_space = holder.and_then(|holder| self.grants.get(&holder)).map(|grant| grant.space);
+        // After a restart, a write may overtake the renewal that claims its grant.
+        let usable = own_space.unwrap_or(self.inherited).min(reserved.unwrap_or_default());
+        let limit = usable + (free - self.get_withheld_space());
+        if cost.fits_in(limit) {
+            return Ok(usable);
+        }
+        let idle_total = self.get_idle_grant(free).multiply_by(2 * self.grants.len() as u64);
+        let excess = self.granted - own_space.unwrap_or_default() - idle_total;
+        let may_fit_soon = cost.fits_in(free.min(limit + excess));
+        Err(if may_fit_soon { DataError::SpaceGranted } else { DataError::NoSpace })
+    }
+
     /// Admits a write that allocates `cost`, until [`Self::finish_write`]. `reservation` is a client,
     /// and the part of its grant that the write may use. Returns that client's new grant.
     pub(crate) fn admit_write(
@@ -128,19 +149,11 @@ impl Grants {
         cost: Space,
         free: Space,
     ) -> Result<SpaceGrant, DataError> {
-        let (holder, reserved) = reservation.unzip();
+        let usable = self.check_space(reservation, cost, free)?;
         let available = free - self.get_withheld_space();
-        let idle_total = self.get_idle_grant(free).multiply_by(2 * self.grants.len() as u64);
+        let holder = reservation.map(|(holder, _)| holder);
         let grant = holder.and_then(|holder| self.grants.get_mut(&holder));
-        let own_space = grant.as_ref().map(|grant| grant.space);
-        // After a restart, a write may overtake the renewal that claims its grant.
-        let usable = own_space.unwrap_or(self.inherited).min(reserved.unwrap_or_default());
-        let own_space = own_space.unwrap_or_default();
-        if !cost.fits_in(usable + available) {
-            let excess = self.granted - own_space - idle_total;
-            let may_fit_soon = cost.fits_in(free.min(usable + available + excess));
-            return Err(if may_fit_soon { DataError::SpaceGranted } else { DataError::NoSpace });
-        }
+        let own_space = grant.as_ref().map_or(Space::ZERO, |grant| grant.space);
         match grant {
             Some(grant) => {
                 grant.space -= cost.min(usable);

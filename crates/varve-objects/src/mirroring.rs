@@ -8,13 +8,13 @@ use varve_proto::{
     compute_payload_checksum, list_unit_indexes,
 };
 
-use crate::checksum::{BLOCK_BYTES, Checksum, UNIT_BLOCK_COUNT, get_unit_range};
+use crate::checksum::{BLOCK_BYTES, Checksum, UNIT_BLOCK_COUNT, get_block_range, get_unit_range};
 use crate::database::Database;
 use crate::disk::Disk;
 use crate::failure::Failure;
 use crate::object::LockedObject;
 use crate::range_lock::Access;
-use crate::read::read_unit;
+use crate::read::{get_checksums, read_unit};
 use crate::row::{UnitRow, UnitRows};
 use crate::write::{Payload, Write};
 use crate::write_ids::WriteIdUpdate;
@@ -85,6 +85,20 @@ impl<'a, D: Disk> WriteRequest<'a, D> {
             return Ok(create_unchanged_output(object.row.status, &old_units));
         }
         self.write_units(object, old_units, new_units, |old_time| old_time.max(modify_time))
+    }
+
+    /// See [`varve_proto::DataRequest::CheckSpace`].
+    pub(crate) fn check_space(&self) -> Result<(), Failure> {
+        let (object, units) = self.lock_units()?;
+        let blocks = self.header.ranges.iter().map(|it| get_block_range(it.offset..it.get_end()));
+        let holes =
+            blocks.flat_map(|it| get_checksums(&units, it)).filter(|it| *it == Checksum::HOLE);
+        let object_count = object.read_file_length()?.is_none().into();
+        let cost = Space { bytes: holes.count() as u64 * BLOCK_BYTES, object_count };
+        let grants = self.database.grants.lock();
+        let free = self.database.disk.get_space()?.get_free_space();
+        grants.check_space(Some((self.holder, self.header.reserved)), cost, free)?;
+        Ok(())
     }
 
     fn get_first_unit_index(&self) -> u64 {

@@ -123,6 +123,7 @@ impl<D: Disk> Store<D> {
             DataRequest::Read { object, .. }
             | DataRequest::Write { object, .. }
             | DataRequest::MirrorWrite { object, .. }
+            | DataRequest::CheckSpace { object, .. }
             | DataRequest::ReadUnit { object, .. }
             | DataRequest::ReplaceUnit { object, .. }
             | DataRequest::RestoreUnit { object, .. }
@@ -307,6 +308,19 @@ impl<D: Disk> Store<D> {
             } => {
                 WriteRequest { database, holder, reference, header, payload, id, send_stamps: None }
                     .apply_as_mirror(stamps, modify_time)?
+            }
+            DataRequest::CheckSpace { object: ref reference, ref header } => {
+                WriteRequest {
+                    database,
+                    holder,
+                    reference,
+                    header,
+                    payload,
+                    id: None,
+                    send_stamps: None,
+                }
+                .check_space()?;
+                DataOutput::Done
             }
             DataRequest::ReplaceUnit { ref object, ref unit, source, reserved } => {
                 let target = lock_unit(object, unit.index, Access::Exclusive)?;

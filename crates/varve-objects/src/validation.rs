@@ -31,6 +31,10 @@ pub(crate) fn validate_request(
             check_write(&header.ranges, payload_bytes, id.is_some())?;
             check_stamp_changes(&header.ranges, stamps)
         }
+        DataRequest::CheckSpace { header, .. } => {
+            let byte_count = header.ranges.iter().map(|range| range.length as usize).sum();
+            check_write(&header.ranges, byte_count, true)
+        }
         DataRequest::ReadUnit { unit_index, .. } => {
             check_limit("unit index", *unit_index, MAX_UNIT_INDEX)
         }

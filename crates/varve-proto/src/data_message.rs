@@ -133,6 +133,8 @@ pub enum DataRequest {
         stamps: Vec<StampChange>,
         modify_time: Timestamp,
     },
+    /// Returns `Done` if a shared write with `header` would have space now.
+    CheckSpace { object: ObjectReference, header: WriteHeader },
     /// Returns `Unit` with a payload.
     ReadUnit { object: ObjectReference, unit_index: u64 },
     /// Atomically replaces a unit by the primary's, which has no bad block, unless its stamp covers

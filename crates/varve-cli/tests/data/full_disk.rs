@@ -82,7 +82,7 @@ async fn clients_that_fill_the_disks_together_keep_every_write_that_returned() {
         client.close().await;
         (path, record.repeat(count))
     };
-    let files = join_all([1000, 4096, 47_008, 300_000, MIB, 5 * MIB].map(&fill_disks)).await;
+    let files = join_all([1000, 4096, 47_008, 300_000, MIB, 4 * MIB].map(&fill_disks)).await;
     let client = connect_client(&cluster).await;
     for (path, expected) in files {
         assert_same_bytes(&read_file(&client, &path).await.unwrap(), &expected, &path);

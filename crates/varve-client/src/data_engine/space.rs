@@ -150,7 +150,7 @@ impl SpaceReservation {
 }
 
 /// Returns the cost of `bytes`, and of the object of `copy` if that may not exist.
-fn compute_first_cost(data: &DataState, copy: CopyId, bytes: u64) -> Space {
+pub(super) fn compute_first_cost(data: &DataState, copy: CopyId, bytes: u64) -> Space {
     Space { bytes, object_count: data.copy_versions.get_version(copy).is_none().into() }
 }
 

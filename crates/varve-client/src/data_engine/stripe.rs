@@ -17,6 +17,7 @@ use varve_proto::{
 };
 
 use super::exchange::StampReceiver;
+use super::space::compute_first_cost;
 use super::stripe_copies::{PRIMARY, StripeCopies};
 use super::{CopyError, CopyFailure, DataEngine, ObjectWrite, SpaceReservation};
 
@@ -90,7 +91,23 @@ impl<'a> StripeAccess<'a> {
         id: WriteId,
         time: Timestamp,
     ) -> Result<(), CopyError> {
+        // The primary's write cannot be undone, so a lack of space must be known before it.
+        self.run_on_copies(PRIMARY + 1, |index| self.check_space(index, write)).await?;
         self.mirror_write(write, Some((id, time)), &SpaceReservation::default()).await
+    }
+
+    /// Sends a request only if the grant is too small for `write`.
+    async fn check_space(&self, index: usize, write: &ObjectWrite) -> Result<(), CopyError> {
+        let StripeCopies { engine, data, .. } = self.0;
+        let (copy, bytes) = (self.0.get_id(index), write.get_block_bytes());
+        let (reserved, _reservation) =
+            SpaceReservation::default().reserve_for_request(engine, data, copy, bytes);
+        if reserved == compute_first_cost(data, copy, bytes) {
+            return Ok(());
+        }
+        let header = WriteHeader { ranges: write.ranges.clone(), checksum: 0, reserved };
+        let request = DataRequest::CheckSpace { object: self.0.locate_copy(index), header };
+        Box::pin(self.0.execute_request(index, &request, &[])).await.map(drop)
     }
 
     async fn mirror_write(

@@ -153,36 +153,50 @@ impl OpenFile {
             }
             plan = ReadPlan::new(&state, range);
         }
-        let known_end = plan.range.end;
+        let mut known_end = plan.range.end;
         if plan.range.is_empty() {
             return Ok(Some(Bytes::new()));
-        } else if plan.data.sharing == Sharing::SharedAppend {
-            self.wait_for_appends(client, &plan, deadline).await?;
-        } else {
-            // A write that overlaps the end of the file is returned whole or not at all.
-            plan.range.end = range.end.min(known_end.next_multiple_of(STRIPE_UNIT_BYTES));
         }
-        let Some((mut parts, size)) = self.fetch_units(client, &plan, deadline).await? else {
-            return Ok(None);
-        };
-        let end = size.clamp(known_end, plan.range.end);
-        parts.iter_mut().for_each(|(offset, part)| part.truncate((end - *offset) as usize));
-        Ok(Some(assemble_parts(range.start, end, parts)))
+        let has_appends = plan.data.sharing == Sharing::SharedAppend;
+        // A write that overlaps the end of the file is returned whole or not at all.
+        plan.range.end = range.end.min(known_end.next_multiple_of(STRIPE_UNIT_BYTES));
+        let mut earlier_bytes = None::<Bytes>;
+        loop {
+            if has_appends {
+                self.wait_for_appends(client, &plan.data, known_end, deadline).await?;
+            }
+            let Some((mut parts, size)) = self.fetch_units(client, &plan, deadline).await? else {
+                return Ok(None);
+            };
+            let end = size.clamp(known_end, plan.range.end);
+            parts.iter_mut().for_each(|(offset, part)| part.truncate((end - *offset) as usize));
+            let bytes = assemble_parts(range.start, end, parts);
+            if !has_appends || end == known_end {
+                return Ok(Some(bytes));
+            }
+            // Beyond `known_end`, a pending append may be missing. It then changes the next result.
+            if let Some(earlier_bytes) = earlier_bytes.filter(|it| bytes.starts_with(it)) {
+                return Ok(Some(earlier_bytes));
+            }
+            earlier_bytes = Some(bytes);
+            known_end = end;
+        }
     }
 
-    /// Waits until the appends that start before the end of `plan` are written or have expired, or
-    /// until its epoch is old.
+    /// Waits until the appends that start before `end` are written or have expired, or until
+    /// `read_data.epoch` is old.
     async fn wait_for_appends(
         &self,
         client: &Client,
-        plan: &ReadPlan,
+        read_data: &DataState,
+        end: u64,
         deadline: MonotonicTime,
     ) -> Result<(), Error> {
         let mut delay = MIN_APPEND_POLL_DELAY;
         loop {
             let data = self.refresh_state(client).await?;
-            if data.epoch > plan.data.epoch
-                || data.pending_appends.iter().all(|append| append.start >= plan.range.end)
+            if data.epoch > read_data.epoch
+                || data.pending_appends.iter().all(|append| append.start >= end)
             {
                 return Ok(());
             }

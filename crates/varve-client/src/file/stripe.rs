@@ -124,7 +124,9 @@ impl<'a> StripeIo<'a> {
         let stripe = self.open_stripe(stripe_index);
         let write = stripe.write_shared(write, id, time);
         let Some(result) = self.run_operation(stripe_index, write).await else { return Ok(None) };
-        Ok(self.handle_result(result, |_| false).await?.map(|()| stripe.get_summary()))
+        // Readers see what the primary has applied, so the write can no longer be refused.
+        let is_applied = |_| !stripe.get_summary().copy_versions.is_empty();
+        Ok(self.handle_result(result, is_applied).await?.map(|()| stripe.get_summary()))
     }
 
     /// Applies the epoch and its truncations on all copies, and returns the writes that they hold.

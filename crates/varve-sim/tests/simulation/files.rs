@@ -302,3 +302,22 @@ fn buffered_write_waits_for_space_that_another_program_has_taken() {
     });
     assert_eq!(bytes, b"kept"[..]);
 }
+
+#[test]
+fn read_beside_appends_returns_an_extending_write_whole() {
+    let (mut cluster, files) = open_shared_file();
+    for client in [0, 1, 0, 1] {
+        let file = files[client].clone();
+        cluster.run_task(client, async move |_| file.append(b"a").await.unwrap());
+    }
+    // The write reaches the data server, but its size is not committed.
+    for destination in cluster.get_all_servers().iter().map(Machine::Server) {
+        let source = Machine::Client(0);
+        cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    }
+    let [writer, reader] = files;
+    let _write = cluster.spawn_task(0, async move |_| writer.write_at(8, b"PPPP").await);
+    cluster.run_for(20 * MILLISECOND);
+    let bytes = cluster.run_task(1, async move |_| reader.read_at(8, 100).await.unwrap());
+    assert_eq!(bytes, b"PPPP"[..]);
+}

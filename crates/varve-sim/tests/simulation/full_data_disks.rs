@@ -129,3 +129,34 @@ fn buffered_write_waits_for_space_that_another_program_has_taken() {
     let actual = cluster.run_task(1, async move |_| other_file.read_at(4096, 10).await.unwrap());
     assert_eq!(actual, b"kept"[..]);
 }
+
+#[test]
+fn shared_write_that_one_copy_has_no_space_for_changes_nothing() {
+    for full_server in [0, 1].map(DataServerId) {
+        let mut cluster = start_cluster(1, 2, Space { bytes: 1 << 30, object_count: 1000 });
+        let free = Space { bytes: 2 * STRIPE_UNIT_BYTES + 500_000, object_count: 1000 };
+        cluster.apply_fault(Fault::DataServer(full_server, DataFault::SetFreeSpace(Some(free))));
+        cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
+        let files = [0, 1].map(|index| {
+            cluster.run_task(index, async |client| {
+                Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
+            })
+        });
+        const LENGTH: usize = 128 << 10;
+        let is_refused = |index: &usize| {
+            let (file, offset) = (files[index % 2].clone(), (index * LENGTH) as u64);
+            let result = cluster
+                .run_task(index % 2, async move |_| file.write_at(offset, &[1; LENGTH]).await);
+            result.inspect_err(|error| assert_eq!(*error, Errno::ENOSPC)).is_err()
+        };
+        let write_count = (0..).find(is_refused).unwrap();
+        cluster.run_for(5 * SECOND);
+        let state = cluster.run_task(0, async |client| {
+            let inode = client.stat("/file").await.unwrap().node.get_inode();
+            client.get_file_state(inode, 0).await.unwrap()
+        });
+        let data = state.data.unwrap();
+        assert!(!data.sharing.is_shared() && data.removed_copies.is_empty(), "{data:?}");
+        assert_eq!(state.size, (write_count * LENGTH) as u64);
+    }
+}
