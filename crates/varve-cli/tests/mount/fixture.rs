@@ -69,7 +69,8 @@ impl MountedCluster {
     /// Like [`Self::run_script`], for a Python script that follows `prelude.py`.
     #[track_caller]
     pub(crate) fn run_python(&self, script: &str) -> String {
-        let mut command = self.create_script(r#"set +x; exec python3 -c "$SCRIPT""#);
+        let mut command =
+            self.create_script(r#"set +x; exec python3 -X faulthandler -c "$SCRIPT""#);
         command.env("SCRIPT", [include_str!("prelude.py"), script].concat());
         CommandOutput::capture(command.env("CLUSTER", self.cluster.get_directory()))
             .expect_success()

@@ -76,8 +76,8 @@ for servers in (["data-0", "data-1"], ["mds-3"]):
         os.pwrite((remote, local)[index % 2], b"." * 4096, index * 4096)
     shared, private = (mmap.mmap(local, 0, flags) for flags in (mmap.MAP_SHARED, mmap.MAP_PRIVATE))
     private[-7:] = b"private"
+    shared[-7:] = b"shared."
     with pause_servers(*servers):
-        shared[-7:] = b"shared."
         os.close(os.open(name, os.O_PATH))
     wait_until(lambda: os.path.exists(name) and os.path.exists(f"{SECOND}/{name}"))
     shared.flush()
