@@ -41,7 +41,8 @@ a closed file would cost two notifications each. But a truncation by path follow
 
 The first version counted a truncation's size as the kernel's once the reply was ready. A `stat` that was answered before the truncating
 thread woke up then got the old size: 1 to 5 of 500 calls, in 10 of 12 runs. Now that size counts only when `statx` shows it, or after
-1 s. The next 8 runs had no wrong size.
+1 s. The next 8 runs had no wrong size. The byte model then found the same mistake for writes, as a false end of file. A read now checks
+the kernel's size again after raising it.
 
 ## `splice`, mappings and `copy_file_range`
 

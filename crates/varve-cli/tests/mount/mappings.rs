@@ -158,9 +158,9 @@ for text in (b"first", b"and second"):
     assert_eq!(output, "first\nand second\n");
 }
 
-/// Another mount extends the file, and then this one extends it further while `stat` calls run.
+/// Another mount extends the file, and then this one extends it further during a `stat` or a read.
 #[test]
-fn stat_during_a_local_extension_includes_earlier_writes() {
+fn size_during_a_local_extension_includes_earlier_writes() {
     const FINAL_SIZE: u64 = 999;
     let Some(mounts) = MountedCluster::start() else { return };
     for call in ["truncate", "ftruncate", "pwrite"] {
@@ -171,9 +171,13 @@ fn stat_during_a_local_extension_includes_earlier_writes() {
         let c_path = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
         let (written_size, barrier) = (AtomicU64::new(0), std::sync::Barrier::new(2));
         let sizes = (1..=FINAL_SIZE).step_by(2);
+        let read_size = || match &local {
+            Some(file) if call == "pwrite" => file.read_at(&mut [0; 4096], 0).unwrap() as u64,
+            _ => path.metadata().unwrap().len(),
+        };
         let is_size_old = |_: &u64| {
             barrier.wait();
-            written_size.load(SeqCst) > path.metadata().unwrap().len()
+            written_size.load(SeqCst) > read_size()
         };
         std::thread::scope(|scope| {
             let observer = scope.spawn(|| sizes.clone().filter(is_size_old).count());

@@ -184,13 +184,19 @@ impl CachedFile {
         let ValidationRequest { thread_id, descriptor_hint } = *request;
         let device = self.notifier.get_device();
         let descriptor = CallerDescriptor::find(device, self.number, thread_id, descriptor_hint);
-        let Some((descriptor, kernel_size)) =
+        let Some((descriptor, mut kernel_size)) =
             descriptor.and_then(|it| Some((it, it.read_cached_size()?)))
         else {
             return self.raise_size(size, &guard).await.map(drop);
         };
-        self.state.lock().limit_minimum_size(kernel_size);
-        if kernel_size > size || kernel_size < size && !self.raise_size(size, &guard).await? {
+        let mut needs_refresh = kernel_size > size;
+        // `raise_size` relies on a local write whose caller may not have applied its reply yet.
+        while kernel_size < size && !needs_refresh {
+            self.state.lock().limit_minimum_size(kernel_size);
+            needs_refresh = !self.raise_size(size, &guard).await?;
+            kernel_size = descriptor.read_cached_size().unwrap_or(size);
+        }
+        if needs_refresh {
             let refresh = tokio::task::spawn_blocking(move || descriptor.refresh_size(size));
             refresh.await.map_err(|_| Errno::EIO)?;
         }
