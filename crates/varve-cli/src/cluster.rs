@@ -99,7 +99,7 @@ fn start_cluster(args: StartArgs) -> anyhow::Result<()> {
     let selected_ports = cluster.create_files(ClusterSpecification {
         metadata_server_count,
         replica_count: args.replication.get_replica_count(metadata_server_count),
-        shard_count: args.replication.shard_count,
+        shard_count: args.replication.get_shard_count(metadata_server_count),
         data_server_count,
         data_replica_count: args
             .replication

@@ -63,7 +63,7 @@ pub(crate) fn run_init(args: InitArgs) -> anyhow::Result<()> {
         .replication
         .get_data_replica_count(config.metadata_servers.len(), config.data_servers.len());
     config.replica_count = args.replication.get_replica_count(config.metadata_servers.len());
-    config.initial_shard_count = args.replication.shard_count;
+    config.initial_shard_count = args.replication.get_shard_count(config.metadata_servers.len());
     let config = config.create_files(&args.config)?;
     eprintln!("Created cluster {}.", config.cluster_id);
     eprintln!("  for every machine: {}", args.config.display());

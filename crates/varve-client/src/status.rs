@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use varve_proto::{
-    Activity, DirectoryHandle, InodeId, Query, QueryOutput, ShardId, ShardSet, ShardStatus,
+    Activity, DirectoryHandle, InodeId, MetadataServerId, Query, QueryOutput, ShardId, ShardSet,
+    ShardStatus,
 };
 
 use crate::engine::CallRequest;
@@ -32,6 +33,15 @@ fn extract_status(output: QueryOutput) -> Result<ShardStatus, Error> {
 }
 
 impl Client {
+    /// Returns, for each shard, the metadata server that leads it while all servers are up.
+    pub async fn get_preferred_leaders(&self) -> Result<Vec<MetadataServerId>, Error> {
+        let shards = ShardSet::from_count(self.get_shard_count());
+        match self.query(Query::GetPreferredLeaders { shards }).await? {
+            QueryOutput::Bytes(indexes) => Ok(indexes.into_iter().map(MetadataServerId).collect()),
+            output => Err(Error::from_unexpected_reply(output)),
+        }
+    }
+
     /// Returns the status of `shard`, retrying until the timeout.
     pub async fn get_server_status(&self, shard: ShardId) -> Result<ShardStatus, Error> {
         extract_status(self.query(Query::GetStatus { shard }).await?)

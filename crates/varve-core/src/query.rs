@@ -364,7 +364,9 @@ impl Reads {
                     parent,
                 }
             }
-            Query::GetStatus { .. } | Query::GetActivity { .. } => {
+            Query::GetStatus { .. }
+            | Query::GetActivity { .. }
+            | Query::GetPreferredLeaders { .. } => {
                 unreachable!("`ShardStateMachine::receive_query` answers monitoring queries")
             }
         };

@@ -88,6 +88,7 @@ pub struct ShardStateMachine {
     congestion_pause: CongestionPause,
     callers: CallerPolicy,
     activity: ActivitySampler,
+    preferred_leaders: Vec<MetadataServerId>,
     prefetcher: Prefetcher,
     /// Empty between frames. It keeps its allocation.
     peer_batch: PeerBatch,
@@ -128,6 +129,7 @@ impl ShardStateMachine {
             checkpointer,
             cluster_snapshots: ClusterSnapshots::default(),
             activity: ActivitySampler::new(),
+            preferred_leaders: Vec::new(),
             start_time: now,
             fatal_error: None,
             last_connection: 0,
@@ -393,6 +395,9 @@ impl ShardStateMachine {
         };
         let output = match query {
             Query::GetStatus { .. } => QueryOutput::Status(Box::new(self.get_status())),
+            Query::GetPreferredLeaders { .. } => {
+                QueryOutput::Bytes(self.preferred_leaders.iter().map(|server| server.0).collect())
+            }
             Query::GetActivity { .. } => {
                 QueryOutput::Activity(Box::new(self.activity.get_activity(now)))
             }
@@ -419,6 +424,11 @@ impl ShardStateMachine {
     /// Sets the leading server of each shard, by shard index. Witnesses and stripes prefer distinct servers.
     pub fn set_shard_servers(&mut self, leaders: &[MetadataServerId]) {
         self.context.database.engine.set_topology(Topology::from_leaders(leaders));
+    }
+
+    /// Sets the answer to [`Query::GetPreferredLeaders`].
+    pub fn set_preferred_leaders(&mut self, leaders: Vec<MetadataServerId>) {
+        self.preferred_leaders = leaders;
     }
 
     /// Reports peers that were already unresponsive for the start timeout while the log was

@@ -188,7 +188,14 @@ impl Host {
 
     fn send_leaders(&mut self, leadership: Leadership) {
         let leaders = self.leaders.1.clone();
-        self.call_server(leadership, Box::new(move |server| server.set_shard_servers(&leaders)));
+        let entries = self.get_replicator().get_map().groups.iter();
+        let preferred_leaders =
+            entries.map(|entry| *entry.targets.first().unwrap_or(&entry.leader)).collect();
+        let call = move |shard: &mut ShardStateMachine| {
+            shard.set_shard_servers(&leaders);
+            shard.set_preferred_leaders(preferred_leaders);
+        };
+        self.call_server(leadership, Box::new(call));
     }
 
     pub fn get_replicator(&self) -> &Replicator {

@@ -121,6 +121,11 @@ pub enum Query {
         inode: InodeId,
         query: Box<LockQuery>,
     },
+    /// Returns `Bytes`: for each shard, the index of the server that leads it while all are up. Any of
+    /// `shards` answers.
+    GetPreferredLeaders {
+        shards: ShardSet,
+    },
 }
 
 impl Query {
@@ -142,6 +147,7 @@ impl Query {
             | Self::UseFile { inode, .. }
             | Self::FileLocks { inode, .. }
             | Self::LocateDirectory { inode } => inode.get_home().into(),
+            Self::GetPreferredLeaders { shards } => *shards,
             Self::GetStatus { shard }
             | Self::GetActivity { shard }
             | Self::ReportWrites { shard, .. }

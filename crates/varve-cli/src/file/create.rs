@@ -12,7 +12,7 @@ use varve_proto::{
 };
 
 use super::change_runner::{ChangeArgs, StepRunner};
-use super::layout::parse_stripe_count;
+use super::layout::{check_stripe_count, parse_stripe_count};
 use super::mode::{ModeChange, read_umask};
 use super::{find_node, has_errno, ignore_errno};
 use crate::operand::Operand;
@@ -68,7 +68,6 @@ async fn make_directory(
     operand: &Operand,
 ) -> anyhow::Result<()> {
     let StepRunner { client, resolver, .. } = *step;
-    let layout = args.get_layout()?;
     let mode =
         args.mode.as_ref().map_or(0o777 & !umask, |mode| mode.compute_mode(0o777, true, umask));
     let is_directory = async || {
@@ -81,6 +80,7 @@ async fn make_directory(
         if args.parents && is_directory().await? {
             return Ok(None);
         }
+        let layout = args.resolve_layout(client).await?;
         let path = resolver.resolve_entry(client, operand).await?;
         if let Some(parent) = path.split_last().0.filter(|_| args.parents) {
             client.mkdir_all(parent, 0o777 & !umask | 0o300, LayoutRequest::Default).await?;
@@ -91,7 +91,7 @@ async fn make_directory(
     if args.parents && has_errno(&result, Errno::EEXIST) && is_directory().await? {
         return Ok(());
     }
-    result.map_err(|error| args.explain_error(client, error))?;
+    result?;
 
     // As in Linux, mkdir itself ignores the set-ID bits.
     if let Some(node) = step.created_node.filter(|_| mode & (MODE_SETUID | MODE_SETGID) != 0) {
@@ -102,25 +102,25 @@ async fn make_directory(
 }
 
 impl MkdirArgs {
-    fn get_layout(&self) -> anyhow::Result<LayoutRequest> {
-        let servers: ShardSet = self.servers.iter().map(|&index| ShardId(index)).collect();
-        ensure!(servers.len() == self.servers.len(), "--servers names a server twice");
-        Ok(match self.stripe_count {
-            Some(stripe_count) => LayoutRequest::StripeCount(stripe_count),
-            None if servers.is_empty() => LayoutRequest::Default,
-            None => LayoutRequest::Servers(servers),
-        })
-    }
-
-    /// Servers answer a layout that exceeds the cluster with a bare `EINVAL`.
-    fn explain_error(&self, client: &Client, error: anyhow::Error) -> anyhow::Error {
-        let server_count = client.get_shard_count();
-        let has_excess = self.servers.iter().any(|&index| usize::from(index) >= server_count)
-            || self.stripe_count.is_some_and(|count| count > server_count as i16);
-        if !has_excess {
-            return error;
+    async fn resolve_layout(&self, client: &Client) -> anyhow::Result<LayoutRequest> {
+        if let Some(stripe_count) = self.stripe_count {
+            check_stripe_count(client, stripe_count).await?;
+            return Ok(LayoutRequest::StripeCount(stripe_count));
+        } else if self.servers.is_empty() {
+            return Ok(LayoutRequest::Default);
         }
-        error.context(format!("the cluster has metadata servers 0 to {}", server_count - 1))
+        let leaders = client.get_preferred_leaders().await?;
+        let last_server = leaders.iter().max().map_or(0, |server| server.0);
+        let mut shards = ShardSet::EMPTY;
+        for &server in &self.servers {
+            ensure!(server <= last_server, "the cluster has metadata servers 0 to {last_server}");
+            let index = leaders.iter().position(|leader| leader.0 == server);
+            let index =
+                index.with_context(|| format!("metadata server {server} leads no shard"))?;
+            shards.insert(ShardId(index as u8));
+        }
+        ensure!(shards.len() == self.servers.len(), "--servers names a server twice");
+        Ok(LayoutRequest::Servers(shards))
     }
 }
 

@@ -7,7 +7,9 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Symlinks};
 use varve_proto::limits::MAX_SHARD_COUNT;
-use varve_proto::{AttributeChanges, Change, LayoutKind, Node, ShardId};
+use varve_proto::{
+    AttributeChanges, Change, LayoutKind, MetadataServerId, MetadataServerSet, Node, ShardSet,
+};
 
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::data_layout::{DataLayoutArgs, DataLayoutReport};
@@ -40,7 +42,7 @@ struct Layout<'a> {
     path: &'a Operand,
     /// A file is `single`, on the home of its inode.
     kind: LayoutKind,
-    servers: Vec<ShardId>,
+    servers: Vec<MetadataServerId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     default_stripe_count: Option<i16>,
     #[serde(flatten)]
@@ -53,16 +55,35 @@ pub(super) fn parse_stripe_count(text: &str) -> Result<i16, String> {
     count.ok_or_else(|| format!("expected -1, or 1 to {MAX_SHARD_COUNT}"))
 }
 
+pub(super) async fn check_stripe_count(client: &Client, stripe_count: i16) -> anyhow::Result<()> {
+    if stripe_count > 1 {
+        let server_count =
+            MetadataServerSet::from_iter(client.get_preferred_leaders().await?).len();
+        ensure!(
+            stripe_count as usize <= server_count,
+            "the cluster has {server_count} metadata servers"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the server of each of `shards`, in ascending order. A failover does not change it.
+async fn list_servers(client: &Client, shards: ShardSet) -> anyhow::Result<Vec<MetadataServerId>> {
+    let leaders = client.get_preferred_leaders().await?;
+    let servers = shards.iter().map(|shard| {
+        leaders.get(shard.to_index()).copied().with_context(|| format!("shard {shard} is unknown"))
+    });
+    let mut servers = servers.collect::<anyhow::Result<Vec<_>>>()?;
+    servers.sort_unstable();
+    Ok(servers)
+}
+
 pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
     args.change.run_operands("layout", &args, &[&args.path], async |step, &path| {
         let StepRunner { client, resolver, .. } = *step;
         if let default_stripe_count @ Some(count) = args.set_default_stripe_count {
             let plan = async || {
-                let server_count = client.get_shard_count();
-                ensure!(
-                    count <= server_count as i16,
-                    "the cluster has {server_count} metadata servers"
-                );
+                check_stripe_count(client, count).await?;
                 let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
                 let node = Node::Directory(client.resolve_directory(path).await?);
                 let changes = AttributeChanges { default_stripe_count, ..Default::default() };
@@ -91,7 +112,7 @@ async fn read_layout<'a>(
         resolver.with_read_access().resolve_path(client, path, Symlinks::Follow).await?;
     let node = client.resolve_path(cluster_path, Symlinks::Follow).await?;
     let Node::Directory(directory) = node else {
-        let servers = vec![node.get_inode().get_home()];
+        let servers = list_servers(client, node.get_inode().get_home().into()).await?;
         return Ok(Layout {
             path,
             kind: LayoutKind::Single,
@@ -114,7 +135,8 @@ async fn read_layout<'a>(
         Err(error) if error.is_retryable() => None,
         result => Some(result?.default_stripe_count),
     };
-    let (kind, servers) = (directory.get_layout_kind(), directory.shards.iter().collect());
+    let (kind, servers) =
+        (directory.get_layout_kind(), list_servers(client, directory.shards).await?);
     Ok(Layout { path, kind, servers, default_stripe_count, data })
 }
 
