@@ -33,8 +33,7 @@ pub struct ClientOptions {
     pub cache_capacity: usize,
     /// How long a call may wait for others to share its frame while its server has many requests
     /// from this client in progress. It waits over 2 ms only if all replies of that server are
-    /// slow. A congested network can delay it by up to 0.54 s instead.
-    /// Zero sends every call at once, at a higher CPU cost.
+    /// slow. Zero sends every call at once, at a higher CPU cost, unless the network is congested.
     pub max_frame_delay: Duration,
 }
 

@@ -47,7 +47,7 @@ impl Default for AdmissionSettings {
         Self {
             initial_limit: 256,
             min_limit: 64,
-            target_latency: Duration::from_millis(150),
+            target_latency: Duration::from_millis(250),
             queue_bytes: 64 << 20,
             iteration_request_count: 2048,
         }
@@ -67,7 +67,8 @@ struct Participant {
 impl Participant {
     fn is_full(&self, shard_limit: &AdaptiveLimit) -> bool {
         let limit = shard_limit.get_value().div_ceil(PARTICIPANT_LIMIT_DIVISOR);
-        self.awaited_vote_count >= limit.max(self.queue.get_client_count())
+        self.awaited_vote_count
+            >= limit.max(self.queue.get_client_count() / PARTICIPANT_LIMIT_DIVISOR)
     }
 
     fn get_silence(&self, now: MonotonicTime) -> Duration {
@@ -120,21 +121,22 @@ impl Admission {
         if context.now.monotonic >= self.next_check {
             self.next_check = context.now.monotonic + CHECK_INTERVAL;
             self.update_limited_peers(context);
+            self.limit.set_waiting_client_count(self.queue.get_client_count());
         }
     }
 
     fn update_limited_peers(&mut self, context: &Context) {
-        let target_latency = self.limit.get_target_latency();
+        // Below the target, so that a participant is exempt before it shrinks the shard's limit.
+        let slow_latency = self.limit.get_target_latency() * 3 / 5;
         let reachable = context.membership.get_reachable();
         let is_slow = |peer: &ShardId| {
             let participant = &self.participants[peer.to_index()];
             let silence = participant.get_silence(context.now.monotonic);
-            silence.max(participant.mean_vote_latency) > target_latency
+            silence.max(participant.mean_vote_latency) > slow_latency
         };
         let mut slow_peers: ShardSet = reachable.iter().filter(is_slow).collect();
         // The cause is then this shard, or the load on all.
-        if slow_peers.len() * 2 > reachable.len()
-            || context.outbox.get_log_latency() > target_latency
+        if slow_peers.len() * 2 > reachable.len() || context.outbox.get_log_latency() > slow_latency
         {
             slow_peers = ShardSet::EMPTY;
         }
@@ -198,12 +200,19 @@ impl Admission {
         self.queue.push_front(connection, task, byte_count, now);
     }
 
-    /// Returns one of `voters` that takes no further change now.
+    /// Returns one of `voters` for which `task` must wait.
     #[inline]
-    pub(crate) fn find_full_participant(&self, voters: ShardSet) -> Option<ShardId> {
+    pub(crate) fn find_full_participant(
+        &self,
+        task: &ChangeTask,
+        voters: ShardSet,
+    ) -> Option<ShardId> {
         (voters & self.limited_peers).iter().find(|peer| {
             let participant = &self.participants[peer.to_index()];
-            participant.is_full(&self.limit) || !participant.queue.is_empty()
+            match task.awaited_participant {
+                Some(awaited) => awaited == *peer && participant.is_full(&self.limit),
+                None => participant.is_full(&self.limit) || !participant.queue.is_empty(),
+            }
         })
     }
 
@@ -217,7 +226,11 @@ impl Admission {
         self.limited_peers.insert(peer);
         let ChangeTask { connection, byte_count, .. } = *task;
         task.queue_time = now;
-        self.participants[peer.to_index()].queue.push_back(connection, task, byte_count, now);
+        let queue = &mut self.participants[peer.to_index()].queue;
+        match task.awaited_participant.replace(peer) {
+            Some(_) => queue.push_front(connection, task, byte_count, now),
+            None => queue.push_back(connection, task, byte_count, now),
+        }
     }
 
     /// Returns a participant whose queue can advance.
@@ -330,10 +343,9 @@ impl Admission {
         }
     }
 
-    /// A shard for which many clients wait takes a larger share of what it has in common with others.
     #[inline]
     pub(crate) fn get_limit(&self) -> usize {
-        self.limit.get_value().max(self.queue.get_client_count() / 2)
+        self.limit.get_value()
     }
 
     pub(crate) fn get_commit_latency(&self) -> Duration {

@@ -42,8 +42,9 @@ pub(crate) struct ChangeTask {
     pub(crate) byte_count: usize,
     /// When it last entered such a queue.
     pub(crate) queue_time: MonotonicTime,
-    /// It waits for one participant's limit at most, or one with many participants would starve.
-    has_waited_for_participant: bool,
+    /// The participant in whose queue it has waited. No other's limit applies to it then, or a change
+    /// with many participants would starve.
+    pub(crate) awaited_participant: Option<ShardId>,
     /// The participants of the current attempt that have not voted.
     missing_voters: ShardSet,
     pub(crate) deadline: MonotonicTime,
@@ -210,7 +211,7 @@ impl Coordinator {
             connection,
             byte_count,
             queue_time: now,
-            has_waited_for_participant: false,
+            awaited_participant: None,
             missing_voters: ShardSet::EMPTY,
             deadline: now + context.settings.request_timeout,
             retry_count: 0,
@@ -385,11 +386,10 @@ impl Coordinator {
     fn wait_for_participant(
         &mut self,
         context: &mut Context,
-        mut task: Box<ChangeTask>,
+        task: Box<ChangeTask>,
         peer: ShardId,
     ) {
         if self.check_queue(context, &task, Some(peer)) {
-            task.has_waited_for_participant = true;
             self.admission.enqueue_for_participant(peer, task, context.now.monotonic);
         }
     }
@@ -478,9 +478,7 @@ impl Coordinator {
             }
             Err(shard) => return self.refuse_change(context, &task, shard),
         };
-        if !task.has_waited_for_participant
-            && let Some(peer) = self.admission.find_full_participant(header.get_voters())
-        {
+        if let Some(peer) = self.admission.find_full_participant(&task, header.get_voters()) {
             return self.wait_for_participant(context, task, peer);
         }
         let record = task.create_record(context.now.wall, header, steps, result);

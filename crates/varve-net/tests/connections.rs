@@ -88,6 +88,21 @@ async fn peer_and_admin_purposes_require_server_credentials() {
 }
 
 #[tokio::test]
+async fn only_peers_must_have_the_same_lease_term() {
+    let (_directory, config) = create_cluster();
+    let other = ClusterConfig { lease_term_milliseconds: Some(2000), ..config.clone() };
+    let credentials = config.load_credentials(Role::Server).unwrap();
+    let hello =
+        create_hello(&other, Purpose::Peer(MetadataServerId(1), varve_proto::PeerTraffic::Control));
+    let results = run_handshake((&config, Role::Server), &credentials, hello).await;
+    let (actual, expected) = (config.get_lease_term(), other.get_lease_term());
+    assert_refused_at_both_ends(results, HandshakeError::LeaseTerm { actual, expected });
+    let hello = create_hello(&other, Purpose::Client);
+    let results = run_handshake((&config, Role::Server), &credentials, hello).await;
+    assert_eq!(results.1.unwrap().1, Purpose::Client);
+}
+
+#[tokio::test]
 async fn wrong_identity_is_named_at_both_ends() {
     let (_directory, config) = create_cluster();
     let credentials = config.load_credentials(Role::Client).unwrap();

@@ -35,6 +35,8 @@ pub struct Settings {
     pub tick_interval: Duration,
     /// Silence after which a server or a leader counts as failed.
     pub failure_timeout: Duration,
+    /// Lag after which a leader gives up one of several followers, which reports no fault.
+    pub lag_timeout: Duration,
     /// Silence, or a hung disk, for which a leader gives up even its last follower.
     pub last_follower_timeout: Duration,
     /// The same for a follower that reports no fault, but acknowledges nothing at all.
@@ -85,6 +87,7 @@ impl Settings {
             lease_term,
             tick_interval: lease_term / 20,
             failure_timeout: lease_term / 2,
+            lag_timeout: lease_term * 4 / 5,
             last_follower_timeout: lease_term * 6 / 5,
             stalled_follower_timeout: lease_term * 5,
             slow_disk_latency: lease_term / 10,

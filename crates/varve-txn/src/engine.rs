@@ -15,6 +15,9 @@ use crate::{
     SlabMap, Topology,
 };
 
+/// A transaction whose peers still answer others waits for up to this multiple of the timeout.
+const SLOW_PEER_FACTOR: u32 = 5;
+
 /// Timeouts and bounds. They affect progress, never correctness.
 #[derive(Debug, Clone)]
 pub struct EngineSettings {
@@ -151,6 +154,8 @@ pub struct Engine<P> {
     /// What is left of `recovery_message_count` until the next tick.
     recovery_budget: usize,
     recovery_count: u64,
+    /// By shard index: when its latest vote or outcome arrived.
+    progress_times: [MonotonicTime; MAX_SHARD_COUNT],
 }
 
 impl<P> Engine<P> {
@@ -178,6 +183,7 @@ impl<P> Engine<P> {
             decisions: VecDeque::new(),
             next_tick: MonotonicTime::default(),
             recovery_count: 0,
+            progress_times: [MonotonicTime::default(); MAX_SHARD_COUNT],
         }
     }
 
@@ -283,6 +289,9 @@ impl<P> Engine<P> {
         message: EngineMessage,
         effects: &mut impl Effects,
     ) {
+        if matches!(message, EngineMessage::Prepared { .. } | EngineMessage::Outcome { .. }) {
+            self.progress_times[sender.to_index()] = self.now;
+        }
         match message {
             EngineMessage::Prepared { sequence } => self.handle_vote(sender, sequence, effects),
             EngineMessage::Outcome { id, outcome } => {
@@ -400,12 +409,16 @@ impl<P> Engine<P> {
         // The coordinator goes first, because only it can abort without a silent participant.
         let participant_timeout =
             timeout + self.settings.retry_interval * (2 + u32::from(shard.0 % 4));
+        let is_answering = |peer: &ShardId| now - self.progress_times[peer.to_index()] < timeout;
+        let answering_peers: ShardSet = self.reachable.iter().filter(is_answering).collect();
         self.advance_transactions(effects, |id, transaction| {
-            transaction.get_due_time(if id.coordinator == shard {
-                timeout
-            } else {
-                participant_timeout
-            }) <= now
+            let (peers, timeout) = match id.coordinator == shard {
+                true => (transaction.awaited, timeout),
+                false => (id.coordinator.into(), participant_timeout),
+            };
+            transaction.get_due_time(timeout) <= now
+                && (!answering_peers.contains_all(peers)
+                    || transaction.get_due_time(timeout * SLOW_PEER_FACTOR) <= now)
         });
     }
 

@@ -61,7 +61,8 @@ pub(super) async fn check_stripe_count(client: &Client, stripe_count: i16) -> an
             MetadataServerSet::from_iter(client.get_preferred_leaders().await?).len();
         ensure!(
             stripe_count as usize <= server_count,
-            "the cluster has {server_count} metadata servers"
+            "the cluster has {server_count} metadata servers: servers 0 to {}",
+            server_count - 1
         );
     }
     Ok(())

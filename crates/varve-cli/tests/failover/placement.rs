@@ -59,6 +59,13 @@ fn cluster_that_gains_domains_survives_the_loss_of_one() {
     assert!(shards.iter().all(|shard| shard.in_sync.len() == 2), "{shards:?}");
 }
 
+#[tokio::main(flavor = "current_thread")]
+async fn make_directory_on_shard(config_path: &std::path::Path, path: &str, shard: u8) {
+    let client = varve_client::Client::from_cluster_file(config_path).unwrap();
+    let layout = varve_proto::LayoutRequest::Servers(varve_proto::ShardId(shard).into());
+    client.mkdir(path, 0o755, layout).await.unwrap();
+}
+
 #[test]
 fn added_shards_serve_old_clients_and_combine_with_growth() {
     let cluster = start_cluster(4);
@@ -68,12 +75,12 @@ fn added_shards_serve_old_clients_and_combine_with_growth() {
     cluster.run_command(["set-shards", "3"]).expect_failure(1, &["expected 4 to 128"]);
     cluster.run_successfully(["set-shards", "19"]);
     let old_option = format!("--config={}", old_path.display());
-    cluster.run_successfully(["mkdir", &old_option, "--servers", "18", "/added"]);
+    make_directory_on_shard(&old_path, "/added", 18);
     cluster
         .run_command(["grow", &old_option, "--data-servers", "127.0.0.1:1"])
         .expect_failure(1, &["19 shards"]);
     run_cluster_command(&cluster, "grow --metadata-servers 5").expect_success();
-    cluster.run_successfully(["mkdir", "--servers", "19", "/added/last"]);
+    make_directory_on_shard(&cluster.get_config_path(), "/added/last", 19);
     wait_for_redundancy(&cluster, "each shard has its own leader and successor", |redundancy| {
         let pairs = redundancy.map.groups.iter().map(|entry| entry.targets.get(..2));
         redundancy.is_settled() && std::collections::BTreeSet::from_iter(pairs).len() == 20

@@ -96,11 +96,6 @@ impl Channel {
         !std::mem::replace(&mut self.has_output, true)
     }
 
-    /// Sets until when the queued calls wait, unless they already do. Returns that time.
-    pub(super) fn hold_frame(&mut self, flush_time: MonotonicTime) -> MonotonicTime {
-        *self.flush_time.get_or_insert(flush_time)
-    }
-
     /// Returns until when the queued calls wait for a fuller frame, or `None` if they do not.
     #[inline]
     pub(super) fn delay_frame(

@@ -47,6 +47,8 @@ pub(super) struct Connection {
     silence_deadline: MonotonicTime,
     /// The send waker was woken, and the output has not been drained since.
     is_sender_woken: bool,
+    /// Until then, requests and probes collect for one packet, because the link is congested.
+    pause_end: Option<MonotonicTime>,
     /// The `Open` and `Close` sections to send.
     headers: VecDeque<ChannelHeader>,
     /// The shards whose channel has output, which take turns.
@@ -66,6 +68,7 @@ impl Connection {
             silence_timeout,
             silence_deadline: now + silence_timeout,
             is_sender_woken: false,
+            pause_end: None,
             headers: VecDeque::new(),
             ready_shards: VecDeque::new(),
             probe: Probe::Absent,
@@ -77,6 +80,19 @@ impl Connection {
 
     pub(super) fn get_silence_deadline(&self) -> MonotonicTime {
         self.silence_deadline
+    }
+
+    pub(super) fn get_pause_end(&self) -> MonotonicTime {
+        self.pause_end.unwrap_or(MonotonicTime::NEVER)
+    }
+
+    #[inline]
+    pub(super) fn end_pause(&mut self, driver: &mut Driver) {
+        if self.pause_end.take().is_some()
+            && (self.probe == Probe::Requested || !self.ready_shards.is_empty())
+        {
+            self.wake_sender(driver);
+        }
     }
 
     pub(super) fn has_unanswered_probe(&self) -> bool {
@@ -120,6 +136,7 @@ impl Connection {
     #[inline]
     fn wake_sender(&mut self, driver: &mut Driver) {
         if let State::Established { send_waker } = &self.state
+            && self.pause_end.is_none()
             && !std::mem::replace(&mut self.is_sender_woken, true)
         {
             driver.add_due_wakers([send_waker.clone()]);
@@ -128,6 +145,7 @@ impl Connection {
 
     pub(super) fn send_header(&mut self, header: ChannelHeader, driver: &mut Driver) {
         self.headers.push_back(header);
+        self.pause_end = None;
         self.wake_sender(driver);
     }
 
@@ -156,6 +174,7 @@ impl Connection {
         &mut self,
         output: &mut Vec<u8>,
         get_time: impl Fn() -> MonotonicTime,
+        driver: &mut Driver,
     ) -> Option<NextSection> {
         if !self.is_sender_woken {
             return None;
@@ -167,6 +186,11 @@ impl Connection {
         let is_probe = self.probe == Probe::Requested;
         if !is_probe && self.ready_shards.is_empty() {
             self.is_sender_woken = false;
+            if !self.latency.get_packet_spacing().is_zero() {
+                let now = get_time();
+                self.pause_end = Some(now + self.latency.get_current(now).get_packet_spacing());
+                driver.schedule_tick(self.get_pause_end());
+            }
             return None;
         }
         let now = get_time();

@@ -138,6 +138,11 @@ impl Dispatcher {
             let delay = self.router.get_latency(shard, now).get_hedge_delay() * factor;
             self.calls.set_retry_time(index, now + delay, &mut self.router.driver);
         }
+        if let CallRequest::Query(varve_proto::Query::ReportWrites { .. }) =
+            self.calls[index].request
+        {
+            self.router.end_pause(shard);
+        }
         self.calls[index].queued_on.insert(shard);
         let link = self.links.get_or_create_link(shard);
         link.channel.push_call(index);

@@ -20,8 +20,9 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// process gives one very long sample.
 const ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
 /// A network queue up to this length delays no call.
-const MAX_UNPACED_QUEUE: Duration = Duration::from_millis(125);
-const MAX_PACING_PERIOD: Duration = Duration::from_millis(500);
+const MAX_UNPACED_QUEUE: Duration = Duration::from_millis(20);
+/// Packets are spaced by this multiple of the excess, up to one lease term.
+const SPACING_FACTOR: u32 = 6;
 /// Older measurements are not used.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(8);
 
@@ -63,6 +64,7 @@ impl Latency {
     #[inline]
     pub(super) fn get_probe_delay(self) -> Duration {
         MAX_PROBE_DELAY.min(LEASE_TERM / 4 + self.queue_delay + self.round_trip * 4)
+            + self.get_packet_spacing()
     }
 
     /// Like [`Self::get_probe_delay`], while other servers report that the shard has not moved. The
@@ -73,7 +75,7 @@ impl Latency {
 
     /// Returns how long after a probe the shards that it has not confirmed are suspect.
     pub(super) fn get_probe_timeout(self) -> Duration {
-        LEASE_TERM / 10 + self.round_trip * 2
+        LEASE_TERM / 10 + self.round_trip * 2 + self.get_packet_spacing()
     }
 
     /// Returns after how long without an answer a connection or a channel is replaced.
@@ -81,22 +83,12 @@ impl Latency {
         silence_timeout.saturating_add(self.round_trip * 4)
     }
 
-    /// Returns whether the latest measurement, however old, has found a congested network.
+    /// Returns the least time between two packets with requests. TCP slows no connection that has one
+    /// packet in flight, so without it thousands of clients can keep a server's link saturated.
     #[inline]
-    pub(super) fn is_congested(self) -> bool {
-        !self.get_excess_round_trip().is_zero()
-    }
-
-    #[inline]
-    fn get_excess_round_trip(self) -> Duration {
-        self.round_trip.saturating_sub(self.min_sample.unwrap_or_default() + MAX_UNPACED_QUEUE)
-    }
-
-    /// Returns until when a congested network makes a call wait. The periods are powers of two, so
-    /// that the calls for all shards of the server share a packet.
-    pub(super) fn compute_flush_time(self, now: MonotonicTime) -> MonotonicTime {
-        let period = MAX_PACING_PERIOD.min(self.get_excess_round_trip() * 2).as_nanos() as u64;
-        MonotonicTime(now.0.next_multiple_of(period.next_power_of_two()))
+    pub(super) fn get_packet_spacing(self) -> Duration {
+        let threshold = self.min_sample.unwrap_or_default() + MAX_UNPACED_QUEUE;
+        LEASE_TERM.min(self.round_trip.saturating_sub(threshold) * SPACING_FACTOR)
     }
 
     /// Returns the time to add to the backoff of a refused request.

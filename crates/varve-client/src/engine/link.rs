@@ -101,6 +101,7 @@ impl Link {
         router: &mut Router,
     ) {
         self.channel.push_message(message);
+        router.end_pause(self.shard);
         self.request_output(|| now, router);
     }
 
@@ -126,14 +127,6 @@ impl Link {
         get_time: impl Fn() -> MonotonicTime,
         router: &mut Router,
     ) {
-        if router.is_congested(self.shard)
-            && self.state == LinkState::Open
-            && !self.options.max_frame_delay.is_zero()
-        {
-            let now = get_time();
-            let flush_time = router.get_latency(self.shard, now).compute_flush_time(now);
-            return router.driver.schedule_tick(self.channel.hold_frame(flush_time));
-        }
         match self.channel.delay_frame(self.options.max_frame_delay, &get_time) {
             Some(flush_time) => router.driver.schedule_tick(flush_time),
             None => self.request_output(get_time, router),

@@ -170,11 +170,6 @@ impl Router {
         connection.map(|connection| connection.latency.get_current(now)).unwrap_or_default()
     }
 
-    #[inline]
-    pub(super) fn is_congested(&self, shard: ShardId) -> bool {
-        self.find_connection(self.get_leader(shard)).is_some_and(|it| it.latency.is_congested())
-    }
-
     /// Returns whether the count has risen.
     pub(super) fn raise_server_count(&mut self, server_count: usize) -> bool {
         let server_count = server_count.clamp(self.server_count, MAX_METADATA_SERVER_COUNT);
@@ -253,6 +248,14 @@ impl Router {
         }
     }
 
+    /// Lets the next output for `shard` leave at once, because its server waits for it.
+    pub(super) fn end_pause(&mut self, shard: ShardId) {
+        let index = self.get_leader(shard).to_index();
+        if let Some(Some(connection)) = self.connections.get_mut(index) {
+            connection.end_pause(&mut self.driver);
+        }
+    }
+
     /// Probes the leader of `shard`, if it has a connection without an unanswered probe.
     pub(super) fn send_probe(&mut self, shard: ShardId, now: MonotonicTime) {
         let index = self.get_leader(shard).to_index();
@@ -277,8 +280,9 @@ impl Router {
         output: &mut Vec<u8>,
         get_time: impl Fn() -> MonotonicTime,
     ) -> Option<NextSection> {
-        let section =
-            self.update_connection(id, |connection, _| connection.take_section(output, get_time))??;
+        let section = self.update_connection(id, |connection, driver| {
+            connection.take_section(output, get_time, driver)
+        })??;
         if let NextSection::Data(shard) = section {
             let channel = self.routes[shard.to_index()].channel;
             ChannelHeader { kind: SectionKind::Data, shard, channel }.append_encoded(output);
@@ -477,8 +481,13 @@ impl Router {
         }
     }
 
-    /// Ends the connections and the failed attempts whose time has run out.
+    /// Ends the pauses, connections and failed attempts whose time has run out.
     pub(super) fn handle_timeouts(&mut self, now: MonotonicTime) {
+        for connection in self.connections.iter_mut().flatten() {
+            if now >= connection.get_pause_end() {
+                connection.end_pause(&mut self.driver);
+            }
+        }
         for index in 0..self.connections.len() {
             if let Some(connection) = &self.connections[index]
                 && now >= connection.get_silence_deadline()
@@ -513,8 +522,11 @@ impl Router {
         if self.search.take_due_query(shards, self.is_replicated, now) {
             self.query_map(MetadataServerSet::from_count(self.server_count), now);
         }
-        let silence_deadlines =
-            self.connections.iter().flatten().map(|it| it.get_silence_deadline());
+        let silence_deadlines = self
+            .connections
+            .iter()
+            .flatten()
+            .map(|it| it.get_silence_deadline().min(it.get_pause_end()));
         let deadlines = silence_deadlines.chain(self.routes.iter().filter_map(find_deadline));
         deadlines.fold(self.search.next_query_time, Ord::min)
     }

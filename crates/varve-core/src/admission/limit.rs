@@ -12,6 +12,8 @@ const UNLOADED_TIME: Duration = Duration::from_secs(10);
 const RATE_GAIN: f64 = 1.1;
 /// Otherwise it grows by this factor, to find out whether the rate can rise again.
 const PROBE_FACTOR: f64 = 1.1;
+/// A limit for which many clients wait gets a larger share of what it has in common with others.
+const CLIENTS_PER_INCREMENT: usize = 16;
 
 pub(super) struct AdaptiveLimit {
     value: usize,
@@ -29,6 +31,7 @@ pub(super) struct AdaptiveLimit {
     window_start: MonotonicTime,
     latencies: Vec<Duration>,
     peak_usage: usize,
+    waiting_client_count: usize,
 }
 
 impl AdaptiveLimit {
@@ -46,6 +49,7 @@ impl AdaptiveLimit {
             window_start: MonotonicTime::default(),
             latencies: Vec::new(),
             peak_usage: 0,
+            waiting_client_count: 0,
         }
     }
 
@@ -61,6 +65,10 @@ impl AdaptiveLimit {
     /// Returns the median latency above which the limit shrinks.
     pub(super) fn get_target_latency(&self) -> Duration {
         self.min_target_latency.max(self.unloaded_latency.unwrap_or_default() * 2)
+    }
+
+    pub(super) fn set_waiting_client_count(&mut self, client_count: usize) {
+        self.waiting_client_count = client_count;
     }
 
     #[inline]
@@ -87,10 +95,12 @@ impl AdaptiveLimit {
         let rate = sample_count as f64 / (now - self.window_start).as_secs_f64();
         let headroom = self.get_target_latency().div_duration_f64(median);
         let factor =
-            headroom.clamp(0.5, if rate >= self.rate * RATE_GAIN { 2.0 } else { PROBE_FACTOR });
-        // Limits share links and followers. The constant term lets a low limit tolerate more latency
+            headroom.clamp(0.25, if rate >= self.rate * RATE_GAIN { 2.0 } else { PROBE_FACTOR });
+        // Limits share links and followers. The increment lets a low limit tolerate more latency
         // than a high one, so the one with the longest path does not starve.
-        let value = (self.value as f64 * factor) as usize + self.minimum.div_ceil(2);
+        let increment =
+            self.minimum.div_ceil(2).max(self.waiting_client_count / CLIENTS_PER_INCREMENT);
+        let value = (self.value as f64 * factor) as usize + increment;
         if value < self.value {
             (self.value, self.decrease_time) = (value.max(self.minimum), now);
         } else if self.peak_usage >= self.value {

@@ -162,7 +162,7 @@ impl AwaitedFollower {
             Condition::Restarted
         } else if let Some(cause) = impairment {
             Condition::Impaired(cause)
-        } else if self.get_lag_time(environment) >= settings.failure_timeout {
+        } else if self.get_lag_time(environment) >= settings.lag_timeout {
             Condition::Lagging
         } else {
             Condition::Healthy

@@ -1,5 +1,6 @@
 //! Seeded runs and scripted scenarios on the simulator.
 
+mod admission;
 mod contention;
 mod crash_points;
 mod disks;
