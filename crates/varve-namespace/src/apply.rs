@@ -119,7 +119,7 @@ impl Namespace {
             // An entry that may exist counts as present, which costs at most a needless deletion.
             Action::SetQueueEntry { id, reason } => {
                 self.data_repair.degraded_file_count +=
-                    u64::from(*reason == Some(QueueReason::MissingCopy));
+                    u64::from(reason.is_some_and(QueueReason::is_degraded));
                 self.cache.put_value(QueueKey(*id), *reason, true)
             }
             Action::ChangeFileLocks { id, change } => self.apply_lock_change(*id, change),

@@ -80,7 +80,13 @@ impl Inode {
     /// Returns the value that the inode's `StoreKey::Queue` must have.
     pub fn get_queue_reason(&self) -> Option<QueueReason> {
         let data = self.get_data()?;
-        if self.link_count == 0 { Some(QueueReason::Unlinked) } else { data.get_queue_reason() }
+        match data.get_queue_reason() {
+            reason if self.link_count > 0 => reason,
+            Some(QueueReason::MissingCopy) if !data.is_reclaiming => {
+                Some(QueueReason::UnlinkedMissingCopy)
+            }
+            _ => Some(QueueReason::Unlinked),
+        }
     }
 
     pub fn get_attributes(&self, inode: InodeId) -> Attributes {

@@ -417,6 +417,18 @@ pub enum QueueReason {
     Comparison,
     /// The object of a removed copy is to be deleted.
     RemovedCopy,
+    /// Both `Unlinked` and `MissingCopy`. Such a file may stay open for long.
+    UnlinkedMissingCopy,
+}
+
+impl QueueReason {
+    pub fn is_unlinked(self) -> bool {
+        matches!(self, Self::Unlinked | Self::UnlinkedMissingCopy)
+    }
+
+    pub fn is_degraded(self) -> bool {
+        matches!(self, Self::MissingCopy | Self::UnlinkedMissingCopy)
+    }
 }
 
 /// From a file's home to one client. It is lost if the client is not connected.

@@ -55,8 +55,7 @@ pub async fn run_reclaim_worker(
         let interval = BATCH_INTERVAL.min(service.hold_term / 2 / batch_count);
         for entries in entries.chunks(BATCH_FILE_COUNT) {
             let select_inodes = |is_unlinked: bool| {
-                let selected =
-                    entries.iter().filter(move |it| (it.1 == QueueReason::Unlinked) == is_unlinked);
+                let selected = entries.iter().filter(move |it| it.1.is_unlinked() == is_unlinked);
                 Vec::from_iter(selected.map(|(inode, _)| *inode))
             };
             let homes =

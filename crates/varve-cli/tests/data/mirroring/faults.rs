@@ -121,3 +121,22 @@ async fn reboot_changes_no_closed_inode_and_only_changed_units_are_copied() {
     erase_disk(&cluster, 1);
     assert_same_bytes(&read_file(&client, "/changed").await.unwrap(), &contents, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_file_without_links_is_counted_and_repaired() {
+    let cluster = start_mirrored_cluster(2, 600);
+    let client = connect_client(&cluster).await;
+    let contents = generate_bytes(1, MIB);
+    let file = client.create_and_open("/file", 0o666).await.unwrap();
+    client.unlink("/file").await.unwrap();
+    cluster.signal_server(get_data_server(0), Signal::STOP).unwrap();
+    file.write_at(0, &contents).await.unwrap();
+    file.sync().await.unwrap();
+    wait_for_degraded_count(&cluster, 1).await;
+
+    cluster.signal_server(get_data_server(0), Signal::CONT).unwrap();
+    wait_for_degraded_count(&cluster, 0).await;
+    assert_eq!(sum_object_bytes(&cluster, 0), MIB as u64);
+    erase_disk(&cluster, 1);
+    assert_same_bytes(&file.read_at(0, MIB).await.unwrap(), &contents, 0);
+}

@@ -107,7 +107,7 @@ impl<'a> FileRepair<'a> {
         let state = self.home.get_state().await?;
         let data = get_data(&state)?;
         self.used_copies = list_object_ids(data);
-        // A file without links is queued only for its reclamation, but may stay open for long.
+        // A file without links is not queued for a move, but may stay open for long.
         if state.link_count == 0 && self.scope == Scope::Reconfigure {
             self.scope = Scope::Synchronize;
         }

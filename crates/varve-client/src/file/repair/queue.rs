@@ -54,7 +54,9 @@ pub(super) async fn count_queue(
     let count_page = async |mut counts: QueueCounts, entries: Vec<_>| {
         for (_, reason) in entries {
             match reason {
-                QueueReason::MissingCopy => counts.degraded_file_count += 1,
+                QueueReason::MissingCopy | QueueReason::UnlinkedMissingCopy => {
+                    counts.degraded_file_count += 1
+                }
                 QueueReason::ExtraCopy => counts.moving_file_count += 1,
                 QueueReason::Comparison | QueueReason::RemovedCopy => counts.other_file_count += 1,
                 QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => {}
@@ -113,7 +115,10 @@ async fn run_pass(worker: &Worker<'_>, shard: &impl ShardAccess) -> io::Result<(
         // After a rebuild, all removed copies of a server that is down wait for it.
         let can_delete = worker.get_servers().are_all_connected();
         let is_due = move |(_, reason): &(InodeId, QueueReason)| match reason {
-            QueueReason::MissingCopy | QueueReason::ExtraCopy | QueueReason::Comparison => true,
+            QueueReason::MissingCopy
+            | QueueReason::UnlinkedMissingCopy
+            | QueueReason::ExtraCopy
+            | QueueReason::Comparison => true,
             QueueReason::RemovedCopy => can_delete,
             QueueReason::Unlinked | QueueReason::Truncation | QueueReason::WriteShared => false,
         };
