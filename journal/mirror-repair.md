@@ -66,3 +66,4 @@ nothing where servers share a disk.
 | Simulator, 1 in 1,000 | Copies differed in a unit that no offset maps to, after a full disk and a new segment | fsck skips such units |
 | Reasoning about the simulator's oracle | A client that had reconnected to only one server created a file with one copy | It waits up to 2 s for others |
 | Simulator, 1 in 1,500, once a server could stay dead | Write-sharing could not end while any listed server was down, so a failed write appeared after all files were closed | It ends if each stripe has one connected copy |
+| A load of real programs, 6 runs in 25 | An unlinked file was queued only for reclamation. If it lacked a copy, `status` was healthy, and the next lost disk destroyed it, even if it was open | A queue reason for both |

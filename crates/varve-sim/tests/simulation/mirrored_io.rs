@@ -92,11 +92,16 @@ impl Scenario {
         });
     }
 
-    /// Gives the unwritten first stripe a third copy, whose comparison preceded any write.
-    fn add_empty_copy(&mut self) {
+    /// Gives the first stripe a third copy.
+    fn add_joining_copy(&mut self) {
         let server = DataServerId(3 - self.primary.0 - self.secondary.0);
         let changes = vec![CopyChange::Add { stripe_index: 0, server, incarnation: 0 }];
         self.change_data(|data| DataChange::ChangeCopies { epoch: data.epoch, changes });
+    }
+
+    /// The third copy is in sync, and has no bytes.
+    fn add_empty_copy(&mut self) {
+        self.add_joining_copy();
         let versions = Default::default();
         self.change_data(|data| DataChange::FinishRepair { epoch: data.epoch, versions });
     }
@@ -193,4 +198,56 @@ fn calls_continue_within_three_seconds_without_a_silent_copy() {
             assert!(duration < 3 * SECOND, "{writers:?}, {stops_primary}: {duration:?}");
         }
     }
+}
+
+#[test]
+fn old_disk_does_not_return_truncated_bytes() {
+    let mut scenario = Scenario::new(&[0]);
+    let primary = scenario.primary;
+    scenario.cluster.apply_fault(Fault::DataServer(primary, DataFault::SaveDisk));
+    // The client itself confirms a truncation that removes a unit or more.
+    for size in [2 * STRIPE_UNIT_BYTES, 2, 5] {
+        let file = scenario.files[0].clone();
+        scenario.cluster.run_task(0, async move |_| file.truncate(size).await.unwrap());
+        scenario.cluster.run_for(100 * MILLISECOND);
+    }
+    let restore = DataFault::RestoreDisk { downtime: MILLISECOND };
+    scenario.cluster.apply_fault(Fault::DataServer(primary, restore));
+    scenario.cluster.run_for(SECOND);
+    assert_eq!(scenario.read_bytes(), b"fi\0\0\0");
+}
+
+#[test]
+fn delayed_unit_does_not_replace_a_later_write() {
+    for delay_microseconds in (0..6000).step_by(100) {
+        let mut scenario = Scenario::new(&[0, 1, 0]);
+        // The new copy lacks the unit, so each writer sends all of it.
+        scenario.add_empty_copy();
+        for client in [0, 1] {
+            let write = scenario.start_write(client, 3 * STRIPE_UNIT_BYTES, b"last");
+            scenario.cluster.finish_task(&write);
+        }
+        let file = scenario.files[0].clone();
+        let write =
+            scenario.cluster.spawn_task(0, async move |_| file.write_at(0, b"F").await.unwrap());
+        scenario.cluster.run_for(MILLISECOND * delay_microseconds / 1000);
+        scenario.cluster.apply_fault(Fault::PauseClient(0));
+        assert!(scenario.start_write(1, 4, b"T").is_finished());
+        scenario.cluster.apply_fault(Fault::ResumeClient(0));
+        scenario.cluster.finish_task(&write);
+        scenario.stop_server(scenario.primary);
+        scenario.stop_server(scenario.secondary);
+        assert_eq!(scenario.read_bytes()[..5], *b"FirsT", "paused after {delay_microseconds} µs");
+    }
+}
+
+#[test]
+fn reader_waits_rather_than_use_a_joining_copy() {
+    let mut scenario = Scenario::new(&[0]);
+    scenario.add_joining_copy();
+    for server in [scenario.primary, scenario.secondary] {
+        let crash = DataFault::Crash { loses_power: false, downtime: 5 * SECOND };
+        scenario.cluster.apply_fault(Fault::DataServer(server, crash));
+    }
+    assert_eq!(scenario.read_bytes(), b"first");
 }
