@@ -1,7 +1,7 @@
 //! Bad blocks and missing files on metadata servers.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use varve_cluster::testing::{TestCluster, wait_until};
@@ -29,8 +29,10 @@ pub(crate) fn create_files(cluster: &TestCluster, servers: &[MetadataServerId]) 
     send_admin_request(cluster, servers[0], AdminRequest::WriteCheckpoint);
     cluster.run_successfully(["replay".as_ref(), trace_path.as_os_str()]);
     send_admin_request(cluster, servers[0], AdminRequest::WriteCheckpoint);
+    // Until its ingestion is durable, a table has a second link, and a restart may discard it.
+    let is_ingested = |path: PathBuf| path.metadata().is_ok_and(|it| it.nlink() == 1);
     wait_until("each copy has the table", || {
-        servers.iter().all(|&server| find_table(cluster, server).is_some())
+        servers.iter().all(|&server| find_table(cluster, server).is_some_and(is_ingested))
     });
 }
 
