@@ -206,15 +206,17 @@ fn old_disk_does_not_return_truncated_bytes() {
     let primary = scenario.primary;
     scenario.cluster.apply_fault(Fault::DataServer(primary, DataFault::SaveDisk));
     // The client itself confirms a truncation that removes a unit or more.
-    for size in [2 * STRIPE_UNIT_BYTES, 2, 5] {
+    for size in [2 * STRIPE_UNIT_BYTES, 2] {
         let file = scenario.files[0].clone();
         scenario.cluster.run_task(0, async move |_| file.truncate(size).await.unwrap());
         scenario.cluster.run_for(100 * MILLISECOND);
     }
+    let write = scenario.start_write(0, STRIPE_UNIT_BYTES, b"last");
+    scenario.cluster.finish_task(&write);
     let restore = DataFault::RestoreDisk { downtime: MILLISECOND };
     scenario.cluster.apply_fault(Fault::DataServer(primary, restore));
     scenario.cluster.run_for(SECOND);
-    assert_eq!(scenario.read_bytes(), b"fi\0\0\0");
+    assert_eq!(scenario.read_bytes()[..5], *b"fi\0\0\0");
 }
 
 #[test]
@@ -250,4 +252,15 @@ fn reader_waits_rather_than_use_a_joining_copy() {
         scenario.cluster.apply_fault(Fault::DataServer(server, crash));
     }
     assert_eq!(scenario.read_bytes(), b"first");
+}
+
+#[test]
+fn silent_copy_is_kept_if_the_other_has_lost_its_disk() {
+    let mut scenario = Scenario::new(&[0]);
+    let crash = DataFault::Crash { loses_power: false, downtime: 5 * SECOND };
+    let format = DataFault::FormatDisk { downtime: MILLISECOND };
+    scenario.cluster.apply_fault(Fault::DataServer(scenario.primary, crash));
+    scenario.cluster.apply_fault(Fault::DataServer(scenario.secondary, format));
+    scenario.write_bytes(0, b"F");
+    assert_eq!(scenario.read_bytes(), b"First");
 }
