@@ -36,11 +36,9 @@ fn has_outcome(record: &ChangeRecord, outcome: Outcome) -> bool {
 impl Group {
     /// Returns the unanswered changes that may have been applied.
     fn resolve_changes(mut self) -> Vec<ChangeRecord> {
-        let (Some(&output), Some(end_time)) =
-            (self.unseen_outputs.first(), self.successes.iter().map(|it| it.time).max())
-        else {
-            return Vec::new();
-        };
+        let Some(&output) = self.unseen_outputs.first() else { return Vec::new() };
+        let commits = self.successes.iter().filter(|it| it.output == output);
+        let end_time = commits.map(|it| it.time).max().expect("each output has a commit");
         self.unanswered.retain(|record| has_outcome(record, Outcome::Unknown));
         let are_interchangeable = self.unseen_outputs.iter().all(|other| *other == output)
             && !self.unanswered.iter().any(|record| has_outcome(record, Outcome::NotApplied));
