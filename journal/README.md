@@ -38,6 +38,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [mount-moved-directories](mount-moved-directories.md) | What happens to a working directory that another node moves? |
 | | [mapped-pages](mapped-pages.md) | How do mappings keep their stores and follow other nodes? |
 | | [mount-waiting](mount-waiting.md) | Which calls of a mount wait for a server? |
+| | [linux-6.1](linux-6.1.md) | Does the mount work on an older kernel? |
 | | [access-without-credentials](access-without-credentials.md) | How do users reach the library? |
 | Administration | [command-line](command-line.md) | How do the commands identify processes and retry changes? |
 | | [import](import.md) | What may a repeated import skip? |

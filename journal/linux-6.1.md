@@ -1,0 +1,29 @@
+# The mount on Linux 6.1
+
+## Problem
+
+All tests had run on Linux 7.3 only, and labs run older kernels. Directed programs had shown that one failed lookup on 6.1 detaches other
+jobs' mounts.
+
+## Method
+
+`scripts/run-on-kernel` booted Debian's 6.1.0-60 in QEMU with software emulation, on an overloaded machine. Tests took up to 100 times as
+long, so they ran in several groups and at several commits.
+
+| Of 127 mount tests | Count | Notes |
+|---|---|---|
+| Passed | 95 | With all those of mappings, waiting, containers, file data, locks and permissions |
+| Need a newer kernel | 2 | `name_to_handle_at` cannot be refused, and `fanotify` on FUSE gives `ENODEV` |
+| Could not start | 1 | The chaos run's first mount timed out |
+| Not run to their end | 29 | Mostly the byte model, the races between mounts, MPI-IO and the real programs |
+
+Twelve directed programs for lost stores, outages and capabilities passed too.
+
+## Findings
+
+| Observation | Cause | Change |
+|---|---|---|
+| `msync` gave `EIO` after an outage had ended, in 4 of 4 runs | The page was written back during the outage, which timed out | [The mount keeps such pages](mapped-pages.md#write-back) |
+| A test's process sometimes died of a signal | It stored to a mapping while the servers were paused. A sleep of 1.2 s before the pause gives `SIGBUS` on 7.3 too: the refresh has dropped the page, and its read times out | The test stores first |
+
+A guest with KVM should run the remaining tests. Linux 5.14 was not run.
