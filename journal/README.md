@@ -51,6 +51,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [fault-runs](fault-runs.md) | How is isolation from a faulty server measured? |
 | | [fault-harness](fault-harness.md) | How do all runs with real processes share their faults? |
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
+| | [independent-check-files](independent-check-files.md) | Do file contents, the mount and the commands keep their promises with two copies? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
