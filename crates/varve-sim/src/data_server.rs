@@ -135,6 +135,7 @@ impl DataServerMachine {
         (self.disk, self.settings) = contents;
         self.disk.set_full(self.is_full);
         self.disk.set_nearly_full(false);
+        self.disk.set_free_space(None);
         self.crash_process(true, downtime, environment);
     }
 
@@ -317,6 +318,9 @@ impl DataServerMachine {
             DataServerEvent::Start => unreachable!("the server is running"),
             DataServerEvent::Heartbeat => {
                 let sockets = Vec::from_iter(process.sessions.keys().copied());
+                // As on a real server, the objects that a repair has changed wait for no pass.
+                let mut scrubber = Scrubber::new(0);
+                while scrubber.run_step(&process.store).is_some() {}
                 if environment.scheduler.random.draw_one_in(8) {
                     self.run_scrub();
                 }
