@@ -4,6 +4,7 @@ Mirroring, space grants, waiting mounts and the import had only the tests that w
 the design and the manual. It uses system calls on mounts and the `varve` command. Its scripts are not in the repository.
 
 It began at 12f0e8e. **The last full run was at f97cfb5, where 80 of 82 cases passed.** The two failures are findings 3 and 5.
+Two cases added afterwards, which drop the packets to or from a data server for 20 s under load, pass at that commit too.
 
 ## Promises
 
