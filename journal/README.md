@@ -22,6 +22,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [damaged-stores](damaged-stores.md) | How do damaged copies make a whole one, and why does a copy finish? |
 | | [stored-values](stored-values.md) | How do values of two formats share a store? |
 | Clients and data | [client-engine](client-engine.md) | How do the library and the simulator share one client? |
+| | [client-overload](client-overload.md) | How do clients wait and renew without adding load, and what does each rule gain? |
 | | [client-cost](client-cost.md) | What does a call cost in CPU? |
 | | [file-data](file-data.md) | How are small and large writes made durable? |
 | | [mount-kernel-caching](mount-kernel-caching.md) | What may the kernel cache? |

@@ -35,6 +35,12 @@ the last operations of the set-up, intervals differ from their mean by at most 1
 would start after a minute, with all processes at the same step. Set-up runs two jobs and a random count of further
 changes at full speed instead.
 
+**A shorter set-up.** The set-up's closed loop was limited by packets, not by operations, so each generator now runs both
+jobs of all its processes on one client, whose frames are full. In a model of the job mix, a lead-in of up to 43 changes is as
+even as one of up to 86: unlinks are 32 to 37% of each ten changes, against 33 to 36%. Making the archived runs directly saves
+almost nothing, because only the rename puts a result's final name on another shard than its inode, which makes its purge
+cross-server. Phases let one set-up serve many rates.
+
 **Names are functions of keys.** A run is a key and a count, and a populated file's path follows from the seed and its
 index. Listings are compared by a sum of hashes of name and inode.
 

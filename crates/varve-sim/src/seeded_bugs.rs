@@ -14,6 +14,8 @@ use varve_sim::{FIRST_FILE_SEED, FIRST_MIRROR_SEED};
 const CAUSE_LENGTH: usize = 90;
 const SCRIPTED_TESTS: &[&str] =
     &["--package=varve-sim", "--test=simulation", "--", "--skip=seeds::"];
+const OVERLOAD_TESTS: &[&str] =
+    &["--package=varve-sim", "--test=simulation", "--", "admission::", "overload::", "renewals::"];
 const REPLICA_TESTS: &[&str] = &["--package=varve-replica", "--test=replication"];
 
 #[derive(Deserialize)]
@@ -32,8 +34,9 @@ struct SeededBug {
     /// Selects the kind of run.
     #[serde(default)]
     first_seed: u64,
+    /// Replace the seeds and the scripted scenarios.
     #[serde(skip)]
-    uses_replica_simulation: bool,
+    own_tests: Option<&'static [&'static str]>,
 }
 
 impl SeededBug {
@@ -63,11 +66,15 @@ fn load_bugs() -> Result<Vec<SeededBug>> {
     let file_bugs = toml::from_str::<Table>(include_str!("../seeded-file-bugs.toml"))?.bug;
     bugs.extend(file_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_FILE_SEED, ..bug }));
     bugs.extend(toml::from_str::<Table>(include_str!("../seeded-client-bugs.toml"))?.bug);
+    let overload_bugs = toml::from_str::<Table>(include_str!("../seeded-overload-bugs.toml"))?.bug;
+    bugs.extend(
+        overload_bugs.into_iter().map(|bug| SeededBug { own_tests: Some(OVERLOAD_TESTS), ..bug }),
+    );
     let replica_table =
         fs::read_to_string(get_workspace().join("crates/varve-replica/seeded-bugs.toml"))?;
     bugs.extend(toml::from_str::<Table>(&replica_table)?.bug.into_iter().map(|bug| SeededBug {
         file: Path::new("varve-replica/src").join(bug.file),
-        uses_replica_simulation: true,
+        own_tests: Some(REPLICA_TESTS),
         ..bug
     }));
     Ok(bugs)
@@ -167,8 +174,8 @@ pub(crate) fn check_seeded_bugs(
         let path = copy.path().join("crates").join(&bug.file);
         let (text, changed_text) = bug.substitute_text(copy.path())?;
         fs::write(&path, changed_text)?;
-        let (tests, failure) = if bug.uses_replica_simulation {
-            (REPLICA_TESTS, None)
+        let (tests, failure) = if let Some(tests) = bug.own_tests {
+            (tests, None)
         } else {
             let failure = find_first_failure(copy.path(), bug.first_seed, seed_count, thread_count);
             (SCRIPTED_TESTS, failure.context(bug.name.clone())?)

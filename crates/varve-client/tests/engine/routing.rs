@@ -35,7 +35,7 @@ fn call_reaches_the_successor_of_a_dead_silent_or_deposed_leader_within_100_mill
 }
 
 #[test]
-fn announced_leader_gets_the_call_without_a_timeout_or_a_probe() {
+fn leader_that_another_server_names_gets_the_call_without_a_timeout_or_a_probe() {
     let mut harness = create_replicated_harness();
     let _tasks = [2, 3].map(|shard| harness.start_change(create_unlink(shard)));
     let (_, id) = harness.expect_change(2);
@@ -44,6 +44,18 @@ fn announced_leader_gets_the_call_without_a_timeout_or_a_probe() {
     assert_eq!((harness.expect_change(2).1, harness.channels[&2].0), (id, 3));
     harness.advance_milliseconds(200);
     assert_eq!(harness.renewal_count, 0);
+}
+
+#[test]
+fn waiting_client_probes_once_in_two_seconds_while_another_server_reports_its_map() {
+    let mut harness = create_replicated_harness();
+    let _tasks = [2, 3].map(|shard| harness.start_change(create_unlink(shard)));
+    for _ in 0..50 {
+        harness.advance_milliseconds(100);
+        let send_nanoseconds = harness.engine.get_time().0;
+        harness.answer_probe(3, RenewalRequest { send_nanoseconds, is_probe: false });
+    }
+    assert_eq!(harness.client.get_counters().probe_count, 2);
 }
 
 #[test]

@@ -173,7 +173,8 @@ impl Check<'_> {
         );
         let window = run.run_window("without the server", OVERLOAD, 3);
         expect!(violations, window, window.errors.is_empty(), window.leader_change_count == 0);
-        expect!(violations, window, window.rate >= peak.rate * 0.75);
+        // A successor has five shards instead of four, so at best 80% remain.
+        expect!(violations, window, window.rate >= peak.rate * 0.7);
         self.end_overload();
     }
 

@@ -25,6 +25,11 @@ fn flooding_client_leaves_the_others_their_rate() {
 }
 
 #[test]
+fn slow_link_costs_only_waiting() {
+    check_scenario(Scenario::SlowLink);
+}
+
+#[test]
 fn slow_network_costs_only_waiting() {
     check_scenario(Scenario::SlowNetwork);
 }
