@@ -1,12 +1,14 @@
-//! A client's reads, writes and barriers when a write has reached only some copies. No repair worker
-//! runs here, so the copies stay as the clients leave them.
+//! A client's reads, writes and barriers when a write has reached only some copies. Unless a test starts
+//! a repair worker, the copies stay as the clients leave them.
 
+use std::io;
 use std::rc::Rc;
 
-use varve_client::{File, OpenOptions};
+use varve_client::{File, OpenOptions, ShardAccess, run_repair_worker};
 use varve_proto::{
-    AttributeChanges, Change, CopyChange, DataChange, DataServerId, DataState, STRIPE_UNIT_BYTES,
-    Sharing, TimeChange,
+    AttributeChanges, Change, CopyChange, DataChange, DataRepairStatus, DataServerId, DataState,
+    FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, STRIPE_UNIT_BYTES, ShardId, Sharing,
+    TimeChange,
 };
 use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine, Task};
 
@@ -92,18 +94,60 @@ impl Scenario {
         });
     }
 
-    /// Gives the first stripe a third copy.
-    fn add_joining_copy(&mut self) {
-        let server = DataServerId(3 - self.primary.0 - self.secondary.0);
+    fn get_third_server(&self) -> DataServerId {
+        DataServerId(3 - self.primary.0 - self.secondary.0)
+    }
+
+    fn add_joining_copy(&mut self, server: DataServerId) {
         let changes = vec![CopyChange::Add { stripe_index: 0, server, incarnation: 0 }];
         self.change_data(|data| DataChange::ChangeCopies { epoch: data.epoch, changes });
     }
 
-    /// The third copy is in sync, and has no bytes.
-    fn add_empty_copy(&mut self) {
-        self.add_joining_copy();
+    /// Leaves the first stripe with only its primary.
+    fn remove_other_copies(&mut self) {
+        self.change_data(|data| {
+            let copies = &data.layout.stripes[0].copies[1..];
+            let changes = copies.iter().map(|copy| CopyChange::Remove(copy.get_id())).collect();
+            DataChange::ChangeCopies { epoch: data.epoch, changes }
+        });
+    }
+
+    /// Gives the first stripe an in-sync copy, and sends it no bytes.
+    fn add_empty_copy(&mut self, server: DataServerId) {
+        self.add_joining_copy(server);
         let versions = Default::default();
         self.change_data(|data| DataChange::FinishRepair { epoch: data.epoch, versions });
+    }
+}
+
+/// A shard whose queue always has this inode.
+struct SingleFileShard(InodeId);
+
+impl ShardAccess for SingleFileShard {
+    fn get_id(&self) -> ShardId {
+        self.0.get_home()
+    }
+
+    async fn write_checkpoint(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn scan_files(&self, _: InodeId, _: usize) -> io::Result<FilePage> {
+        Ok(FilePage::default())
+    }
+
+    fn scan_queue(&self, _: Option<InodeId>, _: usize) -> io::Result<Vec<(InodeId, QueueReason)>> {
+        Ok(vec![(self.0, QueueReason::MissingCopy)])
+    }
+
+    async fn list_queue_changes(&self) -> io::Result<Vec<(InodeId, Option<QueueReason>)>> {
+        Ok(Vec::new())
+    }
+
+    fn publish_status(&self, _: DataRepairStatus) {}
+
+    async fn reclaim_files(&self, _: ReclaimStep, _: Vec<InodeId>) -> io::Result<ReclaimBatch> {
+        Ok(ReclaimBatch::default())
     }
 }
 
@@ -177,7 +221,7 @@ fn flush_is_repeated_for_a_copy_that_is_added_before_its_commit() {
     scenario.cluster.finish_task(&write);
     scenario.block_writer(scenario.get_home(), true);
     let write = scenario.start_write(0, 0, b"0123456789");
-    scenario.add_empty_copy();
+    scenario.add_empty_copy(scenario.get_third_server());
     scenario.block_writer(scenario.get_home(), false);
     scenario.cluster.finish_task(&write);
     scenario.stop_server(scenario.primary);
@@ -224,7 +268,7 @@ fn delayed_unit_does_not_replace_a_later_write() {
     for delay_microseconds in (0..6000).step_by(100) {
         let mut scenario = Scenario::new(&[0, 1, 0]);
         // The new copy lacks the unit, so each writer sends all of it.
-        scenario.add_empty_copy();
+        scenario.add_empty_copy(scenario.get_third_server());
         for client in [0, 1] {
             let write = scenario.start_write(client, 3 * STRIPE_UNIT_BYTES, b"last");
             scenario.cluster.finish_task(&write);
@@ -246,7 +290,7 @@ fn delayed_unit_does_not_replace_a_later_write() {
 #[test]
 fn reader_waits_rather_than_use_a_joining_copy() {
     let mut scenario = Scenario::new(&[0]);
-    scenario.add_joining_copy();
+    scenario.add_joining_copy(scenario.get_third_server());
     for server in [scenario.primary, scenario.secondary] {
         let crash = DataFault::Crash { loses_power: false, downtime: 5 * SECOND };
         scenario.cluster.apply_fault(Fault::DataServer(server, crash));
@@ -263,4 +307,41 @@ fn silent_copy_is_kept_if_the_other_has_lost_its_disk() {
     scenario.cluster.apply_fault(Fault::DataServer(scenario.secondary, format));
     scenario.write_bytes(0, b"F");
     assert_eq!(scenario.read_bytes(), b"First");
+}
+
+/// The worker moves a copy from the secondary to the third server, and is paused at each step.
+#[test]
+fn outdated_worker_neither_commits_a_repair_nor_deletes_a_copy() {
+    for returns_to_secondary in [false, true] {
+        let mut removed_counts = Vec::new();
+        for delay_microseconds in (0..30_000).step_by(100) {
+            let mut scenario = Scenario::new(&[1]);
+            scenario.remove_other_copies();
+            scenario.add_joining_copy(scenario.get_third_server());
+            let shard = SingleFileShard(scenario.files[0].get_handle().inode);
+            scenario.cluster.spawn_task(0, async move |client| {
+                run_repair_worker(&client, &shard, 600 * SECOND).await.unwrap();
+            });
+            scenario.cluster.run_for(MILLISECOND * delay_microseconds / 1000);
+            scenario.cluster.apply_fault(Fault::PauseClient(0));
+            removed_counts
+                .push(get_data(&mut scenario.cluster, &scenario.files[0]).removed_copies.len());
+
+            scenario.remove_other_copies();
+            if returns_to_secondary {
+                scenario.add_empty_copy(scenario.secondary);
+                scenario.write_bytes(1, b"later");
+            } else {
+                scenario.write_bytes(1, b"later");
+                scenario.add_joining_copy(scenario.get_third_server());
+            }
+            scenario.cluster.apply_fault(Fault::ResumeClient(0));
+            scenario.cluster.run_for(3 * SECOND);
+            scenario.stop_server(scenario.primary);
+            scenario.write_bytes(1, b"L");
+            assert_eq!(read_bytes(&mut scenario.cluster, &scenario.files, 0), b"Later");
+        }
+        removed_counts.dedup();
+        assert_eq!(removed_counts, [1, 0], "the delays must span the whole move");
+    }
 }
