@@ -77,6 +77,7 @@ pub(super) struct Mirroring {
     settings: DataSettings,
     has_bad_blocks: bool,
     has_restored_disk: bool,
+    has_drained: bool,
     victim: Option<DataServerId>,
 }
 
@@ -107,6 +108,7 @@ impl Mirroring {
             settings: DataSettings::default(),
             has_bad_blocks: false,
             has_restored_disk: false,
+            has_drained: false,
             victim: injector.victim,
         }
     }
@@ -189,6 +191,11 @@ impl Mirroring {
             }
             (EventKind::Drain, _) if u16::from(copy_count) < server_count => {
                 let server = DataServerId(self.random.u16(..server_count));
+                // A client may see two successive drains at once, and put a file only on the victim.
+                if self.has_drained && injector.victim.is_some() {
+                    return;
+                }
+                self.has_drained = true;
                 self.change_settings(cluster, |settings| {
                     settings.draining_servers = [server].into()
                 });
@@ -267,6 +274,7 @@ impl Mirroring {
                 let has_all_copies =
                     data.layout.stripes.iter().all(|it| it.copies.len() == copy_count.into());
                 assert!(has_all_copies, "inode {inode} should have {copy_count} copies: {data:?}");
+                assert!(!data.may_differ, "inode {inode} has may_differ, and is not queued");
                 let report = checker.check_file(inode, data).await.unwrap();
                 assert!(report == CopyReport::default(), "inode {inode}: {report:?}");
             }

@@ -331,6 +331,8 @@ fn outdated_worker_neither_commits_a_repair_nor_deletes_a_copy() {
             if returns_to_secondary {
                 scenario.add_empty_copy(scenario.secondary);
                 scenario.write_bytes(1, b"later");
+                // The worker would otherwise rebuild a copy that it has deleted.
+                scenario.stop_server(scenario.primary);
             } else {
                 scenario.write_bytes(1, b"later");
                 scenario.add_joining_copy(scenario.get_third_server());
