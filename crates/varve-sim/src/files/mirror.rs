@@ -77,7 +77,6 @@ pub(super) struct Mirroring {
     settings: DataSettings,
     has_bad_blocks: bool,
     has_restored_disk: bool,
-    has_drained: bool,
     victim: Option<DataServerId>,
 }
 
@@ -108,7 +107,6 @@ impl Mirroring {
             settings: DataSettings::default(),
             has_bad_blocks: false,
             has_restored_disk: false,
-            has_drained: false,
             victim: injector.victim,
         }
     }
@@ -191,11 +189,6 @@ impl Mirroring {
             }
             (EventKind::Drain, _) if u16::from(copy_count) < server_count => {
                 let server = DataServerId(self.random.u16(..server_count));
-                // A client may see two successive drains at once, and put a file only on the victim.
-                if self.has_drained && injector.victim.is_some() {
-                    return;
-                }
-                self.has_drained = true;
                 self.change_settings(cluster, |settings| {
                     settings.draining_servers = [server].into()
                 });
