@@ -77,9 +77,15 @@ impl Run {
             2 => Disk::format_disk(id, self.cluster.get_config(), Default::default()),
             _ => {
                 let mut disk = self.cluster.get_disk(id).copy_disk();
-                let store = self.random.draw_from(&disk.list_stores());
-                let key_prefix = self.random.draw_from(b"isz");
-                disk.find_store_mut(store).expect("the store was listed").damage_keys(key_prefix);
+                let stores = disk.list_stores();
+                // A server has no store once the controller has moved all its replicas away.
+                if !stores.is_empty() {
+                    let store = self.random.draw_from(&stores);
+                    let key_prefix = self.random.draw_from(b"isz");
+                    disk.find_store_mut(store)
+                        .expect("the store was listed")
+                        .damage_keys(key_prefix);
+                }
                 disk
             }
         };
