@@ -154,6 +154,12 @@ impl Cluster {
         // The first checkpoint that completes may have begun before the request.
         if !(self.write_checkpoints() && self.write_checkpoints()) {
             // A server may notice an earlier fault only now, and hand over.
+            let is_yielding = self
+                .get_all_servers()
+                .iter()
+                .filter_map(|id| self.get_host(id))
+                .any(|host| host.get_replicator().get_status().is_yielding);
+            assert!(is_yielding, "a leader of a settled cluster changed, but no server yields");
             self.wait_until_settled();
             assert!(self.write_checkpoints() && self.write_checkpoints(), "leaders keep changing");
         }

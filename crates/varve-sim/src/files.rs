@@ -323,13 +323,13 @@ impl FileRun {
         self.wait_until("all files were reclaimed", |run| {
             run.shards.iter().all(|shard| shard.queue.borrow().is_empty())
         });
-        for server in &self.cluster.data_servers {
+        for (id, server) in (0..).map(DataServerId).zip(&self.cluster.data_servers) {
             let inodes = server.disk.list_files();
             assert!(
                 inodes.is_empty()
                     || self.injector.may_leave_orphans()
-                    || self.mirroring.as_ref().is_some_and(Mirroring::may_leave_orphans),
-                "objects {inodes:?} remain"
+                    || self.mirroring.as_ref().is_some_and(|it| it.may_leave_orphans(id)),
+                "objects {inodes:?} remain on data server {id}"
             );
         }
         self.cluster.wait_until_settled();

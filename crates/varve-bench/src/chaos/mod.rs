@@ -146,7 +146,13 @@ fn run_and_check_load(
         LoadPlan { seed, ..LoadPlan::create_open_ended("climate", target, counts, args.rate) };
     let mut climate = LoadRun::start_run(plan, Climate::new(1.0, 0.0, Vec::new()))?;
     climate.wait_until(0.0);
-    let load = RecordedLoad::start_load(connector, timeout, args.groups.into(), seed)?;
+    let load = RecordedLoad::start_load(
+        connector,
+        timeout,
+        args.administration,
+        args.groups.into(),
+        seed,
+    )?;
     if testbed.is_none() {
         eprintln!("varve: the load is running; faults may start");
     }

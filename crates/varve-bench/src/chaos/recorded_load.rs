@@ -35,6 +35,8 @@ struct SharedState {
     connector: Connector,
     /// Of the set-up and the final read.
     timeout: Duration,
+    /// The faults include full disks, so the set-up of a group may get `ENOSPC`.
+    allows_full_disk: bool,
     group_count: usize,
     thread_count: usize,
     seed: u64,
@@ -53,6 +55,7 @@ impl RecordedLoad {
     pub(super) fn start_load(
         connector: Connector,
         timeout: Duration,
+        allows_full_disk: bool,
         group_count: usize,
         seed: u64,
     ) -> anyhow::Result<Self> {
@@ -62,6 +65,7 @@ impl RecordedLoad {
         let shared = Arc::new(SharedState {
             connector,
             timeout,
+            allows_full_disk,
             group_count,
             thread_count,
             seed,
@@ -116,7 +120,8 @@ async fn run_groups(shared: Arc<SharedState>, thread_index: usize) -> anyhow::Re
             let group = loop {
                 match create_group(&setup_client, seed).await {
                     Err(error)
-                        if error.downcast_ref() == Some(&Error::Errno(Errno::ENOSPC))
+                        if shared.allows_full_disk
+                            && error.downcast_ref() == Some(&Error::Errno(Errno::ENOSPC))
                             && Instant::now() < deadline =>
                     {
                         tokio::time::sleep(RETRY_DELAY).await;

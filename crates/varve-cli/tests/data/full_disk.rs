@@ -109,3 +109,20 @@ async fn clients_that_use_up_the_inodes_keep_every_write_that_returned() {
         assert_eq!(read_file(&client, &path).await.unwrap(), b"x");
     }
 }
+
+/// The library splits a write at 4 MiB, so a prefix of the failed record may remain.
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_fill_the_disks_with_split_writes_keep_every_write_that_returned() {
+    let (cluster, _volumes) = start_small_cluster();
+    let fill_disks = async |record_bytes: usize| {
+        let client = connect_client(&cluster).await;
+        let (path, record) = (format!("/{record_bytes}"), generate_bytes(1, record_bytes));
+        let file = client.create_and_open(&path, 0o644).await.unwrap();
+        let count = append_until_full(&file, &record).await;
+        file.close().await.unwrap();
+        let actual = read_file(&create_client(&cluster), &path).await.unwrap();
+        assert_eq!(actual.len() / record_bytes, count, "{path} has {} bytes", actual.len());
+        assert_same_bytes(&actual, &record.repeat(count + 1)[..actual.len()], &path);
+    };
+    join_all([5 * MIB, 9 * MIB].map(&fill_disks)).await;
+}

@@ -52,7 +52,7 @@ fn run_seed(seed: u64) -> u32 {
     let mut server = Server::open_disk(SimulatedDisk::format_disk(seed));
     let mut object = create_reference();
     let mut expected = Vec::new();
-    let mut applied_writes = Vec::new();
+    let mut applied_writes = Vec::<(DataRequest, Bytes)>::new();
     let mut crash_count = 0;
     for sequence in 0..60 {
         let mut previous = expected.clone();
@@ -93,9 +93,15 @@ fn run_seed(seed: u64) -> u32 {
             }
             6 if !applied_writes.is_empty() => {
                 let (mut request, payload) = random.choice(&applied_writes).cloned().unwrap();
+                let original_request = request.clone();
                 let DataRequest::Write { object: reference, .. } = &mut request else {
                     unreachable!()
                 };
+                if reference.epoch < object.epoch {
+                    let (reply, _) = server.send_request(&original_request, &payload).unwrap();
+                    let expected_error = DataError::StaleEpoch { current: object.epoch };
+                    assert_eq!(reply.unwrap_err(), expected_error, "seed {seed}");
+                }
                 *reference = object.clone();
                 (request, payload)
             }

@@ -76,7 +76,8 @@ pub(super) struct Mirroring {
     shards: Vec<Rc<SimulatedShardAccess>>,
     settings: DataSettings,
     has_bad_blocks: bool,
-    has_restored_disk: bool,
+    /// The server that has returned on an old disk or with a damaged journal.
+    restored_server: Option<DataServerId>,
     victim: Option<DataServerId>,
 }
 
@@ -106,7 +107,7 @@ impl Mirroring {
             shards,
             settings: DataSettings::default(),
             has_bad_blocks: false,
-            has_restored_disk: false,
+            restored_server: None,
             victim: injector.victim,
         }
     }
@@ -130,8 +131,8 @@ impl Mirroring {
     }
 
     /// An old disk brings back deleted objects, which only `varve fsck --repair` removes.
-    pub(super) fn may_leave_orphans(&self) -> bool {
-        self.has_restored_disk
+    pub(super) fn may_leave_orphans(&self, server: DataServerId) -> bool {
+        self.restored_server == Some(server)
     }
 
     fn list_linked_files(&self) -> Vec<(InodeId, DataState)> {
@@ -159,7 +160,7 @@ impl Mirroring {
                 schedule_fault(victim, DataFault::SaveDisk)
             }
             (EventKind::OldDisk, Some(victim)) => {
-                self.has_restored_disk = true;
+                self.restored_server = Some(victim);
                 schedule_fault(victim, DataFault::RestoreDisk { downtime })
             }
             (EventKind::EmptyDisk, Some(victim)) => {
@@ -175,7 +176,7 @@ impl Mirroring {
             }
             (EventKind::DamagedJournal, Some(victim)) => {
                 self.has_bad_blocks = true;
-                self.has_restored_disk = true;
+                self.restored_server = Some(victim);
                 schedule_fault(victim, DataFault::DamageJournal { downtime });
             }
             // A removal of the other copy would leave a bad block as the only one.

@@ -13,7 +13,8 @@ use varve_sim::{
 
 use crate::support::{MILLISECOND, SECOND};
 
-const SEED_COUNT: u64 = 1000;
+/// One seed in eight has a sole writer, so about 1,000 have several.
+const SEED_COUNT: u64 = 1150;
 pub(crate) const HOLD_TERM: Duration = Duration::from_secs(3);
 
 const EXPECTED_MARKS: &[&str] = &[
