@@ -33,3 +33,13 @@ fn slow_link_costs_only_waiting() {
 fn slow_network_costs_only_waiting() {
     check_scenario(Scenario::SlowNetwork);
 }
+
+#[test]
+fn paused_server_fails_over_within_two_seconds_under_load() {
+    check_scenario(Scenario::PausedServer);
+}
+
+#[test]
+fn isolated_server_fails_over_within_two_seconds_under_load() {
+    check_scenario(Scenario::IsolatedServer);
+}
