@@ -55,6 +55,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
 | | [independent-check-files](independent-check-files.md) | Do file contents, the mount and the commands keep their promises with two copies? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
+| | [changed-tests](changed-tests.md) | Did a changed test become less strict? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |
 | | [baseline](baseline.md) | How fast was the first complete version? |

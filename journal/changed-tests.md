@@ -1,0 +1,72 @@
+# Did a changed test become less strict?
+
+A fault test may change only if it is wrong, and its replacement must be as strict. This review, made apart from the changes,
+covers tests, checkers and fault injectors from d7b9d99 to 8b0d7f4, and new tests that were changed after they had failed.
+Where the first version of a new test was never committed, the verdict rests on its description. An asterisk marks a change that
+only the diff showed. Rules are those of the design. The seeded bugs were read, but not run.
+
+## Weaker without need, and still so
+
+| Test | Change | Result with the earlier limit |
+|---|---|---|
+| Simulator, `KilledServer` and `HungDisk` | They keep their limit of 2 s per call, but no test runs them | They fail: 2,025 and 2,022 ms (`varve-sim overload --servers 6 --scale 30`) |
+| Simulator, `OverloadWithLostServer` | The minimum rate fell from 75% to 70% of the peak; the ceiling is 80% | Seed 2 fails with 74.8%. Seeds 1, 3 and 4 pass |
+| Client engine, `one_slow_round_trip_*` | A retry may wait 10 ms; before, it could not wait | It fails. No rule requires a delay after one slow round trip |
+| Simulator, `draw_bounds`* | Half of the seeds now start with an admission limit of 1, which leaves fewer concurrent changes per shard. The seed count is the same | Not measured. All earlier marks are still reached. A full run of the seeded bugs would show any loss |
+
+## Weaker without need, and restored
+
+Each restored test passes.
+
+| Test | Change | Now |
+|---|---|---|
+| Simulator, `check_stores` | Accepted one change of leaders in a settled cluster, for any cause | Accepts it only while a server yields. Also run with 500 replicated and 300 storage seeds |
+| Simulator, objects that remain after reclamation | One old disk excused them on all servers; so did a damaged journal* | Excused only on the server with that disk |
+| `varve chaos`, set-up of a group* | Retried `ENOSPC` in every run | Retries only in runs that fill disks |
+| `varve-objects`, `crashes.rs` | Resent duplicates only in the current epoch | Also sends the original, which must give `StaleEpoch` |
+| `data/full_disk.rs` | The largest record fell from 5 to 4 MiB, so no split write met a full disk | A second test writes 5 and 9 MiB. It allows a prefix of the failed record, which the first version forbade |
+| `quick_file_seeds_pass`* | One seed in eight now has a sole writer | 1,150 seeds instead of 1,000 |
+| Simulator, `PausedServer` and `IsolatedServer` | No test ran them | Tests run them |
+
+## Weaker, but forced
+
+| Test | Change | Reason |
+|---|---|---|
+| `no_call_waits_over_three_seconds_*` | The cut from client to data server became a cut in both directions | The simulated link is wrong: it delivers heartbeats without acknowledgements, so the restored case times out. On real TCP, with a blackhole rule for one data server's port, a 3 MiB write and fsync on a mount took 2.03 to 3.03 s in 6 runs, with correct bytes. No automatic test has this cut |
+| `congestion.rs`, now `overload.rs` | Shorter backoffs; the test of probes after refusals is gone | Timeouts follow measured delays, and waiting must add no messages |
+| Replicated seeds* | Shards no longer suspect a peer after 200 ms. A quarter of the other seeds still do | There is one failure detector per server |
+| Simulator, `observe_checkpoint`* | Skips stores that are incomplete or have lost ranges | A bad block fails only the calls that need it |
+| `table_deleted_after_a_failed_manifest_fsync_*` | The read must fail, instead of the start | A bad block stops no server |
+| `writes_queued_at_a_paused_server_*` | Default hold term instead of 3 s | Space grants expire with the hold term |
+| `files_of_a_dead_data_server_*` | 1 to 32 buffered files instead of exactly 255. The exact memory bound moved to the simulator | A client buffers only within its grants |
+| `mount/local_access.rs` | A subdirectory no longer refuses the socket's attribute. `containers.rs` checks the confinement | Access must work wherever the mount is visible |
+| `placement_avoids_servers_*`* | Compares the set of servers, not their order | Placement is now random, weighted by free space, and has its own test |
+| Audit with replicas* | Files have two copies, so one can hide a loss on the other. `REPLICAS=1` keeps one | Two copies are the default |
+| Workload generator | No invalid `default_stripe_count` on one shard | Its validity would change during growth. `file_commands.rs` still tests a refusal |
+| Storage seeds | `ENOSPC` only while the full server is a target; `rebuild_delay` more time after a sole member; tables always shipped; block bounds of 16 bytes | Placement considers free space, former members may rejoin, and copies merge at one log point. Real servers always ship tables |
+| `damage_tests.rs` | A shared bad block may lose 50 to 99 keys | A bad block hides its range in older tables too |
+| Comparison of copies | Skips units that no file offset maps to | No read can see them |
+| `SlowNetwork` | A fifth of the peers' bytes need not fall with the rate | Heartbeats are periodic. The bound is unchanged at the usual rate |
+| `varve-replica`, `administration.rs` | Restarts exited servers before it empties all disks but one | The check needs one current disk. A sole outdated survivor is no longer covered there |
+| `buffered_write_waits_for_space_*` | Lost its cases of removal and truncation | Buffered bytes are never discarded for lack of space |
+| `lookup_without_an_exact_size_*` | Stores before the pause | The refresh may drop a page, and a fault that then times out gives `SIGBUS`, as documented |
+| Independent check of silent mounts | A silence ends when a change of that node returns | A node is silent until its packets arrive. A new case checks that boundary |
+
+## As strict, or stricter
+
+| Test | Change |
+|---|---|
+| Byte-level model, file seeds, audit, `mount/byte_model.rs`* | Stricter: no excuse for a loss after an error or on a full disk, for `ESTALE` in a listing, or for a `stat` during a truncation. Calls without a timeout must wait |
+| `narrowing.rs`, `wait_until_replicated`, `is_settled` | Stricter: fewer orders are allowed, and more conditions must hold |
+| `full_disk_gives_enospc_*`, `damage_that_a_compaction_finds_*`, `channels.rs` | Stricter: they had asserted a late error, a stopped server and a closed channel |
+| `varve chaos`, `varve fault-run`, `failover/faults.rs`, `scripts/run-audit` | Moved to one harness with the same faults, weights and durations |
+| `scripts/check-replica-bugs`*, tables of seeded bugs* | The script is part of `varve-sim seeded-bugs`, with the same 3,000 seeds. No bug was removed |
+| `check_deposed_leader` | The reader can reach only the deposed leader, which is the subject of the test |
+| `check_disk_refusal`, `restart_with_thousands_in_doubt_*`, `old_copy_of_a_data_disk_*`, `damaged_stores.rs`, `failover/recovery.rs`, `failover/placement.rs`, `pause_of_the_home_*`, `outage_of_one_shard_*`, `mount/listings.rs` | The set-up now reaches the state that the assertions need |
+| `flush_reports_a_lost_write_*`, `expired_append_*` | Another fault causes the same loss or abort |
+| `later_write_does_not_hide_a_truncated_file_*` | The write may succeed, but the read must give the same error |
+| Recorder of listings | Pairs entries with the attributes of their own snapshot |
+| Client engine, `failures.rs` and `leases.rs`; the query budget* | The same checks per server; the budget's test moved with its bounds |
+| `clean_pages.rs`* | Lost only the assertions about two removed methods |
+| Replica oracle*, simulated `BelowReserve`*, scrub in the server's test harness* | A loss is accepted only in the next epoch; `Exhausted` still reports no free bytes; the scrub is delayed so that the intended read finds the damage |
+| Commands, error messages and object names | Follow the product, with equally exact expectations |
