@@ -1,7 +1,7 @@
 # Did a changed test become less strict?
 
 A fault test may change only if it is wrong, and its replacement must be as strict. This review, made apart from the changes,
-covers tests, checkers and fault injectors from d7b9d99 to 8b0d7f4, and new tests that were changed after they had failed.
+covers tests, checkers and fault injectors from d7b9d99 to 952fe70, and new tests that were changed after they had failed.
 Where the first version of a new test was never committed, the verdict rests on its description. An asterisk marks a change that
 only the diff showed. Rules are those of the design. The seeded bugs were read, but not run.
 
@@ -65,6 +65,7 @@ Each restored test passes.
 | `check_disk_refusal`, `restart_with_thousands_in_doubt_*`, `old_copy_of_a_data_disk_*`, `damaged_stores.rs`, `failover/recovery.rs`, `failover/placement.rs`, `pause_of_the_home_*`, `outage_of_one_shard_*`, `mount/listings.rs` | The set-up now reaches the state that the assertions need |
 | `flush_reports_a_lost_write_*`, `expired_append_*` | Another fault causes the same loss or abort |
 | `later_write_does_not_hide_a_truncated_file_*` | The write may succeed, but the read must give the same error |
+| Replicated seeds, damaged disk* | Damages nothing on a server without stores, where the injector itself had panicked |
 | Recorder of listings | Pairs entries with the attributes of their own snapshot |
 | Client engine, `failures.rs` and `leases.rs`; the query budget* | The same checks per server; the budget's test moved with its bounds |
 | `clean_pages.rs`* | Lost only the assertions about two removed methods |
