@@ -50,7 +50,7 @@ const CHANGE_BACKLOG_FACTOR: u64 = 2;
 /// At this multiple it starts no query either, because the keys that queries load take memory too.
 const QUERY_BACKLOG_FACTOR: u64 = 6;
 
-/// The state machine of one metadata server. [`Replay`](crate::Replay) creates it.
+/// The state machine of one shard. [`Replay`](crate::Replay) creates it.
 ///
 /// # The driver's contract
 ///
@@ -240,7 +240,7 @@ impl ShardStateMachine {
         self.context.counters.client_request_count += request_count;
     }
 
-    /// Exempts `connection` from root squash. It must have presented the shard credentials.
+    /// Exempts `connection` from root squash. It must have presented the server credentials.
     pub fn mark_administrator(&mut self, connection: ConnectionId) {
         self.callers.add_administrator(connection);
     }

@@ -115,23 +115,11 @@ impl Cluster {
                 }),
                 Err(_) => bail!(Error::NotApplied { server, shard, cause: Cause::Timeout }),
             };
-            let mut connection = ShardConnection { shard, server, connection, timeout };
-            let response = connection.send_admin_request(&AdminRequest::GetStatus, false).await?;
-            // Inodes on a shard that is left out would appear to be missing.
-            if let AdminResponse::Status { status, .. } = response
-                && status.shard_count > shard_count
-            {
-                bail!(
-                    "the cluster file lists {} metadata servers with {shard_count} shards, but shard {shard} knows of {} shards",
-                    config.metadata_servers.len(),
-                    status.shard_count
-                );
-            }
-            Ok(connection)
+            Ok(ShardConnection { shard, server, connection, timeout })
         };
         let shards = ShardSet::from_count(shard_count) - excluded;
         let connections = try_join_all(shards.iter().map(connect_shard)).await?;
-        Ok(Self {
+        let mut cluster = Self {
             connections,
             root: config.get_root(),
             config: config.clone(),
@@ -139,7 +127,28 @@ impl Cluster {
             timeout,
             epochs,
             reconnection_count: 0,
-        })
+        };
+        cluster.check_shard_count().await?;
+        Ok(cluster)
+    }
+
+    /// Fails if the cluster has a shard that the cluster file lacks. Its inodes and entries would
+    /// appear to be missing, and a repair would then remove their counterparts.
+    async fn check_shard_count(&mut self) -> Result<()> {
+        let (server_count, shard_count) =
+            (self.config.metadata_servers.len(), self.config.get_shard_count());
+        try_join_all(self.connections.iter_mut().map(async |connection| {
+            match connection.send_admin_request(&AdminRequest::GetStatus, false).await? {
+                AdminResponse::Status { status, .. } if status.shard_count > shard_count => bail!(
+                    "the cluster file is outdated: it lists {server_count} metadata servers with \
+                     {shard_count} shards, but the cluster has {} shards",
+                    status.shard_count
+                ),
+                _ => Ok(()),
+            }
+        }))
+        .await
+        .map(drop)
     }
 
     /// Connects to the current leaders if one has changed, which may have caused `error`. Otherwise
@@ -197,7 +206,8 @@ impl Cluster {
             if is_complete(self.broadcast_request(MaintenanceRequest::BeginSnapshot { id }).await?)
                 && is_complete(self.broadcast_request(MaintenanceRequest::TakeSnapshot).await?)
             {
-                return Ok(());
+                // Shards may have been added since the connections were made.
+                return self.check_shard_count().await;
             }
             self.broadcast_request(MaintenanceRequest::CancelSnapshot).await?;
             // The delay is random, because another fsck may have taken some of the shards.

@@ -85,6 +85,7 @@ pub struct ShardStatus {
 impl ShardStatus {
     /// Adds the counts of another shard of the same server.
     pub fn add_shard(&mut self, shard: &Self) {
+        self.shard_count = self.shard_count.max(shard.shard_count);
         self.file_count += shard.file_count;
         self.directory_count += shard.directory_count;
         self.request_rate += shard.request_rate;

@@ -79,6 +79,7 @@ fn added_shards_serve_old_clients_and_combine_with_growth() {
     cluster
         .run_command(["grow", &old_option, "--data-servers", "127.0.0.1:1"])
         .expect_failure(1, &["19 shards"]);
+    cluster.run_command(["fsck", "--repair", &old_option]).expect_failure(1, &["has 19 shards"]);
     run_cluster_command(&cluster, "grow --metadata-servers 5").expect_success();
     make_directory_on_shard(&cluster.get_config_path(), "/added/last", 19);
     wait_for_redundancy(&cluster, "each shard has its own leader and successor", |redundancy| {
