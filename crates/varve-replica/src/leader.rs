@@ -283,21 +283,42 @@ impl Leader {
             .min_by_key(|server| environment.storage.get_leader_penalty(*server, self.group))
     }
 
+    /// Returns how long `preferred_leader` must be a member before it receives this group.
+    ///
+    /// Its first `MAX_STAGGERED_RETURNS` groups return one at a time, because a handover ends all
+    /// leases of a group, and every client then refills its cache from the new leader.
+    fn compute_return_delay(
+        &self,
+        preferred_leader: MetadataServerId,
+        environment: &Environment,
+    ) -> Duration {
+        const MAX_STAGGERED_RETURNS: usize = 4;
+        let earlier_group_count = environment
+            .map
+            .iterate_groups()
+            .take_while(|(group, _)| *group != self.group)
+            .filter(|(_, entry)| entry.targets.first() == Some(&preferred_leader))
+            .count();
+        let slot_index = (earlier_group_count % MAX_STAGGERED_RETURNS) as u32;
+        environment.settings.stabilization_delay + environment.settings.lease_term * 2 * slot_index
+    }
+
     fn find_handover_cause(
         &self,
         successor: MetadataServerId,
         entry: &GroupEntry,
         environment: &Environment,
     ) -> Option<&'static str> {
-        let is_stable = self.in_sync_set.get_membership_time(successor, environment)
-            >= Some(environment.settings.stabilization_delay);
+        let is_return_due = entry.targets.first() == Some(&successor)
+            && self.in_sync_set.get_membership_time(successor, environment)
+                >= Some(self.compute_return_delay(successor, environment));
         let [penalty, own_penalty] = [successor, environment.server]
             .map(|server| environment.storage.get_leader_penalty(server, self.group));
         if let Some(cause) = environment.health.describe_impairment(environment.server) {
             Some(cause)
         } else if penalty < own_penalty {
             Some("its store is damaged or its disk is full")
-        } else if is_stable && penalty == own_penalty && entry.targets.first() == Some(&successor) {
+        } else if is_return_due && penalty == own_penalty {
             Some("it is not the preferred leader")
         } else if entry.targets.contains(&successor) && !entry.targets.contains(&environment.server)
         {
