@@ -67,5 +67,6 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [scale](scale.md) | What changed on separate machines? |
 | | [state-machine-speed](state-machine-speed.md) | What does a change cost in the state machines? |
 | | [lab-run](lab-run.md) | Do 3,000 clients get 60,000 operations per second? |
+| | [admission](admission.md) | What keeps overload from becoming a collapse? |
 | | [comparison-with-0.1](comparison-with-0.1.md) | What became faster or slower since 0.1, and what do three replicas cost? |
 | | [performance](figures-0.1/performance.md), [scale](figures-0.1/scale.md), [fault-tolerance](figures-0.1/fault-tolerance.md) | What were the figures of 0.1? |
