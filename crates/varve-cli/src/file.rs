@@ -16,6 +16,7 @@ use std::process::ExitCode;
 use varve_client::{Client, Error, Symlinks};
 use varve_proto::{Errno, Node};
 
+pub(crate) use self::layout::list_servers;
 use crate::client::find_client_error;
 use crate::operand::{Operand, OperandResolver, OutsideCluster};
 use crate::text::VarvePath;

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use indicatif::HumanCount;
 use serde::Serialize;
 use varve_client::{Client, Error};
-use varve_proto::{Activity, InodeId, Node, RequestSample, ShardId, ShardSet};
+use varve_proto::{Activity, InodeId, MetadataServerId, Node, RequestSample, ShardSet};
 
 use crate::client::ClientArgs;
 use crate::text::{VarvePath, align_columns, join_servers, write_json, write_stdout};
@@ -78,7 +78,7 @@ struct Report {
     users: Vec<Row<User>>,
     directories: Vec<Row<Directory>>,
     /// The servers whose requests the report leaves out.
-    unreachable_servers: Vec<ShardId>,
+    unreachable_servers: Vec<MetadataServerId>,
 }
 
 pub(crate) fn run_top(args: TopArgs) -> anyhow::Result<()> {
@@ -100,7 +100,7 @@ async fn collect_report(
     row_count: usize,
     paths: &mut HashMap<InodeId, VarvePath>,
 ) -> anyhow::Result<Report> {
-    let (mut activities, mut unreachable_servers) = (Vec::new(), Vec::new());
+    let (mut activities, mut unreachable_shards) = (Vec::new(), ShardSet::EMPTY);
     // The statuses reveal added servers, and spare the wait for those that are down.
     let statuses = client.get_cluster_status().await;
     let client = &client.with_timeout(QUERY_TIMEOUT);
@@ -114,13 +114,18 @@ async fn collect_report(
         match result {
             Ok(activity) => activities.push(activity),
             Err(error) => {
-                unreachable_servers.push(server);
+                unreachable_shards.insert(server);
                 last_error = Some(error);
             }
         }
     }
     if let Some(error) = last_error.filter(|_| activities.is_empty()) {
         return Err(error.into());
+    }
+    let mut unreachable_servers = Vec::new();
+    if !unreachable_shards.is_empty() {
+        unreachable_servers = crate::file::list_servers(client, unreachable_shards).await?;
+        unreachable_servers.dedup();
     }
     let directories = rank_subjects(&activities, row_count, |sample| sample.directory);
     Ok(Report {

@@ -7,9 +7,10 @@ use clap::error::ErrorKind;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Attributes, Errno, FileKind, Node, Timestamp};
+use varve_proto::{Attributes, Errno, FileKind, MetadataServerId, Node, Timestamp};
 
 use super::follow_operand;
+use super::layout::list_servers;
 use super::mode::format_mode;
 use crate::client::{ClientArgs, Failures, Worker};
 use crate::operand::{Access, Operand, OperandResolver, apply_default_operand};
@@ -236,21 +237,32 @@ pub(super) fn run_stat(args: StatArgs) -> anyhow::Result<ExitCode> {
             None => {
                 let target = read_target(client, attributes.node).await?;
                 let format_details = if args.json { format_json } else { format_text };
-                format_details(path, &attributes, target)
+                let home = attributes.node.get_inode().get_home();
+                format_details(
+                    path,
+                    &attributes,
+                    list_servers(client, home.into()).await?[0],
+                    target,
+                )
             }
         };
         Ok((text + "\n").into())
     })
 }
 
-fn format_text(path: &Operand, attributes: &Attributes, target: Option<VarvePath>) -> String {
+fn format_text(
+    path: &Operand,
+    attributes: &Attributes,
+    server: MetadataServerId,
+    target: Option<VarvePath>,
+) -> String {
     let Attributes { node, permissions, link_count, size, .. } = *attributes;
     [
         format!("  File: {path}{}", target.map_or(String::new(), |target| format!(" -> {target}"))),
         format!("  Type: {}", describe_type(node).1),
         format!("  Size: {size}"),
         format!(" Inode: {}", node.get_inode()),
-        format!("Server: {}", node.get_inode().get_home()),
+        format!("Server: {server}"),
         format!(" Links: {link_count}"),
         format!("  Mode: {:04o} ({})", permissions.mode, format_mode(attributes)),
         format!("   Uid: {}", permissions.uid),
@@ -262,7 +274,12 @@ fn format_text(path: &Operand, attributes: &Attributes, target: Option<VarvePath
     .join("\n")
 }
 
-fn format_json(path: &Operand, attributes: &Attributes, target: Option<VarvePath>) -> String {
+fn format_json(
+    path: &Operand,
+    attributes: &Attributes,
+    server: MetadataServerId,
+    target: Option<VarvePath>,
+) -> String {
     let Attributes { node, permissions, .. } = *attributes;
     let object = serde_json::json!({
         "path": path,
@@ -270,7 +287,7 @@ fn format_json(path: &Operand, attributes: &Attributes, target: Option<VarvePath
         "target": target,
         "size": attributes.size,
         "inode": node.get_inode(),
-        "server": node.get_inode().get_home(),
+        "server": server,
         "link_count": attributes.link_count,
         "mode": format!("{:04o}", permissions.mode),
         "uid": permissions.uid,

@@ -69,7 +69,10 @@ pub(super) async fn check_stripe_count(client: &Client, stripe_count: i16) -> an
 }
 
 /// Returns the server of each of `shards`, in ascending order. A failover does not change it.
-async fn list_servers(client: &Client, shards: ShardSet) -> anyhow::Result<Vec<MetadataServerId>> {
+pub(crate) async fn list_servers(
+    client: &Client,
+    shards: ShardSet,
+) -> anyhow::Result<Vec<MetadataServerId>> {
     let leaders = client.get_preferred_leaders().await?;
     let servers = shards.iter().map(|shard| {
         leaders.get(shard.to_index()).copied().with_context(|| format!("shard {shard} is unknown"))

@@ -62,6 +62,12 @@ pub(super) fn merge_rows(
                 Some(ShardStatus { free_bytes, total_bytes, is_full: storage.is_full, ..sum });
         }
     }
+    // Without a map, each server has one shard, so its own count is one of servers.
+    if redundancy.map.sequence > 0 {
+        for status in rows.iter_mut().filter_map(|row| row.status.as_mut()) {
+            status.shard_count = redundancy.map.servers.len();
+        }
+    }
     rows
 }
 

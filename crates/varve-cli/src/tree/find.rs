@@ -6,8 +6,9 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use tokio::sync::OnceCell;
 use varve_client::{Client, Error, Symlinks};
-use varve_proto::{Attributes, Node, ShardId};
+use varve_proto::{Attributes, MetadataServerId, Node};
 
 use super::output::OutputQueue;
 use super::{Entry, Visitor, walk_paths};
@@ -88,12 +89,7 @@ impl Filters {
     /// Applies the filters that need no more than the listing.
     fn matches_entry(&self, entry: &Entry<'_>) -> bool {
         let (type_letter, _) = describe_type(entry.node);
-        let servers = match entry.node {
-            Node::Directory(directory) => directory.shards,
-            Node::File(file) => file.inode.get_home().into(),
-        };
         (self.types.is_empty() || self.types.iter().any(|text| text.starts_with(type_letter)))
-            && self.server.is_none_or(|server| servers.contains(ShardId(server)))
             && !(entry.node.is_directory() && self.min_size.or(self.max_size).is_some())
             && self.name.as_ref().is_none_or(|pattern| matches_pattern(pattern, entry.get_name()))
     }
@@ -128,6 +124,22 @@ struct Finder {
     /// The start of the command, since 1970.
     now: Duration,
     output: OutputQueue,
+    /// By shard index. Only `--server` needs it.
+    preferred_leaders: OnceCell<Vec<MetadataServerId>>,
+}
+
+impl Finder {
+    async fn is_on_server(&self, client: &Client, node: Node, server: u8) -> Result<bool, Error> {
+        let shards = match node {
+            Node::Directory(directory) => directory.shards,
+            Node::File(file) => file.inode.get_home().into(),
+        };
+        let leaders =
+            self.preferred_leaders.get_or_try_init(|| client.get_preferred_leaders()).await?;
+        Ok(shards
+            .iter()
+            .any(|shard| leaders.get(shard.to_index()) == Some(&MetadataServerId(server))))
+    }
 }
 
 struct Match {
@@ -144,6 +156,11 @@ impl Visitor for Finder {
         let FindOptions { tsv, delete, ref filters, .. } = self.options;
         let is_left_out = tsv && entry.get_depth() == 0 || delete && entry.node.is_directory();
         if is_left_out || !filters.matches_entry(&entry) {
+            return Ok(None);
+        }
+        if let Some(server) = filters.server
+            && !Box::pin(self.is_on_server(client, entry.node, server)).await?
+        {
             return Ok(None);
         }
         let shows_link_count = tsv && describe_type(entry.node).0 == 'f';
@@ -204,7 +221,12 @@ async fn delete_entry(client: &Client, entry: Entry<'_>) -> Result<bool, Error> 
 pub(crate) fn run_find(args: FindArgs) -> anyhow::Result<ExitCode> {
     let (output, writer) = OutputQueue::start_writer();
     let access = if args.options.delete { Access::Change } else { Access::Read };
-    let finder = Finder { options: args.options, now: SystemTime::UNIX_EPOCH.elapsed()?, output };
+    let finder = Finder {
+        options: args.options,
+        now: SystemTime::UNIX_EPOCH.elapsed()?,
+        output,
+        preferred_leaders: OnceCell::new(),
+    };
     let result =
         walk_paths(&args.client, &args.paths, Symlinks::NoFollow, access, Arc::new(finder));
     writer.join().expect("the writer does not panic")?;

@@ -115,3 +115,33 @@ fn server_that_is_cut_off_from_some_peers_yields_and_fails_no_call() {
     let log = std::fs::read_to_string(cluster.get_log_path(server)).unwrap();
     assert!(log.contains("hands shard 3 to server 1, because it is cut off"), "{log}");
 }
+
+#[test]
+fn commands_name_servers_and_not_shards() {
+    let cluster = TestCluster::reserve(PROGRAM, Default::default());
+    let (directory, port) = (cluster.get_directory(), cluster.get_base_port().to_string());
+    let directory = directory.to_str().unwrap();
+    cluster.run_successfully([
+        "cluster",
+        "start",
+        "--dir",
+        directory,
+        "--base-port",
+        &port,
+        "--metadata-servers",
+        "4",
+        "--data-servers",
+        "0",
+    ]);
+    assert_eq!(fetch_redundancy(&cluster).list_shards().len(), 16);
+    assert_eq!(read_status(&cluster)["servers"][0]["server_count"], 4);
+
+    make_directory_on_shard(&cluster.get_config_path(), "/directory", 15);
+    cluster.run_successfully(["touch", "/directory/file"]);
+    let read_json = |command, path| cluster.run_command([command, "--json", path]).expect_json();
+    assert_eq!(read_json("layout", "/directory")["servers"], json!([3]));
+    assert_eq!(read_json("stat", "/directory/file")["server"], 3);
+    let find_paths = |server| cluster.run_successfully(["find", "/directory", "--server", server]);
+    assert_eq!(find_paths("3").lines().count(), 2);
+    assert_eq!(find_paths("15"), "");
+}
