@@ -20,6 +20,7 @@ tests:
       - {series: 'varve_mds_store_unmerged_files{server="0"}', values: 20x20}
       - {series: 'varve_mds_log_latency_seconds{server="0"}', values: 0.001x20}
       - {series: 'varve_mds_queue_delay_seconds{server="0"}', values: 0x16 0.3 0x3}
+      - {series: 'varve_data_stalled{server="0"}', values: 0x20}
       - {series: 'varve_mds_refused_connections_total{server="0"}', values: 0 1x19}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -43,6 +44,7 @@ tests:
       - {series: 'varve_data_free_bytes{server="0"}', values: 9x20}
       - {series: 'varve_data_capacity_bytes{server="0"}', values: 100x20}
       - {series: 'varve_data_nearly_full{server="0"}', values: 1x20}
+      - {series: 'varve_data_stalled{server="0"}', values: 1x20}
       - {series: 'varve_data_damaged_objects{server="0"}', values: 1x20}
       - {series: 'varve_data_disk_errors_total{server="0"}', values: 0 1x19}
       - {series: 'varve_mds_store_unmerged_files{server="0"}', values: 21x20}
@@ -67,6 +69,7 @@ tests:
           - {labels: '{alertname="VarveLowDataSpace"}', value: 1}
           - {labels: '{alertname="VarveDataServerNearlyFull"}', value: 1}
           - {labels: '{alertname="VarveDamagedData"}', value: 1}
+          - {labels: '{alertname="VarveHungDataDisk"}', value: 1}
           - {labels: '{alertname="VarveDataDiskErrors"}', value: 1}
           - {labels: '{alertname="VarveCompactionBehind"}', value: 1}
           - {labels: '{alertname="VarveRefusedConnections"}', value: 1}

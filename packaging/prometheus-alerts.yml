@@ -104,6 +104,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Data server {{ $labels.server }} has lost bytes of {{ $value }} or more files; `varve fsck` lists them"
+      - alert: VarveHungDataDisk
+        expr: varve_data_stalled > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of data server {{ $labels.server }} has completed no write for 10 s, so clients treat the server as down"
       - alert: VarveDataDiskErrors
         expr: increase(varve_data_disk_errors_total[1h]) > 0
         labels: {severity: warning}
