@@ -165,6 +165,12 @@ async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
         }
     }
     let random = &mut fastrand::Rng::with_seed(engine.generate_random());
+    let draining_servers =
+        Vec::from_iter(servers.iter().filter(|(_, it)| it.is_draining).map(|(server, _)| *server));
     let layout = propose_layout(servers, copy_count, random);
-    if layout.servers.len() < required_count { Err(error) } else { Ok(layout) }
+    // A draining server only adds a copy that the file would otherwise lack. In place of a full
+    // server, its drain could not finish, and as the only server, it could not be stopped.
+    let usable_count =
+        layout.servers.iter().filter(|it| !draining_servers.contains(&it.server)).count();
+    if usable_count < required_count { Err(error) } else { Ok(layout) }
 }

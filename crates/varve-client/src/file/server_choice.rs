@@ -10,19 +10,21 @@ pub(super) type Candidate = (DataServerId, DataServerStatus);
 /// Returns the servers that may take new objects, in a random order that favors free space.
 ///
 /// Servers that are nearly full are included only to reach `min_count`, or if all are. Then those
-/// with at least half of the most free space are included too.
+/// with at least half of the most free space are included too. Draining servers come last, and only
+/// to reach `min_count`: the repair worker moves their copies once another server is available.
 pub(super) fn rank_servers(
     mut servers: Vec<Candidate>,
     min_count: usize,
     random: &mut Rng,
 ) -> Vec<Candidate> {
-    servers.retain(|(_, status)| !status.is_full() && !status.is_draining);
+    servers.retain(|(_, status)| !status.is_full());
     if servers.iter().any(|(_, status)| !status.is_stalled) {
         servers.retain(|(_, status)| !status.is_stalled);
     }
-    servers.sort_by_key(|(_, status)| (status.is_nearly_full(), !status.free_bytes));
+    servers.sort_by_key(|(_, it)| (it.is_draining, it.is_nearly_full(), !it.free_bytes));
     let Some(&(_, best)) = servers.first() else { return servers };
     let is_preferred = |(_, status): &Candidate| match best.is_nearly_full() {
+        _ if status.is_draining => false,
         true => status.free_bytes >= best.free_bytes / 2,
         false => !status.is_nearly_full(),
     };
@@ -99,6 +101,30 @@ mod tests {
         assert_eq!(select_servers(&mixed_space, 3), [1, 2, 3]);
         assert_eq!(select_servers(&[(2, 900), (600, 900), (1000, 900)], 1), [1, 2]);
         assert_eq!(select_servers(&[(0, 900), (900_000, 0)], 2), [0; 0]);
+    }
+
+    #[test]
+    fn draining_servers_are_used_only_to_reach_the_copy_count() {
+        let create_draining_status =
+            |free_mib| DataServerStatus { is_draining: true, ..create_status(free_mib) };
+        let [large, small, full] = [900_000, 800_000, 0].map(create_draining_status);
+        let [active, nearly_full] = [500_000, 100].map(create_status);
+        for (statuses, expected_servers) in [
+            ([large, active, active], &[1, 2][..]),
+            ([large, active, nearly_full], &[1, 2]),
+            ([large, nearly_full, nearly_full], &[1, 2]),
+            ([small, active, large], &[1, 2]),
+            ([large, small, large], &[0, 2]),
+            ([full, active, full], &[1]),
+        ] {
+            let layout = create_layout(&statuses, 2, 1);
+            assert_eq!(layout.stripes.len(), expected_servers.len(), "{statuses:?}");
+            for stripe in layout.stripes {
+                let mut servers = Vec::from_iter(stripe.copies.iter().map(|it| it.server.0));
+                servers.sort();
+                assert_eq!(servers, expected_servers, "{statuses:?}");
+            }
+        }
     }
 
     #[test]

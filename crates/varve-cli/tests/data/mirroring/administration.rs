@@ -99,6 +99,22 @@ async fn servers_are_drained_refilled_and_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn draining_server_takes_the_second_copy_while_another_is_down() {
+    let cluster = start_mirrored_cluster(3, 600);
+    cluster.run_successfully(["drain-data-server", "2"]);
+    cluster.kill_server(get_data_server(1)).unwrap();
+    write_files(&create_client(&cluster)).await;
+    cluster.kill_server(get_data_server(0)).unwrap();
+    check_files(&cluster).await;
+
+    cluster.start_all().unwrap();
+    cluster.run_successfully(["drain-data-server", "2"]);
+    wait_until("the objects are deleted", async || sum_object_bytes(&cluster, 2) == 0).await;
+    wait_for_repair(&cluster).await;
+    check_files(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rebalanced_and_new_files_survive_the_loss_of_a_failure_domain() {
     let cluster = start_mirrored_cluster(4, 600);
     write_files(&connect_client(&cluster).await).await;
