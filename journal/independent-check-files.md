@@ -42,7 +42,7 @@ The load is 21 processes on three mounts: sole writers, shared writers, appender
 | 1 | **Loss.** An unlinked, open file that lacked a copy was neither counted nor repaired, so a second loss after a healthy `status` gave `EIO`. It first appeared as a server that stayed `damaged` while fsck was clean | Fixed in 40fd272. A directed case fails before it and passes after it |
 | 2 | A shared write that gave `ENOSPC` appeared later: a file grew from 72,600,000 to 74,448,896 bytes without a write | Fixed in 81b139d |
 | 3 | Beside two appenders, 254 of 4,444 reads showed a part of an aligned, extending 64 KiB `pwrite`, and then the end of the file | Fixed for `O_DIRECT` in 81b139d. **Open** for cached reads (150 of 3,592), and listed among the limits of FUSE |
-| 4 | Just after another program filled one of two data disks, shared writes removed that server's copy and succeeded on the other, where the manual promises `ENOSPC`. `status` reported the file | **Open.** It occurred in 3 of 8 runs at 81b139d, so its pass in the last run shows nothing |
+| 4 | Just after another program filled one of two data disks, shared writes removed that server's copy and succeeded on the other, where the manual promises `ENOSPC`. `status` reported the file | **Open.** It occurred in 3 of 8 runs at 81b139d, so its pass in the last run shows nothing. Fixed since: the cause was [a refused write-through](space-grants.md) |
 | 5 | In the last audit, the `climate` load exited on a rename that timed out. The record had no violation, and fsck was clean. The load average was near 190 on 32 cores | **Unexplained**, and not repeated. An earlier audit with two copies passed |
 | 6 | A data disk that hangs (`fsfreeze`) blocks calls for 12 to 13 s, because its server reports the stall after 10 s | Documented, and above the target of 3 s |
 | 7 | The audit ran with one copy of file contents | Fixed in 9611bd9 |

@@ -32,6 +32,9 @@ client's window less its reservations is at most the server's.
   would have claimed nothing, and then found the disk full of withheld space. It now always claims what it has reserved.
 - **A shared write gave `ENOSPC` for its second copy, and appeared anyway,** because the primary had it. Without a grant, the client
   now asks the other copies first. If one fills up after that, the write succeeds and that copy is removed.
+- **A write-through had the same fault.** It gave `ENOSPC` and stayed on the primary. The next shared write to that unit found different
+  stamps, could not transfer the unit, and removed the full in-sync copy. We first suspected a stale grant of the shared write; a trace
+  of the requests showed the cause. A write-through now asks first too: the copy was removed in 2 of 12 runs before, and in 0 of 24 after.
 - **A command that exits** would have kept up to a quarter of the free space for 66 s. `Client::close` returns it.
 
 The logged bound has 25% of slack, and is logged again outside 100 to 150% of the sum. In the unit test, 3,000 clients that connect

@@ -79,6 +79,16 @@ impl<'a> StripeAccess<'a> {
             };
             self.run_on_copies(PRIMARY, &allocate_range).await?;
         }
+        let copies = self.0.list_copies();
+        if copies.len() > 1 && !copies.iter().any(|copy| reservation.covers_copy(copy.get_id())) {
+            // A refused write-through must not stay on the primary: the next comparison would remove
+            // the full copy. A check reserves nothing, so the writes run one at a time.
+            for write in writes {
+                self.run_on_copies(PRIMARY + 1, |index| self.check_space(index, write)).await?;
+                Box::pin(self.mirror_write(write, None, reservation)).await?;
+            }
+            return Ok(());
+        }
         let writes =
             Vec::from_iter(writes.iter().map(|it| self.mirror_write(it, None, reservation)));
         CopyError::merge_results(join_all(writes).await)

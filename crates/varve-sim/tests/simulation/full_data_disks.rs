@@ -160,3 +160,37 @@ fn shared_write_that_one_copy_has_no_space_for_changes_nothing() {
         assert_eq!(state.size, (write_count * LENGTH) as u64);
     }
 }
+
+#[test]
+fn write_through_that_one_copy_has_no_space_for_changes_nothing() {
+    for full_server in [0, 1].map(DataServerId) {
+        let mut cluster = start_cluster(1, 2, Space { bytes: 1 << 30, object_count: 1000 });
+        const HOLE_LENGTH: usize = 512 << 10;
+        cluster.run_task(0, async |client| {
+            let file = client.create_and_open("/file", 0o666).await.unwrap();
+            file.write_at(HOLE_LENGTH as u64, b"synced").await.unwrap();
+            file.close().await.unwrap();
+        });
+        let free = Space { bytes: 0, object_count: 1000 };
+        // Each repetition takes the space that client 0 has returned from its grant.
+        for _ in 0..3 {
+            cluster
+                .apply_fault(Fault::DataServer(full_server, DataFault::SetFreeSpace(Some(free))));
+            cluster.run_for(3 * SECOND);
+        }
+        // Client 1 has no grant, so it writes through under its exclusive lease.
+        let _refused_file = cluster.run_task(1, async |client| {
+            let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+            assert_eq!(file.write_at(0, &[1; 100_000]).await.unwrap_err(), Errno::ENOSPC);
+            Rc::new(file)
+        });
+        cluster.run_task(0, async |client| {
+            let file = client.open("/file", OpenOptions::READ_WRITE).await.unwrap();
+            file.write_at(HOLE_LENGTH as u64, b"shared").await.unwrap();
+            let state = client.get_file_state(file.get_handle().inode, 0).await.unwrap();
+            assert_eq!(state.data.unwrap().layout.stripes[0].list_in_sync_copies().count(), 2);
+            let hole = file.read_at(0, HOLE_LENGTH).await.unwrap();
+            assert!(hole == vec![0; HOLE_LENGTH], "the refused write is visible");
+        });
+    }
+}
