@@ -54,6 +54,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [fault-harness](fault-harness.md) | How do all runs with real processes share their faults? |
 | | [independent-check](independent-check.md) | What did a checker written from the manual alone find? |
 | | [independent-check-files](independent-check-files.md) | Do file contents, the mount and the commands keep their promises with two copies? |
+| | [independent-check-metadata](independent-check-metadata.md) | Do replicas, recovery and upgrades keep every acknowledged change? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
 | | [changed-tests](changed-tests.md) | Did a changed test become less strict? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
