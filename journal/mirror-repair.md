@@ -5,14 +5,14 @@ stripe. This entry has the decisions that the model left open, and what went wro
 
 ## The inode
 
-An empty file that was opened once had 58 bytes of data state, and must not grow. Sizes are for 8 stripes with two copies:
+An empty file that was opened once had 60 bytes of data state, and must not grow. Sizes are for 8 stripes with two copies:
 
 | Encoding | Bytes | |
 |---|---|---|
 | A list of copies, each with server, disk ID and incarnation | about 200 | Computed |
 | Copies on 16 distinct servers, with a table of servers | about 100 | Computed |
 | No layout until the first write | 3 | Rejected: one more round trip for each file that is written |
-| Copies among the same 8 servers, the incarnation in place of the disk ID, and only fields that differ from their defaults | at most 58 | Chosen; a test asserts it |
+| Copies among the same 8 servers, the incarnation in place of the disk ID, and only fields that differ from their defaults | at most 60 | Chosen; a test asserts it |
 
 The disk ID only chose between two error messages. A file that has had a copy replaced may need the plain list. Old inodes are converted
 when they are decoded, so a start rewrites none.
