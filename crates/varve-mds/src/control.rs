@@ -105,6 +105,7 @@ impl ControlThreads {
         tokio::spawn(control.servers.clone().announce_server(options.server.into()));
         tokio::spawn(control.clone().accept_connections(listener, Control::dispatch_connection));
         tokio::spawn(poll_disk_space(volumes, control.inbox.clone()));
+        tokio::spawn(control.clone().restore_reserve());
         Ok(Self { _runtimes: [runtime, handshake_runtime], control })
     }
 
@@ -131,6 +132,18 @@ impl Control {
             *last_time = Some(Instant::now());
         }
         is_due
+    }
+
+    /// After a start on a full disk, the store's reserve file is incomplete until space is freed.
+    async fn restore_reserve(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(DISK_SPACE_INTERVAL).await;
+            let Some(database) = self.database.get().and_then(Weak::upgrade) else { continue };
+            let allocation = tokio::task::spawn_blocking(move || database.allocate_reserve());
+            if let Ok(Ok(())) = allocation.await {
+                return;
+            }
+        }
     }
 
     async fn accept_connections<F: Future<Output = Result<()>> + Send + 'static>(

@@ -28,8 +28,8 @@ const DELETED_DEFAULT_FILE_NAME: &str = "default.deleted";
 pub(super) const RETAINED_EXTENSION: &str = "retained";
 /// Holds the space that RocksDB needs to open, so that a server can restart on a full disk.
 const RESERVE_FILE_NAME: &str = "reserved-space";
-const RESERVE_STEP_BYTES: u64 = 256 << 10;
-const RESERVE_STEP_COUNT: u64 = 16;
+const RESERVE_STEP_BYTES: u64 = 16 << 10;
+const RESERVE_STEP_COUNT: u64 = 256;
 
 pub(super) type RocksDb = DBWithThreadMode<MultiThreaded>;
 
@@ -59,14 +59,25 @@ impl Database {
         let options = options::create_options(cache_bytes)?;
         let names = RocksDb::list_cf(&options, directory)
             .with_context(|| format!("cannot open the store {directory:?}"))?;
-        let reserve_path = directory.join(RESERVE_FILE_NAME);
-        remove_file_if_present(&reserve_path)?;
+        remove_file_if_present(&directory.join(RESERVE_FILE_NAME))?;
         delete_retained_tables(directory)?;
         let database = Self::open_families(directory, server, &options, &names)?;
         restore_staged_tables(&database)?;
         // On a full disk, a smaller reserve or none is no reason to stay down.
-        let _ = allocate_reserve(&reserve_path);
+        let _ = database.allocate_reserve();
         Ok(database)
+    }
+
+    /// Extends the reserve file to its full size, in steps, so that a nearly full disk yields as
+    /// much as it has.
+    pub(crate) fn allocate_reserve(&self) -> io::Result<()> {
+        let path = self.rocksdb.path().join(RESERVE_FILE_NAME);
+        let file = File::options().append(true).create(true).open(path)?;
+        for step in file.metadata()?.len() / RESERVE_STEP_BYTES..RESERVE_STEP_COUNT {
+            let offset = step * RESERVE_STEP_BYTES;
+            fallocate(&file, FallocateFlags::empty(), offset, RESERVE_STEP_BYTES)?;
+        }
+        Ok(())
     }
 
     fn open_families(
@@ -172,13 +183,4 @@ fn parse_family_name(name: &str) -> Option<StoreId> {
         shard: ShardId(shard.parse().ok()?),
         generation: StoreGeneration(generation.parse().ok()?),
     })
-}
-
-/// Allocates in steps, so that a nearly full disk yields as much as it has.
-fn allocate_reserve(path: &Path) -> io::Result<()> {
-    let file = File::create(path)?;
-    for step in 0..RESERVE_STEP_COUNT {
-        fallocate(&file, FallocateFlags::empty(), step * RESERVE_STEP_BYTES, RESERVE_STEP_BYTES)?;
-    }
-    Ok(())
 }

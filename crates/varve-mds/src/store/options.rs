@@ -45,6 +45,9 @@ pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     options.set_skip_stats_update_on_db_open(true);
     // Opening the store reads the whole manifest, to which each checkpoint appends.
     options.set_max_manifest_file_size(4 << 20);
+    // Opening the store preallocates a new manifest before it writes its other files. The default
+    // of 4 MiB would consume all the space that deleting the reserve file has freed for them.
+    options.set_manifest_preallocation_size(64 << 10);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(4);
     options.set_max_log_file_size(4 << 20);

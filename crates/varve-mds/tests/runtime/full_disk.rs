@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -75,6 +76,46 @@ async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
     checkpoint.await.unwrap().unwrap();
     cluster.wait_for_status(0, |status| status.free_bytes > 16 << 20).await;
     client.run_change(create_file_change(parent, "new")).await.unwrap();
+    server.stop().unwrap();
+}
+
+/// A preallocation is harmful only if it succeeds and leaves too little for the next file.
+#[tokio::test]
+async fn server_restarts_with_any_small_amount_of_free_space() {
+    let cluster = Cluster::create(1);
+    let volume = Volume::mount(&cluster.directory.path().join("volume"));
+    let mut options = cluster.get_options(0);
+    options.directory = volume.path.join("mds");
+    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
+    let filler = File::create(volume.path.join("filler")).unwrap();
+    for free_bytes in (0..256 << 10).step_by(8 << 10) {
+        filler.set_len(0).unwrap();
+        ServerHandle::start(options.clone()).unwrap().stop().unwrap();
+        volume.fill_space();
+        filler.set_len(filler.metadata().unwrap().len() - free_bytes).unwrap();
+        ServerHandle::start(options.clone())
+            .and_then(ServerHandle::stop)
+            .unwrap_or_else(|error| panic!("restart failed at free_bytes={free_bytes}: {error:#}"));
+    }
+}
+
+#[tokio::test]
+async fn running_server_restores_its_reserve_file_when_space_is_freed() {
+    const EXPECTED_BYTES: u64 = 4 << 20;
+    let cluster = Cluster::create(1);
+    let volume = Volume::mount(&cluster.directory.path().join("volume"));
+    let mut options = cluster.get_options(0);
+    options.directory = volume.path.join("mds");
+    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
+    let reserve_path = options.directory.join("store/reserved-space");
+    let get_reserve_bytes = || reserve_path.metadata().unwrap().blocks() * 512;
+    std::fs::write(&reserve_path, vec![0; 1 << 20]).unwrap();
+    volume.fill_space();
+    let server = ServerHandle::start(options).unwrap();
+    assert!(get_reserve_bytes() < EXPECTED_BYTES);
+
+    std::fs::remove_file(volume.path.join("filler")).unwrap();
+    cluster.wait_for_status(0, |_| get_reserve_bytes() == EXPECTED_BYTES).await;
     server.stop().unwrap();
 }
 
