@@ -172,4 +172,6 @@ async fn writes_continue_without_a_disk_that_hangs_under_a_live_server() {
     assert_same_bytes(&read_file(&create_client(&cluster), "/file").await.unwrap(), &expected, 0);
     let new_file = client.create_and_open("/new", 0o644).await.unwrap();
     assert_eq!(get_stripe_servers(&client, &new_file).await, [get_data_server(1)]);
+    // This client is connected to both servers.
+    write_file(&connect_client(&cluster).await, "/other", &expected).await.unwrap();
 }

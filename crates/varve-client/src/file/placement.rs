@@ -147,7 +147,7 @@ async fn wait_for_reconnections(engine: &DataEngine) {
 /// A file gets too few copies only if servers are down, never because they are full.
 async fn select_servers(engine: &DataEngine) -> Result<LayoutProposal, Error> {
     let count_usable = |statuses: &[Result<DataServerStatus, _>]| {
-        statuses.iter().flatten().filter(|it| !it.is_draining).count()
+        statuses.iter().flatten().filter(|it| !it.is_draining && !it.is_stalled).count()
     };
     let mut statuses = get_statuses(engine).await;
     if count_usable(&statuses) == 1 && get_default_copy_count(engine, &statuses) > 1 {
