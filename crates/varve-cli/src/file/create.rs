@@ -12,7 +12,7 @@ use varve_proto::{
 };
 
 use super::change_runner::{ChangeArgs, StepRunner};
-use super::layout::{check_stripe_count, parse_stripe_count};
+use super::layout::{check_stripe_count, count_servers, parse_stripe_count};
 use super::mode::{ModeChange, read_umask};
 use super::{find_node, has_errno, ignore_errno};
 use crate::operand::Operand;
@@ -104,22 +104,33 @@ async fn make_directory(
 impl MkdirArgs {
     async fn resolve_layout(&self, client: &Client) -> anyhow::Result<LayoutRequest> {
         if let Some(stripe_count) = self.stripe_count {
-            check_stripe_count(client, stripe_count).await?;
+            check_stripe_count(client, &self.change.client.config, stripe_count).await?;
             return Ok(LayoutRequest::StripeCount(stripe_count));
         } else if self.servers.is_empty() {
             return Ok(LayoutRequest::Default);
         }
         let leaders = client.get_preferred_leaders().await?;
-        let last_server = leaders.iter().max().map_or(0, |server| server.0);
-        let mut shards = ShardSet::EMPTY;
-        for &server in &self.servers {
-            ensure!(server <= last_server, "the cluster has metadata servers 0 to {last_server}");
-            let index = leaders.iter().position(|leader| leader.0 == server);
-            let index =
-                index.with_context(|| format!("metadata server {server} leads no shard"))?;
-            shards.insert(ShardId(index as u8));
+        let last_server = count_servers(&leaders, &self.change.client.config) - 1;
+        let (mut shards, mut drained_servers) = (ShardSet::EMPTY, Vec::new());
+        for (position, &server) in self.servers.iter().enumerate() {
+            ensure!(
+                usize::from(server) <= last_server,
+                "the cluster has metadata servers 0 to {last_server}"
+            );
+            ensure!(!self.servers[..position].contains(&server), "--servers names a server twice");
+            match leaders.iter().position(|leader| leader.0 == server) {
+                Some(index) => shards.insert(ShardId(index as u8)),
+                None => drained_servers.push(server),
+            }
         }
-        ensure!(shards.len() == self.servers.len(), "--servers names a server twice");
+        // A drain must fail no job, so such a server's stripe goes to another shard.
+        for server in drained_servers {
+            let unused_shards = ShardSet::from_count(leaders.len()) - shards;
+            let shard =
+                unused_shards.iter().find(|shard| shard.0 >= server).or(unused_shards.get_first());
+            shards
+                .insert(shard.context("--servers names more servers than the cluster has shards")?);
+        }
         Ok(LayoutRequest::Servers(shards))
     }
 }

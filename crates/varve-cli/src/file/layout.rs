@@ -1,15 +1,15 @@
 //! `varve layout`.
 
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use varve_client::{Client, Symlinks};
+use varve_net::ClusterConfig;
 use varve_proto::limits::MAX_SHARD_COUNT;
-use varve_proto::{
-    AttributeChanges, Change, LayoutKind, MetadataServerId, MetadataServerSet, Node, ShardSet,
-};
+use varve_proto::{AttributeChanges, Change, LayoutKind, MetadataServerId, Node, ShardSet};
 
 use super::change_runner::{ChangeArgs, StepRunner};
 use super::data_layout::{DataLayoutArgs, DataLayoutReport};
@@ -55,10 +55,13 @@ pub(super) fn parse_stripe_count(text: &str) -> Result<i16, String> {
     count.ok_or_else(|| format!("expected -1, or 1 to {MAX_SHARD_COUNT}"))
 }
 
-pub(super) async fn check_stripe_count(client: &Client, stripe_count: i16) -> anyhow::Result<()> {
+pub(super) async fn check_stripe_count(
+    client: &Client,
+    config_path: &Path,
+    stripe_count: i16,
+) -> anyhow::Result<()> {
     if stripe_count > 1 {
-        let server_count =
-            MetadataServerSet::from_iter(client.get_preferred_leaders().await?).len();
+        let server_count = count_servers(&client.get_preferred_leaders().await?, config_path);
         ensure!(
             stripe_count as usize <= server_count,
             "the cluster has {server_count} metadata servers: servers 0 to {}",
@@ -87,7 +90,7 @@ pub(super) fn run_layout(args: LayoutArgs) -> anyhow::Result<ExitCode> {
         let StepRunner { client, resolver, .. } = *step;
         if let default_stripe_count @ Some(count) = args.set_default_stripe_count {
             let plan = async || {
-                check_stripe_count(client, count).await?;
+                check_stripe_count(client, &args.change.client.config, count).await?;
                 let path = resolver.resolve_path(client, path, Symlinks::Follow).await?;
                 let node = Node::Directory(client.resolve_directory(path).await?);
                 let changes = AttributeChanges { default_stripe_count, ..Default::default() };
@@ -151,4 +154,11 @@ fn format_layout(layout: &Layout<'_>) -> String {
         layout.default_stripe_count.map(|count| format!("default_stripe_count: {count}\n")),
     );
     text + &layout.data.format_lines()
+}
+
+/// A drained server leads no shard, and the cluster file may be outdated or, in a container, absent.
+pub(super) fn count_servers(leaders: &[MetadataServerId], config_path: &Path) -> usize {
+    let listed_count =
+        ClusterConfig::load_file(config_path).map_or(1, |it| it.metadata_servers.len());
+    leaders.iter().map(|server| server.to_index() + 1).fold(listed_count, usize::max)
 }

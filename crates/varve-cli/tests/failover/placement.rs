@@ -145,3 +145,16 @@ fn commands_name_servers_and_not_shards() {
     assert_eq!(find_paths("3").lines().count(), 2);
     assert_eq!(find_paths("15"), "");
 }
+
+#[test]
+fn drained_server_fails_no_mkdir_that_counts_on_it() {
+    let cluster = start_cluster(5);
+    cluster.run_successfully(["drain-server", "4"]);
+    for (path, option) in
+        [("/a", "--servers=4"), ("/b", "--servers=3,4"), ("/c", "--stripe-count=5")]
+    {
+        cluster.run_successfully(["mkdir", option, path]);
+    }
+    cluster.run_command(["mkdir", "--servers=5", "/d"]).expect_failure(1, &["servers 0 to 4"]);
+    assert_eq!(cluster.run_successfully(["ls", "/"]), "a\nb\nc\n");
+}
