@@ -88,6 +88,12 @@ stops the shard's new requests once, for up to 3 s.
 ones, and reads its cluster file again before it connects. Either suffices. A client with an old file that is cut off during
 the whole replacement is still lost.
 
+**A watchdog bounds the wait for a confirmed shard.** In one audit, a rename by path failed after 120 s as not applied, with a
+timeout and no suspect shard. All shards had been serving for its last 44 s. **The cause is unknown.** All servers restarted
+during the call, which ends every channel, so client state is a likelier cause than a server's queue. Reading the engine found no path
+that loses a call. `engine/watchdog.rs` now dispatches a stalled call again and replaces its channel. Its warning says whether
+the call was queued, sent or neither.
+
 ## What misses its target
 
 After a lost server, the longest call should take 2 s. It takes 1.6 to 2.1 s with 6 servers (up to 2.25 s for a hung disk), and

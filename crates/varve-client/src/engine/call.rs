@@ -80,6 +80,8 @@ pub(super) struct Call {
     /// A connection ended with an unanswered transmission.
     pub(super) has_unacknowledged_send: bool,
     pub(super) retry_time: MonotonicTime,
+    /// The time of the watchdog's first check since the call was last queued.
+    pub(super) first_check_time: MonotonicTime,
     /// The shards whose renewals the query waits for, instead of being sent.
     pub(super) awaited_renewals: ShardSet,
     /// The grants that the change has released. They leave the cache with the call.
@@ -166,6 +168,7 @@ impl Call {
             reply_deadline: MonotonicTime::NEVER,
             has_unacknowledged_send: false,
             retry_time: MonotonicTime::NEVER,
+            first_check_time: MonotonicTime::NEVER,
             awaited_renewals: ShardSet::EMPTY,
             suspended_grants: Vec::new(),
             refusals: None,

@@ -17,6 +17,7 @@ use super::relay::Relays;
 use super::renewal::{resume_waiters, wait_for_renewals};
 use super::retry::{plan_retry, shorten_backoff};
 use super::router::{ChannelEvent, Router};
+use super::watchdog::{STALL_CHECK_INTERVAL, resend_stalled_calls};
 use super::{
     CallRequest, CallResponse, ClientCounters, ConnectionId, Disconnection, EngineConfig,
     NoticeHandler,
@@ -44,6 +45,8 @@ pub(super) struct Dispatcher {
     pub(super) notice_handler: NoticeHandler,
     /// Set once the client is closing or closed.
     close_deadline: Option<MonotonicTime>,
+    /// `NEVER` only while no call waits.
+    stall_check_time: MonotonicTime,
     random: fastrand::Rng,
     body_buffer: Vec<u8>,
 }
@@ -63,6 +66,7 @@ impl Dispatcher {
             counters: ClientCounters::default(),
             notice_handler: Arc::new(|_, _| {}),
             close_deadline: None,
+            stall_check_time: MonotonicTime::NEVER,
             random,
             body_buffer: Vec::new(),
         }
@@ -112,6 +116,10 @@ impl Dispatcher {
             self.fail_call(index);
         } else {
             self.calls.schedule_scan(deadline, &mut self.router.driver);
+            if self.stall_check_time == MonotonicTime::NEVER {
+                self.stall_check_time = get_time() + STALL_CHECK_INTERVAL;
+                self.router.driver.schedule_tick(self.stall_check_time);
+            }
             if !wait_for_renewals(self, index, &get_time) {
                 self.dispatch_call(index, get_time);
             }
@@ -144,6 +152,7 @@ impl Dispatcher {
             self.router.end_pause(shard);
         }
         self.calls[index].queued_on.insert(shard);
+        self.calls[index].first_check_time = MonotonicTime::NEVER;
         let link = self.links.get_or_create_link(shard);
         link.channel.push_call(index);
         link.request_paced_output(get_time, &mut self.router);
@@ -396,7 +405,16 @@ impl Dispatcher {
         self.end_channel(shard, Some(Disconnection::Failed(reason.into())), now);
     }
 
-    /// Without a `cause`, the shard has moved to another server.
+    /// Moves the calls of `shard` to a new channel, unless it is suspect and so has its own timeout.
+    pub(super) fn reopen_channel(&mut self, shard: ShardId, now: MonotonicTime) {
+        if !self.links.is_suspect(shard) {
+            self.router.close_channel(shard);
+            self.end_channel(shard, None, now);
+            self.links.get_or_create_link(shard).end_backoff(now, &mut self.router);
+        }
+    }
+
+    /// Without a `cause`, the shard has moved to another server or the channel is being replaced.
     fn end_channel(&mut self, shard: ShardId, cause: Option<Disconnection>, now: MonotonicTime) {
         self.cache.detach_shard(shard);
         let link = self.links.get_or_create_link(shard);
@@ -453,11 +471,15 @@ impl Dispatcher {
         if self.calls.is_scan_due(now) {
             self.fail_overdue_calls(now);
         }
+        if now >= self.stall_check_time {
+            self.stall_check_time = resend_stalled_calls(self, now);
+        }
         while let Some(index) = self.calls.pop_due_retry(now) {
             self.resend_call(index, now);
         }
         let router_deadline = self.router.search_leaders(self.links.get_suspect_shards(), now);
-        let deadline = router_deadline.min(self.calls.get_next_deadline());
+        let deadline =
+            router_deadline.min(self.calls.get_next_deadline()).min(self.stall_check_time);
         let link_deadlines = self.links.iter().map(Link::get_next_deadline);
         self.router.driver.finish_tick(link_deadlines.fold(deadline, Ord::min));
     }

@@ -2,7 +2,7 @@
 //!
 //! A shard is *confirmed* by any frame from it, and by any renewal in which its server states a valid
 //! leader lease. A confirmed shard will answer its requests, however long they are queued, so the
-//! client neither resends them nor replaces the channel.
+//! link neither resends them nor replaces the channel. The watchdog bounds that wait.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -197,7 +197,7 @@ impl Link {
     }
 
     /// Starts the backoff, and returns the channel that has ended. Without a `failure`, the shard
-    /// has moved to another server.
+    /// does not become suspect.
     pub(super) fn end_channel(
         &mut self,
         failure: Option<&Arc<str>>,

@@ -30,6 +30,7 @@ mod renewal;
 mod retry;
 mod router;
 mod session;
+mod watchdog;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

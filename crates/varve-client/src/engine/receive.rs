@@ -99,7 +99,7 @@ fn get_call_index(tag: u64) -> usize {
     tag.wrapping_sub(FIRST_CALL_TAG) as usize
 }
 
-fn is_change(request: &CallRequest) -> bool {
+pub(super) fn is_change(request: &CallRequest) -> bool {
     matches!(request, CallRequest::Change { .. } | CallRequest::Submit { .. })
 }
 

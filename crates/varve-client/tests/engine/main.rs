@@ -8,3 +8,4 @@ mod overload;
 mod paths;
 mod requests;
 mod routing;
+mod stalls;
