@@ -1,55 +1,50 @@
 # 3,000 clients on separate machines
 
-**Problem.** At 5b4a1df, 3,000 library clients completed 25,000 of 60,000 offered cross-server operations per second, with
-8.8 requests per operation.
+**Problem.** At daac42a, with three replicas, 3,000 library clients completed 23,000 of 60,000 offered cross-server operations per second,
+with a p99 of 27 s and six changes of leader. Each server had about 1,000 transactions in recovery. One replica completed all of them.
+[Admission](admission.md) and [the clients' rules](client-overload.md) were built in response.
 
-**Method.** 16 servers of 8 virtual cores with 20 million files, and 100 client machines, over a user-space tunnel that moves
-about 100,000 packets per second and machine. Each client machine ran this, with a warm-up of 20 to 35 s:
+**Method.** [Performance](../docs/performance.md#3000-clients-on-separate-machines) has the setup, the command and the final figures. Each
+fault lasted 11 s. A hung disk is a frozen file system. The control, a TCP echo, ran only afterwards and from 82 of the 100 client machines.
 
-```sh
-varve bench climate --threads 1 --clients 30 --processes 400 --rate 600 --reads-per-update 5 \
-    --old-reads-per-update 0.1 --duration 20 --start-at TIME
-```
+| Run | Commit | Core-hours | 60,000 offered | 240,000 offered |
+|---|---|---|---|---|
+| Trial on 6 servers | | 2 | | |
+| 1, with 2 million files | 0ca8ddf | 51 | All, p99 3.9 s | 62,000, with failovers |
+| 2, with 2 million files | 7ae6420 | 40 | All, p99 140 to 240 ms | 90,600 |
+| 3, with over 20 million files | d85d68d, a7b42d6 | 356, of which 110 for the mounts' machines | All, p99 279 ms | 115,500, 108,000, 101,500 |
 
-The control is a bare TCP echo from 3,000 clients at 11,000 requests per second and server. Each row is one run.
+Run 3 began with a build whose constants were adjustable. Set to those of d85d68d, it gave the rows for half the CPU time, the flood and two
+killed servers. The overloads ran in the table's order, as the store grew. The second included the return of one rebuilt shard.
 
-| Commit | Replicas | Client cores | Cross-server operations per second | p99 of changes | Control's p99 | Requests per operation |
-|---|---|---|---|---|---|---|
-| 761b6c3 | 1 | 2 | 60,000 | 63 ms | 18 ms, before | 2.10 |
-| daac42a | 3 | 4 | **23,000 of 60,000** | Overloaded: 27 s from the scheduled time | 23 ms, after | |
+## Against the targets
 
-No answer was wrong. fsck was clean on both clusters, on the first after it had been replicated and had lost a machine.
-The two rows are from different machines, and some servers of the second were slower: one lost 22% of its CPU time to other guests.
-
-## Three replicas do not carry this load yet
-
-The generator's set-up is a closed loop of 40,000 processes, which saturates the tunnel.
-
-| Commit | What happened |
+| Target | Result |
 |---|---|
-| 761b6c3 | Three shards failed over without any fault. After a machine was destroyed, three shards had one copy, and the run had not ended when the machines were returned |
-| 6668ffe, two runs | Calls that needed shard 8 and one of its followers failed for 120 s, while two other servers were over 75% idle. One shard failed over and back four times |
-| daac42a, two runs | No call failed. The set-up took about 110 s, so the first run missed its start; the second is in the table, with six changes of leader |
+| 60,000 for 5 minutes, at 2.2 requests per operation | Met, in one run instead of three |
+| 100,000 of 240,000, without a change of leader, a recovery or a failed call | Met three times |
+| The usual p99 within 5 s of the backlog's end | Met twice. Once it varied between 160 and 570 ms for another 15 s, while a server lost a quarter of its CPU time. This is the latency from the call: a few generators needed up to 35 s more for their own backlog |
+| One fault: no failed call; 90% of the rate within 2 s; the usual p99 within 10 s | Met 12 times, in windows of 1 s. The p99 was 110 to 350 ms after 10 s, and 130 to 560 ms just before |
+| One fault: no call over 2 s | **Missed**: 2.4 to 3.8 s |
+| Two faults: 90% within 3 s | Met once |
+| Power loss: 90% within 5 s of the start | **Missed**: 6.4 s |
+| Half the CPU time; a flood | Met once each |
+| Restart: no call over 500 ms. Rebuild: p99 at most doubled | **Missed**: 1.6 to 2.2 s; 623 ms over 30 s. Three servers restarted, not all |
+| 3,000 mounts: 60,000 at 2.6 requests per operation | The rate is met. **Missed**: 2.76 requests, falling from 3.3 to 2.56 as caches filled |
 
-**The stall.** Shard 8's followers were 38 MiB behind, and `varve status` showed them cut off from it. Catch-up, heartbeats and votes
-share one connection, and a window of 8 MiB is seconds on a congested link. daac42a shrinks the window of a follower that is
-not a member while its acknowledgements take over 100 ms, and returns to transfers of 256 KiB. The stall did not recur on the same
-machines. The two changes were not measured apart, and the queueing delay itself was not observed.
+## Changes of leader
 
-**Wrong guesses.** A backoff before a shard returns to its server looked necessary, but in the first run each shard moved only once; it
-was not built. A machine's TCP counters showed 6 segments per request, but about 70% of a client machine's segments were on
-sockets other than Varve's, presumably the tunnel's.
+A change of leader ends all leases of a shard. In the next 2 s, queries double in the whole cluster, and most of the increase goes to the new
+leaders. Their links congest, so clients space their packets and a call of several round trips takes seconds. With 64 clients on one machine,
+the same failover takes 1.3 s, and a restart 0.25 s.
 
-**Open.** Under overload each server has about 1,000 transactions in recovery, and completes a fifth of the usual requests. A leader sends each
-follower 12 times the bytes that it sends to another peer (231 against 19 MB). Next: admit fewer client requests while commits are slow, give
-replication its own connection, and compress log batches.
+A returned server at first received its four shards at once, and also 3,000 TLS handshakes. It now receives one every 2 s:
 
-## Mounts
+| Return of shards | Lowest rate over 2 or 3 s | Longest call, s |
+|---|---|---|
+| At once, to one server | | 2.1 |
+| At once, to two servers | 46,000 | 7.0 |
+| One at a time, to one server; 12 runs | 58,000 in the first four | Median 1.6, at most 5.7 |
 
-The run with 3,000 mounts was not made. At 51e4b4d, on machines of 2 cores with 30 mounts and 400 processes each, the set-up alone took
-about a minute, and the machines were 15 to 92% busy, mostly in the kernel.
-
-## Faults on 6 servers
-
-At 51e4b4d, three replicas on 6 servers of 4 cores completed all 12,000 offered operations per second from 800 clients, through a power loss
-of one server, a pause, a partition, and a power loss of all after which one never returned. No call failed, the longest took 3.3 s, and fsck was clean.
+**Open.** A planned handover could pass on the leases, and clients could connect to the successor before it. Under overload, the queue forms at
+the slowest server, and a few calls wait there over four times as long as the p99; the cause was not found.
