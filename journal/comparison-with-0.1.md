@@ -5,7 +5,7 @@ their sum on a whole cluster.
 
 **Method.** That of [the manual](../docs/performance.md#one-machine): 16 servers and the generator on one 32-core virtual machine, 20 million
 files, 64 clients. 5b4a1df and 713b2a8 alternated three times, each with its own generator. No answer was wrong, and all nine fscks were clean.
-Cells list the runs in order. Rates are thousands per second.
+The one-operation workloads ran for 3 s in a closed loop. Cells list the runs in order. Rates are thousands per second.
 
 | Figure | 5b4a1df | 713b2a8, one replica | Ratio of medians | Ratio of the third runs | 713b2a8, three replicas |
 |---|---|---|---|---|---|

@@ -1,0 +1,42 @@
+# Speed against format 2
+
+**Problem.** Format 3 brought admission control, four shards per server, two copies of file contents and an import that compares contents.
+Nothing had measured what they cost together on one machine.
+
+**Method.** That of [the manual](../docs/performance.md#one-machine). d7b9d99 and 5f77598 alternated three times, each with its own generator
+and its own defaults: 16 shards and one copy of contents, against 64 shards and two copies. No answer was wrong, and all six fscks of the
+populated clusters were clean. Cells list the runs in order. A bold ratio marks ranges that do not overlap.
+
+| Figure | d7b9d99 | 5f77598 | Ratio of medians |
+|---|---|---|---|
+| `climate`, thousands of cross-server operations per second | 306, 300, 317 | 204, 217, 224 | **0.71** |
+| Their p99, ms | 54.5, 54.5, 55.6 | 80.9, 78.3, 75.3 | **1.44** |
+| `climate` at 60,000/s, p99, ms | 34.6, 13.2, 12.7 | 26.8, 18.6, 19.6 | 1.48 |
+| `populate`, thousands per second | 894, 1,004, 998 | 779, 786, 781 | **0.78** |
+| Its cross-server p99, ms | 97.8, 48.9, 50.9 | 50.9, 51.2, 50.9 | 1.00 |
+| Peak memory of a server, MiB | 740, 730, 710 | 686, 697, 698 | **0.95** |
+| Stores and logs, MiB | 7,887, 8,307, 7,986 | 6,153, 5,946, 5,900 | **0.74** |
+| fsck, s | 2.82, 3.23, 2.95 | 1.88, 2.09, 1.83 | **0.64** |
+| Mount: `tar -x`, s | 8.06, 9.72, 8.87 | 11.0, 11.4, 10.9 | **1.24** |
+| Mount: repeated `ls -lR`, s | 1.33, 1.18, 1.08 | 1.19, 1.25, 1.38 | 1.06 |
+| Mount: repeated `diff -r`, s | 1.42, 1.61, 1.72 | 2.04, 1.45, 1.32 | 0.90 |
+| Mount: repeated `stat`, µs | 452, 408, 401 | 386, 432, 416 | 1.02 |
+| Mount: reread of 64 MiB in 4 KiB calls, s | 0.621, 0.433, 0.515 | 0.545, 0.457, 0.497 | 0.97 |
+| Mount: `rm -r`, s | 2.02, 1.92, 1.77 | 2.53, 2.16, 2.11 | **1.13** |
+| `varve cp -a`, s | 1.83, 1.85, 1.80 | 2.75, 2.78, 2.82 | **1.52** |
+| Its second pass, s | 0.80, 0.76, 0.72 | 2.38, 4.72, 2.33 | **3.13** |
+| A pass that compares only sizes and times, s | The same runs | 1.41, 1.39, 1.30 with `--quick` | **1.83** |
+| Cores that waited for the host | 0.08, 0.14, 0.08 | 0.13, 0.07, 0.10 | |
+
+No run isolated a cause, so these are suspects:
+
+- **`climate` lost 29% of its peak rate, and `populate` 22%.** Four times as many shards have smaller batches. An
+  [earlier run](host-layer.md) with 64 clients lost 26% with four shards per server. `--shards 16` would test this.
+- **Writing small files takes 24% longer on a mount and 52% longer in an import.** Each file is now synced on two data servers, and here
+  all of them share one disk. `--data-replicas 1` would test this.
+- **A repeated import takes three times as long.** It now reads both sides, [by design](import.md). That does not explain `--quick`,
+  which reads no contents and takes 1.8 times as long as the old second pass.
+
+At 60,000 per second, the p99 was below the goal of 20 ms in two of three runs on both commits.
+
+**Not measured.** One replica and the one-operation workloads: [their last figures](comparison-with-0.1.md) are those of 713b2a8.
