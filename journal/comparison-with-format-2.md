@@ -30,10 +30,10 @@ populated clusters were clean. Cells list the runs in order. A bold ratio marks 
 
 No run isolated a cause, so these are suspects:
 
-- **`climate` lost 29% of its peak rate, and `populate` 22%.** Four times as many shards have smaller batches. An
+- **`climate` lost 29% of its peak rate, and `populate` 22%.** Four times as many shards have smaller batches. A single
   [earlier run](host-layer.md) with 64 clients lost 26% with four shards per server. `--shards 16` would test this.
 - **Writing small files takes 24% longer on a mount and 52% longer in an import.** Each file is now synced on two data servers, and here
-  all of them share one disk. `--data-replicas 1` would test this.
+  all of them share one disk. [One copy against two](../docs/data.md#speed) showed a similar cost for new files, 38%.
 - **A repeated import takes three times as long.** It now reads both sides, [by design](import.md). That does not explain `--quick`,
   which reads no contents and takes 1.8 times as long as the old second pass.
 
