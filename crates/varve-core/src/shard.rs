@@ -510,8 +510,18 @@ impl ShardStateMachine {
                 task.attempt_prepare(context, &self.checkpointer, Some(encoded_message));
             }
             PeerMessage::Engine(message) => {
-                if let EngineMessage::Prepared { sequence } = message {
-                    self.coordinator.record_vote(context, peer, sequence);
+                match message {
+                    EngineMessage::Prepared { sequence } => {
+                        self.coordinator.record_vote(context, peer, sequence);
+                    }
+                    // A lost vote is not resent, and the outcome may wait for other servers. An
+                    // answer in recovery therefore also frees the admission limit of `peer`.
+                    EngineMessage::Promise { id, .. } | EngineMessage::Rejected { id, .. }
+                        if id.coordinator == context.id =>
+                    {
+                        self.coordinator.record_vote(context, peer, id.sequence);
+                    }
+                    _ => {}
                 }
                 context.database.engine.handle_message(peer, message, &mut context.outbox);
                 if let Some(id) = context.database.engine.get_conflicting_outcome() {

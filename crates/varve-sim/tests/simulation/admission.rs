@@ -87,3 +87,27 @@ fn changes_wait_for_a_failover_that_is_proportional_to_the_lease_term() {
         assert!(request_count < MKDIR_COUNT + 40, "{request_count} requests with {lease_term:?}");
     }
 }
+
+#[test]
+fn lost_votes_of_undecidable_transactions_do_not_block_a_live_participant() {
+    let mut cluster = start_cluster(4);
+    let parent = cluster.create_directory("/parent", &[2]);
+    cluster.create_file("/parent/first");
+    for server in [0, 1, 3] {
+        cluster.set_blocked(get_machine(server), get_machine(2), true);
+    }
+    let spawn_mkdir =
+        |index| cluster.spawn_change(build_mkdir(parent, &format!("d{index}"), &[0, 1, 2, 3]));
+    let _tasks: Vec<_> = (0..200).map(spawn_mkdir).collect();
+    cluster.run_for(MILLISECOND * 50);
+    for server in [0, 1, 3] {
+        cluster.apply_fault(Fault::CutPower(MetadataServerId(server)));
+    }
+    cluster.run_for(SECOND * 5);
+    cluster.set_blocked(get_machine(3), get_machine(2), false);
+    cluster.apply_fault(Fault::StartServer(MetadataServerId(3)));
+    cluster.run_for(SECOND * 5);
+
+    assert_eq!(cluster.get_status(ShardId(2)).in_doubt_count, 200);
+    cluster.run_change(build_mkdir(parent, "other", &[3])).unwrap();
+}
