@@ -53,6 +53,8 @@ pub trait Namespace {
 pub struct WorkloadError {
     call: String,
     result: String,
+    /// The step was refused with `ENOSPC`.
+    pub is_disk_full: bool,
 }
 
 struct SavedRequest<R> {
@@ -227,8 +229,11 @@ impl<N: Namespace> Workload<N> {
         query: Query,
     ) -> Result<Result<QueryOutput, Errno>, WorkloadError> {
         let answer = self.run_query(namespace, &Credentials::default(), query.clone()).await;
-        answer
-            .ok_or_else(|| WorkloadError { call: format!("{query:?}"), result: "no answer".into() })
+        answer.ok_or_else(|| WorkloadError {
+            call: format!("{query:?}"),
+            result: "no answer".into(),
+            is_disk_full: false,
+        })
     }
 }
 
@@ -245,7 +250,11 @@ impl<N: Namespace> Setup<'_, N> {
         self.recorder.finish_submission(submission, outcome);
         match outcome {
             Outcome::Replied(Ok(ChangeOutput::Created { node, .. })) => Ok(node),
-            _ => Err(WorkloadError { call: format!("{change:?}"), result: format!("{outcome:?}") }),
+            _ => Err(WorkloadError {
+                call: format!("{change:?}"),
+                result: format!("{outcome:?}"),
+                is_disk_full: matches!(outcome, Outcome::Replied(Err(Errno::ENOSPC))),
+            }),
         }
     }
 
@@ -258,7 +267,11 @@ impl<N: Namespace> Setup<'_, N> {
         let layout = LayoutRequest::StripeCount(stripe_count);
         match self.create_node(Change::Mkdir { parent, name, mode: 0o777, layout }).await? {
             Node::Directory(directory) => Ok(directory),
-            node => Err(WorkloadError { call: "mkdir".into(), result: format!("{node:?}") }),
+            node => Err(WorkloadError {
+                call: "mkdir".into(),
+                result: format!("{node:?}"),
+                is_disk_full: false,
+            }),
         }
     }
 }

@@ -10,9 +10,9 @@ use anyhow::Context;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use varve_check::history::{History, Recorder};
-use varve_check::workload::{GeneratorOptions, Workload, read_initial_state};
-use varve_client::{Client, ClientOptions, Connector, Error};
-use varve_proto::{Errno, Name};
+use varve_check::workload::{GeneratorOptions, Workload, WorkloadError, read_initial_state};
+use varve_client::{Client, ClientOptions, Connector};
+use varve_proto::Name;
 
 use crate::names::{derive_key, generate_random_key};
 use crate::threads::{ThreadGroup, choose_thread_count, reserve_descriptors};
@@ -121,7 +121,9 @@ async fn run_groups(shared: Arc<SharedState>, thread_index: usize) -> anyhow::Re
                 match create_group(&setup_client, seed).await {
                     Err(error)
                         if shared.allows_full_disk
-                            && error.downcast_ref() == Some(&Error::Errno(Errno::ENOSPC))
+                            && error
+                                .downcast_ref()
+                                .is_some_and(|it: &WorkloadError| it.is_disk_full)
                             && Instant::now() < deadline =>
                     {
                         tokio::time::sleep(RETRY_DELAY).await;
