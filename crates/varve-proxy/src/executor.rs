@@ -7,7 +7,9 @@ use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 use varve_client::proxy::{ProxyCall, ProxyOutput, ProxyReply};
 use varve_client::{Client, Error};
-use varve_proto::{Change, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput};
+use varve_proto::{
+    Change, DirectoryHandle, Errno, ListingId, Name, Node, Query, QueryOutput, ShardSet,
+};
 
 use crate::ProxyServer;
 use crate::authority::HandleAuthority;
@@ -93,7 +95,11 @@ impl<'a> Executor<'a> {
             {
                 return Err(Errno::EINVAL.into());
             }
-            ProxyCall::Query(query) => {
+            ProxyCall::Query(mut query) => {
+                // The caller's set could be empty, or name shards that do not exist.
+                if let Query::GetPreferredLeaders { shards } = &mut query {
+                    *shards = ShardSet::from_count(client.get_shard_count());
+                }
                 let mut output = client.query(query).await?;
                 match &mut output {
                     QueryOutput::Attributes(attributes) => {

@@ -283,7 +283,7 @@ fn list_query_nodes(query: &Query) -> Option<NodeList> {
         Query::ReadListing { listing, .. } if listing.directory.shards.contains(listing.shard) => {
             Node::Directory(listing.directory)
         }
-        Query::GetStatus { .. } => return Some(NodeList::new()),
+        Query::GetStatus { .. } | Query::GetPreferredLeaders { .. } => return Some(NodeList::new()),
         _ => return None,
     };
     Some(smallvec![node])
