@@ -75,3 +75,23 @@ pause a worker at the one step that matters. Five scripted scenarios in `mirrore
 
 The last, "a torn unit keeps its stamp", was dropped from the list uncaught. Such a unit's blocks also fail their checksums, which
 probably repairs it anyway.
+
+## On separate machines
+
+Two clusters used 45 core-hours. [The documentation](../docs/mirroring.md#measurements) has the second one's figures.
+
+| Target | Result |
+|---|---|
+| Large writes at 80% of half the network's limit | Missed: 58–73%, and 65–77% in the first cluster |
+| Reads as fast as with one copy | Met |
+| 1 MiB blocks of one file at half the rate of separate files | Missed: 16%. One copy had 13% |
+| Small shared writes in twice the time of one copy | Missed: 2.8 times. It was 3.2 before the copies were written in parallel |
+| The repair's rate grows with the servers, and at most doubles `climate`'s p99 | Met: 1.65 times for twice the data servers, and 1.7 times. The smaller cluster had 16 files to repair, the larger 123 |
+
+Raising a worker's window from 2 MiB per server and 8 in all, to 4 and 24, moved the repair only from 100 to 114 MB/s, and the rise of
+the p99 from about 1.2 to 1.7 times. The two clusters' networks differed, and what limits the rate is not known.
+
+The first fault run covered a kill, a pause, a partition and a power loss (longest call 2.1 s), and a one-way partition (2.8 s). Only
+9 of its 16 mounts reported, and it had no final check: the step that saved a disk timed out and left its server down, so three faults
+overlapped. The second cluster repeated the disk faults, then cut the power of all data servers and erased another disk. Every byte
+was right, and fsck found the copies equal.
