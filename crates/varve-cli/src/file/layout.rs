@@ -156,9 +156,11 @@ fn format_layout(layout: &Layout<'_>) -> String {
     text + &layout.data.format_lines()
 }
 
-/// A drained server leads no shard, and the cluster file may be outdated or, in a container, absent.
+/// Counts the servers that have joined the cluster. A drained one leads no shard, so only the cluster
+/// file shows that it brought some. That file may be outdated or, in a container, absent.
 pub(super) fn count_servers(leaders: &[MetadataServerId], config_path: &Path) -> usize {
-    let listed_count =
-        ClusterConfig::load_file(config_path).map_or(1, |it| it.metadata_servers.len());
-    leaders.iter().map(|server| server.to_index() + 1).fold(listed_count, usize::max)
+    let first_leaders =
+        ClusterConfig::load_file(config_path).map(|it| it.list_first_leaders()).unwrap_or_default();
+    let servers = first_leaders.iter().take(leaders.len()).chain(leaders);
+    servers.map(|server| server.to_index() + 1).fold(1, usize::max)
 }
