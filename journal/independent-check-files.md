@@ -55,6 +55,16 @@ The load is 21 processes on three mounts: sole writers, shared writers, appender
   when a change by that node has returned, and a separate case checks that boundary in 12 outages.
 - Commands seemed to lose `CAP_DAC_OVERRIDE` on the socket. They lose it only if it lets them read `client.pem`: without that file, they get what the mount gives.
 
+## Repeat at 0dab515
+
+81 of 84 cases passed, with the audit and all directed scripts. No data was lost. Three wrong answers are open, and the manual states them:
+
+| Case | Observation |
+|---|---|
+| A cached read beside an extending shared write | It showed 4 KiB of an aligned 64 KiB write, as before |
+| `sendfile` after another node's truncation and a `flock` | It sent 1,966,080 bytes of a file of 1,048,581. New, seen once, not diagnosed |
+| A read after a returned node's later `symlink` was visible | One read missed that node's earlier write. New, seen once, not diagnosed |
+
 ## Not covered
 
 - Time limits and rates. The machine was overloaded: the longest entry in the early runs with one lost server took 2.3 s, and in the last run, entries of several calls took up to 13 s.

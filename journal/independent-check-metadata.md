@@ -51,3 +51,8 @@ The cases that passed ran 13,425 such commands, and their trees had 727,841 path
 - Separate machines, and any duration: the machine was overloaded, so the pauses of a failover were not checked. P8 rests on one reproduction.
 - Real disks. The directed cases ran on tmpfs, so only the audit discards unsynced writes. There were no read errors or clock faults.
 - More than 7 servers or 35,000 files in a directed case, the rebuild after 10 minutes, keys that are damaged on every copy, and format 1.
+
+## Repeat at 0dab515
+
+97 of 98 cases passed. The other failed in its set-up: the fix for drained servers also let `mkdir --servers` succeed for a server that
+was listed but had never started. The command now counts only servers whose shards exist, and that script passes again.
