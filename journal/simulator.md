@@ -62,3 +62,18 @@ nearly every change loads its key first, so no operation of the workload can cha
 | 3 | All passed, in 395 s on 32 cores |
 | 4 | On later source, the checker reached its state limit at seed 283433, and after a first fix at seed 412383. Both histories are linearizable ([history-checker.md](history-checker.md#a-stalled-search)) |
 | 5 | All passed at commit 9dbe2b7, in 459 s on 32 cores shared with builds: 234,551,806 operations and 48,996,910 multi-server transactions. Only 15 of the 36 seeded bugs were run again on that commit, and all 15 were caught |
+
+## 1,046,400 seeds at 3bd7983
+
+48 machines of 8 cores ran the first seeds of each range, for about 43 core-hours. Eleven failed.
+
+| Range | Seeds | Failures, as offsets in the range |
+|---|---|---|
+| Plain | 960,000 | None |
+| Replicas | 19,200 | None |
+| Storage faults | 14,400 | None |
+| File contents | 28,800 | None |
+| Administration | 4,800 | 273, 1136 and 2851 index past the simulator's own list of servers. In 571, a member stays out of sync for 60 s. In 4541, a leader of a settled cluster changes |
+| Several copies | 19,200 | In 5161, closed files change after the loss of a disk. 10787 reads a missing object. 15260 sees too small a size. In 7760, 10213 and 15504, calls never return |
+
+CI runs only the first seeds of each range, and reaches none of these.
