@@ -77,3 +77,10 @@ nearly every change loads its key first, so no operation of the workload can cha
 | Several copies | 19,200 | In 5161, closed files change after the loss of a disk. 10787 reads a missing object. 15260 sees too small a size. In 7760, 10213 and 15504, calls never return |
 
 CI runs only the first seeds of each range, and reaches none of these.
+
+From their traces, without a fix yet:
+
+- **10787 probably loses committed data.** A power loss follows `DeleteCopy` by 13 ms. The index row survives and its bytes do not, so the copy
+  rejoins with equal stamps, and a drain then removes the intact one.
+- **5161 reverts visible, unsynced bytes.** A dead client's write reached only the primary, and the copies were never compared. A truncation that
+  aborts the lease may not set `may_differ`.
