@@ -24,10 +24,17 @@ pub(super) async fn use_file(
     loop {
         let FileUse { state, is_holder_silent, .. } =
             query_file_use(home, intent, keeps_sharing, deadline).await?;
-        if !home.has_foreign_lease(get_data(&state)?)
-            || (is_holder_silent && intent == FileIntent::Read)
-        {
+        let data = get_data(&state)?;
+        if !home.has_foreign_lease(data) {
             return Ok(state);
+        }
+        if is_holder_silent && intent == FileIntent::Read {
+            // `state` precedes the recall timeout, during which the holder may have committed.
+            let current_state = home.get_state().await?;
+            let current_data = get_data(&current_state)?;
+            if current_data.generation == data.generation && current_data.barrier.is_none() {
+                return Ok(current_state);
+            }
         }
         home.check_deadline(deadline)?;
     }
