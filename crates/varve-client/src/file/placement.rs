@@ -16,6 +16,8 @@ use crate::{Cause, Error};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bound on the wait for a connected server's current status. A slower one is reported as it was.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
+/// How often [`wait_for_layout`] checks whether a connected server has free space again.
+const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the latest status of `server`. Waits only for a first connection attempt.
 async fn get_status(engine: &DataEngine, server: DataServerId) -> Result<DataServerStatus, Error> {
@@ -67,7 +69,8 @@ pub(super) async fn choose_layout(engine: &DataEngine) -> Result<LayoutProposal,
     })
 }
 
-/// Like [`choose_layout`], but waits for a disconnected server if no connected one has space.
+/// Like [`choose_layout`], but if no connected server has space and another is disconnected, waits
+/// until `deadline` for free space or a connection.
 pub(super) async fn wait_for_layout(
     engine: &DataEngine,
     deadline: MonotonicTime,
@@ -88,8 +91,11 @@ pub(super) async fn wait_for_layout(
             Box::pin(async move { engine.wait_for_connection(server).await.map(drop).ok_or(()) })
         };
         let any_connection = select_ok(disconnected_servers.into_iter().map(wait_for_server));
-        if !matches!(engine.run_until(deadline, any_connection).await, Some(Ok(_))) {
-            return Err(error);
+        let retry_time = deadline.min(engine.get_time() + SPACE_POLL_INTERVAL);
+        match engine.run_until(retry_time, any_connection).await {
+            Some(Ok(_)) => {}
+            None if retry_time < deadline => {}
+            _ => return Err(error),
         }
     }
 }
