@@ -84,3 +84,5 @@ From their traces, without a fix yet:
   rejoins with equal stamps, and a drain then removes the intact one.
 - **5161 reverts visible, unsynced bytes.** A dead client's write reached only the primary, and the copies were never compared. A truncation that
   aborts the lease may not set `may_differ`.
+
+15260 and the three hangs are fixed, without scripted tests: a reader used the inode from before a recall timeout, and a wait for a layout did not notice free space.
