@@ -24,7 +24,7 @@ impl ShardStateMachine {
     pub fn get_status(&self) -> ShardStatus {
         let Context { id, now, database, membership, outbox, leases, counters, .. } = &self.context;
         let engine = database.engine.get_status();
-        let admission = &self.coordinator.admission;
+        let admission = &self.executor.coordinator.admission;
         let counts = database.namespace.get_counts();
         let usage = membership.get_usage(*id);
         let unreachable = membership.get_all_shards() - membership.get_reachable() - (*id).into();
@@ -40,7 +40,8 @@ impl ShardStateMachine {
             is_full: usage.is_full,
             log_latency_microseconds: outbox.get_log_latency().as_micros() as u64,
             request_rate: usage.request_rate,
-            queued_request_count: (admission.get_queued_count() + self.queries.get_count()) as u64,
+            queued_request_count: (admission.get_queued_count() + self.clients.queries.get_count())
+                as u64,
             queue_delay_microseconds: self.get_queue_delay().as_micros() as u64,
             admission_limit: admission.get_limit() as u64,
             commit_latency_microseconds: admission.get_commit_latency().as_micros() as u64,
@@ -52,7 +53,7 @@ impl ShardStateMachine {
             unreachable_peers: unreachable.iter().collect(),
             leased_key_count: leases.get_key_count() as u64,
             data_repair: database.namespace.data_repair,
-            session_count: self.coordinator.sessions.get_count() as u64,
+            session_count: self.executor.coordinator.sessions.get_count() as u64,
             counters: ShardCounters {
                 update_request_count: outbox.update_request_count,
                 shipped_record_count: outbox.shipped_record_count,
@@ -82,18 +83,18 @@ impl ShardStateMachine {
     pub fn count_pending_work(&self) -> [(&'static str, usize); 7] {
         [
             ("waiting tasks", self.context.tasks.get_count()),
-            ("queued queries", self.queries.get_count()),
+            ("queued queries", self.clients.queries.get_count()),
             ("store reads", self.context.tasks.get_load_count()),
-            ("running requests", self.coordinator.get_running_count()),
-            ("directory reads", self.reads.directories.get_count()),
-            ("frozen stripes", self.reads.stripes.get_frozen_count()),
+            ("running requests", self.executor.coordinator.get_running_count()),
+            ("directory reads", self.executor.reads.directories.get_count()),
+            ("frozen stripes", self.executor.reads.stripes.get_frozen_count()),
             ("watched keys", self.context.database.get_watched_key_count()),
         ]
     }
 
     /// For fault injection: drops incoming votes, outcomes and recovery messages.
     pub fn set_withholding_outcomes(&mut self, is_withholding: bool) {
-        self.is_withholding_outcomes = is_withholding;
+        self.peers.is_withholding_outcomes = is_withholding;
     }
 
     /// Closes this shard to new directories, or opens it. The driver stores the setting.
@@ -103,17 +104,19 @@ impl ShardStateMachine {
 
     /// Begins the snapshot `id`, a random number. Returns false while another one is active.
     pub fn begin_cluster_snapshot(&mut self, id: u64) -> bool {
-        self.cluster_snapshots.begin_snapshot(&self.context, &self.checkpointer, id)
+        self.cluster_snapshots.begin_snapshot(&self.context, &self.executor.checkpointer, id)
     }
 
     pub fn get_cluster_snapshot_state(&self, id: u64) -> ClusterSnapshotState {
-        self.cluster_snapshots.get_state(&self.checkpointer, id)
+        self.cluster_snapshots.get_state(&self.executor.checkpointer, id)
     }
 
     /// Starts the checkpoint of snapshot `id`, if it is `Ready`. A peer's marker does the same.
     pub fn take_cluster_snapshot(&mut self, id: u64) {
         if self.get_cluster_snapshot_state(id) == ClusterSnapshotState::Ready {
-            self.checkpointer.start_checkpoint(&mut self.context, &mut self.coordinator.sessions);
+            self.executor
+                .checkpointer
+                .start_checkpoint(&mut self.context, &mut self.executor.coordinator.sessions);
             self.cluster_snapshots.mark_taken(&mut self.context, id);
             self.advance_checkpoint();
         }
@@ -136,7 +139,7 @@ impl ShardStateMachine {
 
     /// Commits `action` on this shard alone, as root. The caller waits for the log afterwards.
     pub fn attempt_repair(&mut self, action: &Action) -> RepairStatus {
-        if !self.is_starting_changes() {
+        if !self.clients.is_starting_changes(&self.context, &self.executor) {
             return RepairStatus::Pending;
         }
         let status = attempt_repair(&mut self.context, action);
@@ -146,7 +149,7 @@ impl ShardStateMachine {
 
     /// The caller deletes no object before the log is durable.
     pub fn reclaim_files(&mut self, step: ReclaimStep, inodes: &[InodeId]) -> ReclaimBatch {
-        if !self.is_starting_changes() {
+        if !self.clients.is_starting_changes(&self.context, &self.executor) {
             return ReclaimBatch { pending_inodes: inodes.to_vec(), closed_files: Vec::new() };
         }
         let batch = reclaim_files(&mut self.context, step, inodes);
@@ -200,7 +203,7 @@ impl ShardStateMachine {
         }
 
         let Context { membership, outbox, now, .. } = &mut self.context;
-        let sessions = &mut self.coordinator.sessions;
+        let sessions = &mut self.executor.coordinator.sessions;
         let last_session = SessionId(replacement.first_sequence);
         sessions.insert_session(last_session, now.monotonic);
         outbox.append_record(&LogRecord::SessionOpened(last_session));

@@ -1,0 +1,225 @@
+//! Clients' messages: their checks, and whether a request starts or waits.
+
+use varve_proto::codec::decode_value;
+use varve_proto::{
+    ChangeBody, ClientMessage, Credentials, LeaseRequest, LeaseScope, MAX_RENEWAL_INODE_COUNT,
+    MetadataServerId, Query, QueryOutput, RequestId, ShardMessage,
+};
+use varve_txn::SendPolicy;
+
+use super::executor::Executor;
+use crate::activity::ActivitySampler;
+use crate::caller::CallerPolicy;
+use crate::congestion::CongestionPause;
+use crate::context::Context;
+use crate::coordinator::ChangeRequest;
+use crate::fair_queue::REQUEST_OVERHEAD_BYTES;
+use crate::latency::RequestTimer;
+use crate::query::Origin;
+use crate::query_queue::{ClientQuery, QueryQueue};
+use crate::session::check_request_id;
+use crate::{ConnectionId, ProtocolError, RequestRecord, Settings};
+
+/// Bytes of log that may await fsync before the shard starts no new change.
+const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// It also stops when the changes that await a checkpoint reach this multiple of their limit.
+const CHANGE_BACKLOG_FACTOR: u64 = 2;
+/// At this multiple it starts no query either, because the keys that queries load take memory too.
+const QUERY_BACKLOG_FACTOR: u64 = 6;
+
+/// A `Query::GetStatus`, which only the whole state machine can answer.
+pub(super) struct StatusRequest(pub(super) Origin);
+
+pub(super) struct ClientInput {
+    pub(super) queries: QueryQueue,
+    pub(super) congestion_pause: CongestionPause,
+    pub(super) callers: CallerPolicy,
+    pub(super) activity: ActivitySampler,
+    pub(super) preferred_leaders: Vec<MetadataServerId>,
+}
+
+impl ClientInput {
+    pub(super) fn new(settings: &Settings) -> Self {
+        Self {
+            queries: QueryQueue::default(),
+            congestion_pause: CongestionPause::new(settings.lease_term),
+            callers: CallerPolicy::new(settings.root_squash),
+            activity: ActivitySampler::new(),
+            preferred_leaders: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        executor: &mut Executor,
+        connection: ConnectionId,
+        message: ClientMessage<'_>,
+    ) -> Result<Option<StatusRequest>, ProtocolError> {
+        context.counters.client_request_count += 1;
+        match message {
+            ClientMessage::Change { tag, id, body, lease } => {
+                self.receive_change(context, executor, (connection, tag), id, body, lease)?
+            }
+            ClientMessage::Query { tag, credentials, query, lease } => {
+                executor.prefetcher.keys.add_query(&query);
+                start_request(context, executor, lease.as_ref());
+                let scope = lease.map(|lease| lease.scope);
+                return self.receive_query(
+                    context,
+                    executor,
+                    (connection, tag),
+                    credentials.into_owned(),
+                    query.into_owned(),
+                    scope,
+                );
+            }
+            ClientMessage::OpenSession { tag } => {
+                let session = executor.coordinator.sessions.open_session(context);
+                let reply = ShardMessage::SessionOpened { tag, session };
+                context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
+            }
+            ClientMessage::CloseSession { session } => {
+                executor.coordinator.sessions.close_session(session, &mut context.outbox)
+            }
+            ClientMessage::Acknowledge { tag, id } => {
+                executor.coordinator.sessions.acknowledge_request(id, &mut context.outbox)?;
+                let reply = ShardMessage::Acknowledged { tag };
+                context.outbox.send_to_client(connection, &reply, SendPolicy::AfterSync);
+            }
+            ClientMessage::Attach { client, generation, previous } => {
+                if let Some(previous) = previous {
+                    context.leases.release_attachment(previous, &mut context.tasks.woken);
+                }
+                context.leases.attach_client(connection, client, generation, &mut context.outbox)?
+            }
+            ClientMessage::ConfirmRevocation { sequence } => {
+                context.leases.confirm_revocation(connection, sequence, &mut context.tasks.woken)
+            }
+            ClientMessage::ReleaseLeases => {
+                context.leases.release_all(connection, &mut context.tasks.woken);
+                let reply = ShardMessage::LeasesReleased;
+                context.outbox.send_to_client(connection, &reply, SendPolicy::Immediate);
+            }
+            ClientMessage::CloseListing { listing } => {
+                executor.reads.listings.close_listing(context, &listing, 1)
+            }
+        }
+        Ok(None)
+    }
+
+    #[inline]
+    fn receive_change(
+        &mut self,
+        context: &mut Context,
+        executor: &mut Executor,
+        (connection, tag): (ConnectionId, u64),
+        id: RequestId,
+        encoded_body: &[u8],
+        lease: Option<LeaseRequest>,
+    ) -> Result<(), ProtocolError> {
+        let mut body: ChangeBody = decode_value(encoded_body)?;
+        executor.prefetcher.keys.add_change(&body.change);
+        executor.prefetcher.requests.push(id);
+        start_request(context, executor, lease.as_ref());
+        check_request_id(id)?;
+        self.activity.count_change(&body.credentials, &body.change);
+        self.callers.admit_caller(connection, &mut body.credentials)?;
+        if body.change.get_coordinator() != context.id {
+            return Err(ProtocolError::WrongShard(context.id));
+        }
+        let digest = RequestRecord::compute_digest(encoded_body);
+        let byte_count = REQUEST_OVERHEAD_BYTES + encoded_body.len();
+        let request = ChangeRequest { connection, tag, id, digest, body, lease, byte_count };
+        let is_paused = !self.is_starting_changes(context, executor);
+        executor.coordinator.receive_change(context, request, is_paused);
+        Ok(())
+    }
+
+    #[inline]
+    fn receive_query(
+        &mut self,
+        context: &mut Context,
+        executor: &mut Executor,
+        (connection, tag): (ConnectionId, u64),
+        mut caller: Credentials,
+        query: Query,
+        lease_scope: Option<LeaseScope>,
+    ) -> Result<Option<StatusRequest>, ProtocolError> {
+        self.activity.count_query(&caller, &query);
+        self.callers.admit_caller(connection, &mut caller)?;
+        if !query.get_shards().contains(context.id) {
+            return Err(ProtocolError::WrongShard(context.id));
+        }
+        if let Query::RenewOpenLeases { inodes, .. } = &query
+            && inodes.len() > MAX_RENEWAL_INODE_COUNT
+        {
+            return Err(ProtocolError::LimitExceeded {
+                name: "the inode count of a renewal",
+                value: inodes.len(),
+                limit: MAX_RENEWAL_INODE_COUNT,
+            });
+        }
+        context.counters.query_count += 1;
+        let now = context.now.monotonic;
+        let origin = Origin::Client {
+            connection,
+            tag,
+            timer: RequestTimer::from_query(&query, now),
+            lease_scope,
+        };
+        let output = match query {
+            Query::GetStatus { .. } => return Ok(Some(StatusRequest(origin))),
+            Query::GetPreferredLeaders { .. } => {
+                QueryOutput::Bytes(self.preferred_leaders.iter().map(|server| server.0).collect())
+            }
+            Query::GetActivity { .. } => {
+                QueryOutput::Activity(Box::new(self.activity.get_activity(now)))
+            }
+            _ => {
+                let (query, is_paused) = (
+                    ClientQuery { origin, caller, query },
+                    !self.is_starting_queries(context, executor),
+                );
+                if let Some(ClientQuery { origin, caller, query }) =
+                    self.queries.admit_query(context, query, is_paused)
+                {
+                    executor.reads.start_query(context, origin, caller, query);
+                }
+                return Ok(None);
+            }
+        };
+        origin.send_response(context, Ok(output), SendPolicy::Immediate);
+        Ok(None)
+    }
+
+    #[inline]
+    pub(super) fn is_starting_queries(&self, context: &Context, executor: &Executor) -> bool {
+        context.membership.is_serving()
+            && !self.congestion_pause.is_active(context.now.monotonic)
+            && !executor.checkpointer.is_behind(context, QUERY_BACKLOG_FACTOR)
+    }
+
+    #[inline]
+    pub(super) fn is_starting_changes(&self, context: &Context, executor: &Executor) -> bool {
+        let outbox = &context.outbox;
+        let unsynced_bytes = outbox.get_end_position().0 - outbox.get_durable_position().0;
+        context.membership.is_serving()
+            && !self.congestion_pause.is_active(context.now.monotonic)
+            && unsynced_bytes < MAX_UNSYNCED_BYTES
+            && !executor.checkpointer.is_behind(context, CHANGE_BACKLOG_FACTOR)
+    }
+}
+
+/// Prefetches the request's state, and forgets the grants that it releases.
+#[inline]
+fn start_request(context: &mut Context, executor: &mut Executor, lease: Option<&LeaseRequest>) {
+    let grants = lease.map_or(&[][..], |lease| &lease.released_grants);
+    executor
+        .prefetcher
+        .lease_keys
+        .extend(grants.iter().filter(|grant| grant.shard == context.id).map(|grant| grant.key));
+    executor.prefetcher.prefetch_state(context, &executor.coordinator);
+    context.leases.release_grants(grants);
+}

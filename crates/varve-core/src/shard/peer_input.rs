@@ -1,0 +1,117 @@
+//! The messages with which reachable peers take part in transactions and reads.
+
+use varve_proto::{Credentials, Query, ShardId, TransactionId};
+use varve_txn::{EngineMessage, WaiterId};
+
+use super::executor::Executor;
+use crate::context::Context;
+use crate::coordinator::{handle_lease_update, handle_refusal};
+use crate::participant::{ForwardedLeaseRequests, PrepareTask};
+use crate::permission_fetch::{PermissionGrant, handle_permission_response};
+use crate::query::{Origin, Reads};
+use crate::rank_update::RankCall;
+use crate::stripe_read::grant_stripe;
+use crate::task::Task;
+use crate::{PeerMessage, ProtocolError};
+
+#[derive(Default)]
+pub(super) struct PeerInput {
+    lease_requests: ForwardedLeaseRequests,
+    pub(super) is_withholding_outcomes: bool,
+}
+
+impl PeerInput {
+    #[inline]
+    pub(super) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        executor: &mut Executor,
+        peer: ShardId,
+        message: PeerMessage,
+        encoded_message: &[u8],
+    ) -> Result<(), ProtocolError> {
+        match message {
+            PeerMessage::Handshake(_) | PeerMessage::SnapshotMarker { .. } => {
+                unreachable!("`ShardStateMachine::handle_peer_message` handles these")
+            }
+            PeerMessage::Engine(_) | PeerMessage::Refusal { .. }
+                if self.is_withholding_outcomes => {}
+            PeerMessage::Prepare(record) => {
+                let lease = self.lease_requests.take_request(record.header.id);
+                let task = PrepareTask::new(context, peer, record, lease)?;
+                task.attempt_prepare(context, &executor.checkpointer, Some(encoded_message));
+            }
+            PeerMessage::Engine(message) => {
+                match message {
+                    EngineMessage::Prepared { sequence } => {
+                        executor.coordinator.record_vote(context, peer, sequence);
+                    }
+                    // A lost vote is not resent, and the outcome may wait for other servers. An
+                    // answer in recovery therefore also frees the admission limit of `peer`.
+                    EngineMessage::Promise { id, .. } | EngineMessage::Rejected { id, .. }
+                        if id.coordinator == context.id =>
+                    {
+                        executor.coordinator.record_vote(context, peer, id.sequence);
+                    }
+                    _ => {}
+                }
+                context.database.engine.handle_message(peer, message, &mut context.outbox);
+            }
+            PeerMessage::Refusal { sequence, cause } => {
+                executor.coordinator.record_vote(context, peer, sequence);
+                let id = TransactionId { coordinator: context.id, sequence };
+                handle_refusal(context, peer, id, cause);
+            }
+            PeerMessage::LeaseRequest(lease) => {
+                self.lease_requests.receive_request(context, peer, lease)
+            }
+            PeerMessage::LeaseUpdate { sequence, update } => {
+                let id = TransactionId { coordinator: context.id, sequence };
+                handle_lease_update(context, id, update);
+            }
+            PeerMessage::PermissionRequest { tag, directory, client } => {
+                PermissionGrant { peer, tag, directory, client }.send_grant(context)
+            }
+            PeerMessage::PermissionResponse { tag, update } => {
+                handle_permission_response(context, WaiterId(tag), update)
+            }
+            PeerMessage::GrantStripe { directory, clients } => {
+                grant_stripe(context, &directory, &clients)
+            }
+            PeerMessage::AttributesRequest { tag, node, lease_client } => {
+                let origin = Origin::Peer { shard: peer, tag, lease_client };
+                let query = Query::GetAttributes { node };
+                executor.reads.start_query(context, origin, Credentials::default(), query);
+            }
+            PeerMessage::AttributesResponse { tag, result } => {
+                executor.reads.handle_attributes_response(context, WaiterId(tag), result)
+            }
+            PeerMessage::StripeRequest { tag, request } => {
+                let Reads { stripes, listings, .. } = &mut executor.reads;
+                stripes.receive_stripe_request(context, listings, peer, tag, request);
+            }
+            PeerMessage::StripeResponse { tag, response } => executor
+                .reads
+                .directories
+                .handle_stripe_response(context, peer, WaiterId(tag), response),
+            PeerMessage::Thaw { directory } => {
+                executor.reads.stripes.thaw_stripe(context, directory)
+            }
+            PeerMessage::CloseListing { listing, reader_count } => {
+                executor.reads.listings.close_listing(context, &listing, reader_count)
+            }
+            PeerMessage::RankRequest { tag, request } => {
+                RankCall::new(context, peer, tag, request).run_call(context)
+            }
+            PeerMessage::RankResponse { tag, response } => {
+                let is_expected = |task: &Task| matches!(task, Task::RankUpdate(_));
+                if let Some(Task::RankUpdate(task)) =
+                    context.tasks.take_task(WaiterId(tag), is_expected)
+                {
+                    task.handle_response(context, &mut executor.coordinator, response);
+                }
+            }
+        }
+        Ok(())
+    }
+}
