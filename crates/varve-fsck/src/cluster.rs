@@ -1,6 +1,6 @@
 //! Administration connections to the metadata servers, and a check through them.
 
-mod epochs;
+mod leaders;
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -8,12 +8,14 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use varve_client::{Cause, Error};
-use varve_net::{AdminConnection, AdminRequest, AdminResponse, ClusterConfig, ClusterId, Role};
+use varve_net::{
+    AdminConnection, AdminRequest, AdminResponse, ClusterConfig, ClusterId, Role, TlsCredentials,
+};
 use varve_proto::codec::{decode_value, encode_value};
-use varve_proto::{DirectoryHandle, LeaderEpoch, LeaderHint, MetadataServerId, ShardId, ShardSet};
+use varve_proto::{DirectoryHandle, MetadataServerId, ShardId, ShardSet};
 use varve_scan::{MaintenanceRequest, MaintenanceResponse, ScanRequest, ScanResponse};
 
-use self::epochs::LeaderEpochs;
+use self::leaders::Leaders;
 use crate::driver::{FsckReport, Progress, check_namespace};
 use crate::shards::{ScanConnection, create_response_error};
 
@@ -82,8 +84,9 @@ pub struct Cluster {
     config: ClusterConfig,
     excluded: ShardSet,
     timeout: Duration,
-    /// The epochs before the connections were made.
-    epochs: LeaderEpochs,
+    credentials: TlsCredentials,
+    /// The leaders before the connections were made. No connection is to an earlier one.
+    leaders: Leaders,
     reconnection_count: usize,
 }
 
@@ -95,12 +98,29 @@ impl Cluster {
         timeout: Duration,
     ) -> Result<Self> {
         let credentials = config.load_credentials(Role::Server)?;
-        let epochs = LeaderEpochs::fetch_epochs(config, &credentials).await;
-        let shard_count = config.get_shard_count();
+        let mut cluster = Self {
+            connections: Vec::new(),
+            root: config.get_root(),
+            config: config.clone(),
+            excluded,
+            timeout,
+            leaders: Leaders::fetch_leaders(config, &credentials).await,
+            credentials,
+            reconnection_count: 0,
+        };
+        if let Err(error) = cluster.connect_leaders().await {
+            cluster.reconnect_after_failover(error).await?;
+        }
+        Ok(cluster)
+    }
+
+    async fn connect_leaders(&mut self) -> Result<()> {
+        // The shards end the snapshots of closed connections.
+        self.connections.clear();
+        let Self { ref config, ref credentials, ref leaders, excluded, timeout, .. } = *self;
         let connect_shard = async |shard| {
-            let mut leader =
-                LeaderHint { server: config.get_first_leader(shard), epoch: LeaderEpoch(0) };
-            let attempt = AdminConnection::connect_leader(config, &credentials, shard, &mut leader);
+            let mut leader = leaders.get_leader(shard);
+            let attempt = AdminConnection::connect_leader(config, credentials, shard, &mut leader);
             let result = tokio::time::timeout(timeout, attempt).await;
             let server = leader.server;
             let connection = match result {
@@ -117,19 +137,9 @@ impl Cluster {
             };
             Ok(ShardConnection { shard, server, connection, timeout })
         };
-        let shards = ShardSet::from_count(shard_count) - excluded;
-        let connections = try_join_all(shards.iter().map(connect_shard)).await?;
-        let mut cluster = Self {
-            connections,
-            root: config.get_root(),
-            config: config.clone(),
-            excluded,
-            timeout,
-            epochs,
-            reconnection_count: 0,
-        };
-        cluster.check_shard_count().await?;
-        Ok(cluster)
+        let shards = ShardSet::from_count(config.get_shard_count()) - excluded;
+        self.connections = try_join_all(shards.iter().map(connect_shard)).await?;
+        self.check_shard_count().await
     }
 
     /// Fails if the cluster has a shard that the cluster file lacks. Its inodes and entries would
@@ -153,19 +163,21 @@ impl Cluster {
 
     /// Connects to the current leaders if one has changed, which may have caused `error`. Otherwise
     /// returns `error`. The new connections have no snapshots.
-    pub(crate) async fn reconnect_after_failover(&mut self, error: anyhow::Error) -> Result<()> {
-        let credentials = self.config.load_credentials(Role::Server)?;
-        let reconnection_count = self.reconnection_count + 1;
-        if reconnection_count > MAX_RECONNECTION_COUNT
-            || !self.epochs.wait_for_change(&self.config, &credentials).await
+    pub(crate) async fn reconnect_after_failover(
+        &mut self,
+        mut error: anyhow::Error,
+    ) -> Result<()> {
+        while self.reconnection_count < MAX_RECONNECTION_COUNT
+            && let Some(leaders) =
+                self.leaders.wait_for_change(&self.config, &self.credentials).await
         {
-            return Err(error);
+            self.leaders = leaders;
+            self.reconnection_count += 1;
+            // Another leader may fail while the connections are made.
+            let Err(next_error) = self.connect_leaders().await else { return Ok(()) };
+            error = next_error;
         }
-        // The shards end the snapshots of closed connections.
-        self.connections.clear();
-        let cluster = Self::connect_shards(&self.config, self.excluded, self.timeout).await?;
-        *self = Self { reconnection_count, ..cluster };
-        Ok(())
+        Err(error)
     }
 
     /// Runs `scan_snapshots`, and repeats it on new snapshots if a change of leader makes it fail.

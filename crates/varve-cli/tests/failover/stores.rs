@@ -1,12 +1,15 @@
 //! Slow copies, full followers, failing shards, and fsck while leaders change.
 
+use std::cell::Cell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use varve_cluster::testing::{TestCluster, wait_until};
 use varve_cluster::{ClusterSpecification, Redundancy};
-use varve_net::{AdminRequest, Faults};
-use varve_proto::MetadataServerId;
+use varve_fsck::Cluster;
+use varve_net::{AdminRequest, ClusterConfig, Faults};
+use varve_proto::{MetadataServerId, ShardSet};
 
 use crate::damaged_stores::{assert_files_exist, count_log_lines, create_files};
 use crate::support::*;
@@ -110,4 +113,25 @@ fn fsck_succeeds_while_leaders_hand_over_and_die() {
         is_finished.store(true, Relaxed);
         result.unwrap();
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_connects_to_all_shards_while_a_leader_dies() {
+    let cluster = start_cluster(5);
+    tokio::task::block_in_place(|| {
+        wait_for_redundancy(&cluster, "all copies exist", Redundancy::is_settled)
+    });
+    let config = ClusterConfig::load_file(&cluster.get_config_path()).unwrap();
+    let connection_count = Cell::new(0);
+    // At the kill, the other tasks are at different steps of their connections.
+    let connect_repeatedly = async |_| {
+        for _ in 0..6 {
+            let timeout = Duration::from_secs(30);
+            Cluster::connect_shards(&config, ShardSet::EMPTY, timeout).await.unwrap();
+            if connection_count.replace(connection_count.get() + 1) == 16 {
+                cluster.kill_server(MetadataServerId(2)).unwrap();
+            }
+        }
+    };
+    futures::future::join_all((0..16).map(connect_repeatedly)).await;
 }
