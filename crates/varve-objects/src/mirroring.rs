@@ -213,6 +213,11 @@ impl<'a, D: Disk> LockedUnit<'a, D> {
         Ok((DataOutput::Unit { status: self.object.row.status, unit }, payload))
     }
 
+    /// See [`varve_proto::DataRequest::VerifyUnit`].
+    pub(crate) fn verify_blocks(mut self) -> Result<(), Failure> {
+        Ok(read_unit(&mut self.object, self.index, &self.row)?.into_intact_bytes().map(drop)?)
+    }
+
     /// See [`varve_proto::DataRequest::ReplaceUnit`].
     pub(crate) fn replace_contents(
         self,

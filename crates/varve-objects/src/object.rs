@@ -256,16 +256,27 @@ impl<'a, D: Disk> LockedObject<'a, D> {
         self.delete_object(Some(row))
     }
 
-    /// The file goes before the record, so that a deletion frees space for a full journal.
-    pub(crate) fn delete_object(self, remaining_row: Option<ObjectRow>) -> Result<(), Failure> {
+    /// Deletes an object that no inode will list again. Its file is removed before the record, which
+    /// frees space for a full journal. A crash may thus leave rows whose bytes are missing.
+    pub(crate) fn reclaim_object(self) -> Result<(), Failure> {
         self.database.flush_deferred_operations(self.id)?;
         self.database.disk.remove_object(self.id)?;
-        let change = Change {
-            first_removed_unit: (self.row.length > 0).then_some(0),
-            applied_operations: vec![FileOperation::Remove],
-            ..Change::default()
-        };
-        self.database.append_change(self.id, change, |_, _| remaining_row)?;
+        let change =
+            Change { applied_operations: vec![FileOperation::Remove], ..self.plan_deletion() };
+        self.database.append_change(self.id, change, |_, _| None)?;
         Ok(())
+    }
+
+    /// Removes the file once the record is durable, because the object may rejoin its stripe.
+    pub(crate) fn delete_object(self, remaining_row: Option<ObjectRow>) -> Result<(), Failure> {
+        let change =
+            Change { deferred_operations: vec![FileOperation::Remove], ..self.plan_deletion() };
+        self.database.append_change(self.id, change, |_, _| remaining_row)?;
+        // Writes to the new holes precede their records, so the file must be removed first.
+        Ok(self.database.flush_deferred_operations(self.id)?)
+    }
+
+    fn plan_deletion(&self) -> Change {
+        Change { first_removed_unit: (self.row.length > 0).then_some(0), ..Change::default() }
     }
 }

@@ -125,6 +125,7 @@ impl<D: Disk> Store<D> {
             | DataRequest::MirrorWrite { object, .. }
             | DataRequest::CheckSpace { object, .. }
             | DataRequest::ReadUnit { object, .. }
+            | DataRequest::VerifyUnit { object, .. }
             | DataRequest::ReplaceUnit { object, .. }
             | DataRequest::RestoreUnit { object, .. }
             | DataRequest::ListUnits { object, .. }
@@ -292,6 +293,10 @@ impl<D: Disk> Store<D> {
                     lock_unit(object, unit_index, Access::Shared)?.export_image()?;
                 output
             }
+            DataRequest::VerifyUnit { ref object, unit_index } => {
+                lock_unit(object, unit_index, Access::Shared)?.verify_blocks()?;
+                DataOutput::Done
+            }
             DataRequest::Write { object: ref reference, ref header, shared, stamps_tag } => {
                 let send_stamps = stamps_tag.map(|tag| move |output| send_output(tag, output));
                 let send_stamps = send_stamps.as_ref().map(|send| send as &dyn Fn(_));
@@ -338,7 +343,7 @@ impl<D: Disk> Store<D> {
                 DataOutput::Done
             }
             DataRequest::Delete { ref objects } => {
-                objects.iter().try_for_each(|id| lock_object(*id)?.delete_object(None))?;
+                objects.iter().try_for_each(|id| lock_object(*id)?.reclaim_object())?;
                 DataOutput::Done
             }
             DataRequest::DeleteCopy { ref object } => {

@@ -35,7 +35,7 @@ pub(crate) fn validate_request(
             let byte_count = header.ranges.iter().map(|range| range.length as usize).sum();
             check_write(&header.ranges, byte_count, true)
         }
-        DataRequest::ReadUnit { unit_index, .. } => {
+        DataRequest::ReadUnit { unit_index, .. } | DataRequest::VerifyUnit { unit_index, .. } => {
             check_limit("unit index", *unit_index, MAX_UNIT_INDEX)
         }
         DataRequest::ReplaceUnit {

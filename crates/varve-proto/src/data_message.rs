@@ -137,6 +137,8 @@ pub enum DataRequest {
     CheckSpace { object: ObjectReference, header: WriteHeader },
     /// Returns `Unit` with a payload.
     ReadUnit { object: ObjectReference, unit_index: u64 },
+    /// Reads a unit from the disk. Returns `Done` if it has no bad block.
+    VerifyUnit { object: ObjectReference, unit_index: u64 },
     /// Atomically replaces a unit by the primary's, which has no bad block, unless its stamp covers
     /// that one. `source` is the primary's status. Returns `Written`.
     ReplaceUnit { object: ObjectReference, unit: UnitImage, source: ObjectStatus, reserved: Space },

@@ -364,6 +364,15 @@ impl<'a> StripeAccess<'a> {
         }
     }
 
+    /// Makes the server of copy `index` read a unit, and rewrites the bad blocks that it finds.
+    pub(crate) async fn verify_unit(&self, unit_index: u64, index: usize) -> Result<(), CopyError> {
+        let request = DataRequest::VerifyUnit { object: self.0.locate_copy(index), unit_index };
+        match self.0.send_request(index, &request, &[]).await? {
+            Err(DataError::DamagedObject { .. }) => self.restore_unit(unit_index, index).await,
+            reply => self.0.check_reply(index, reply).map(drop),
+        }
+    }
+
     /// Rewrites the bad blocks in a unit of copy `index` from the other in-sync copies. Gives `Lost`
     /// only if one of them has the whole unit with another stamp, and so can replace this copy.
     pub(crate) async fn restore_unit(

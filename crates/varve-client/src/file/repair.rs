@@ -24,7 +24,7 @@ use varve_proto::{
     DataRepairStatus, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
 };
 
-use self::compare::Throttle;
+use self::compare::{Throttle, VerifiedUnits};
 use self::queue::QueueCounts;
 use self::scan::ScanCounts;
 use self::servers::ServerView;
@@ -68,6 +68,7 @@ struct Worker<'a> {
     service: &'a DataService,
     servers: Mutex<Arc<ServerView>>,
     throttle: Throttle,
+    verified_units: VerifiedUnits,
     counts: Mutex<Counts>,
     /// Ends the pause before the next count of the queue.
     count_requests: Notify,
@@ -100,6 +101,7 @@ pub async fn run_repair_worker(
         service,
         servers: Mutex::new(Arc::new(servers)),
         throttle: Throttle::default(),
+        verified_units: VerifiedUnits::default(),
         counts: Mutex::default(),
         count_requests: Notify::new(),
         busy_inodes: Mutex::default(),

@@ -255,3 +255,48 @@ fn listing_merges_stored_and_recent_units_over_several_pages() {
     let indexes = Vec::from_iter(list_units(&server, &object).iter().map(|unit| unit.index));
     assert_eq!(indexes, Vec::from_iter((0..3300).filter(|index| index % 3 < 2)));
 }
+
+/// The replay recreates a removed file with only the bytes of the records after the checkpoint.
+#[test]
+fn interrupted_deletion_of_a_copy_keeps_all_of_its_bytes_or_no_stamp() {
+    let mut outcome_counts = [0, 0];
+    for seed in 0..64 {
+        let [mut server, _] = start_servers(seed);
+        let object = create_reference();
+        server.write_bytes(&object, 0, &[1; 8192]).unwrap();
+        server.store.write_checkpoint();
+        server.write_bytes(&object, 8192, &[1; 100]).unwrap();
+        let object = ObjectReference { epoch: DataEpoch(1), is_joining: true, ..object };
+        let deletion = DataRequest::DeleteCopy { object: object.clone() };
+        server.disk.schedule_crash(seed % 8);
+        server.execute_without_commit(&deletion, &Bytes::new());
+        server.restart_server(seed >= 8);
+
+        let object = ObjectReference { epoch: DataEpoch(2), ..object };
+        let unit_count = list_units(&server, &object).len();
+        assert!(server.read_object(&object) == vec![1; 8292 * unit_count], "seed {seed}");
+        outcome_counts[unit_count] += 1;
+    }
+    assert!(!outcome_counts.contains(&0), "{outcome_counts:?}");
+}
+
+#[test]
+fn repair_replaces_a_unit_whose_overwrite_was_torn() {
+    let mut torn_count = 0;
+    for seed in 0..48 {
+        let mut servers = start_servers(seed);
+        let object = create_reference();
+        write_both(&servers, &object, 0, &[1; 40_960]);
+        let data = Bytes::from(vec![2; 40_960]);
+        servers[0].disk.schedule_crash(seed % 16);
+        servers[0].send_request(&create_write(&object, 0, &data, None), &data);
+        servers[0].restart_server(seed >= 16);
+
+        let object = ObjectReference { epoch: DataEpoch(1), ..object };
+        repair_copy(&servers, &object);
+        let [expected, actual] = servers.each_ref().map(|it| it.read_object(&object));
+        assert!(actual == expected, "seed {seed}: the copies differ");
+        torn_count += usize::from(expected.contains(&1) && expected.contains(&2));
+    }
+    assert!(torn_count > 0, "no overwrite was torn");
+}

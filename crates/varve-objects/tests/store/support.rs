@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use varve_objects::{Scrubber, Session, SimulatedDisk, Store, StoreSettings};
+use varve_objects::{Response, Scrubber, Session, SimulatedDisk, Store, StoreSettings};
 use varve_proto::{
     ClientId, DataEpoch, DataOutput, DataReply, DataRequest, DataServerStatus, InodeId,
     MAX_DATA_PAYLOAD_BYTES, ObjectId, ObjectRange, ObjectReference, Space, WriteHeader,
@@ -37,19 +37,21 @@ impl Server {
         *self = Self::open_disk(self.disk.clone());
     }
 
+    pub(crate) fn execute_without_commit(
+        &self,
+        request: &DataRequest,
+        payload: &Bytes,
+    ) -> Option<Response> {
+        self.store.execute_request(&self.session, request, payload, Duration::ZERO, &|_, _| {})
+    }
+
     /// Returns `None` if the server crashed before its reply.
     pub(crate) fn send_request(
         &self,
         request: &DataRequest,
         payload: &Bytes,
     ) -> Option<(DataReply, Bytes)> {
-        let response = self.store.execute_request(
-            &self.session,
-            request,
-            payload,
-            Duration::ZERO,
-            &|_, _| {},
-        )?;
+        let response = self.execute_without_commit(request, payload)?;
         self.store.call_when_durable(response.position, || {});
         let is_answered = self.store.is_durable(response.position) && !self.disk.has_crashed();
         is_answered.then_some((response.reply, response.payload))

@@ -1,6 +1,6 @@
 //! Makes the copies of a stripe cover its primary, by sending only the units that differ.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use varve_proto::{
-    CopyVersions, DataServerId, DataState, InodeId, MonotonicTime, STRIPE_UNIT_BYTES, UnitStamp,
-    UnitSummary,
+    CopyId, CopyVersions, DataServerId, DataState, InodeId, MonotonicTime, STRIPE_UNIT_BYTES,
+    UnitStamp, UnitSummary,
 };
 
 use super::Worker;
@@ -63,6 +63,25 @@ impl Throttle {
     }
 }
 
+/// The units of joining copies that were found intact, for each file whose repair is
+/// unfinished. A comparison that a new epoch restarts does not read them again.
+#[derive(Default)]
+pub(super) struct VerifiedUnits(Mutex<BTreeMap<InodeId, BTreeSet<(CopyId, u64)>>>);
+
+impl VerifiedUnits {
+    fn contains_unit(&self, inode: InodeId, unit: (CopyId, u64)) -> bool {
+        self.0.lock().get(&inode).is_some_and(|units| units.contains(&unit))
+    }
+
+    fn insert_unit(&self, inode: InodeId, unit: (CopyId, u64)) {
+        self.0.lock().entry(inode).or_default().insert(unit);
+    }
+
+    pub(super) fn remove_file(&self, inode: InodeId) {
+        self.0.lock().remove(&inode);
+    }
+}
+
 /// Also rewrites bad blocks. Returns the disk versions with which each copy covers the primary.
 pub(super) async fn synchronize_stripe(
     worker: &Worker<'_>,
@@ -102,6 +121,25 @@ pub(super) async fn synchronize_stripe(
             worker.counts.lock().copied_bytes += u64::from(primary_stamp.length);
             Ok(())
         };
+        // An equal stamp does not prove that the bytes of a reused object are still readable, and an
+        // intact copy may be removed once this one is in sync.
+        let synchronize_and_verify_unit = |(unit_index, units): (u64, [Option<UnitSummary>; 2])| async move {
+            synchronize_unit((unit_index, units)).await?;
+            let copy = copies[copy_index];
+            let unit = (copy.get_id(), unit_index);
+            if copy.is_joining
+                && let Some(UnitSummary { stamp, .. }) = units[1]
+                && !worker.verified_units.contains_unit(inode, unit)
+            {
+                let verification = stripe.verify_unit(unit_index, copy_index);
+                worker
+                    .throttle
+                    .run_transfer(engine, (copy.server, stamp.length), verification)
+                    .await?;
+                worker.verified_units.insert_unit(inode, unit);
+            }
+            Ok(())
+        };
         let mut start = 0;
         while start < u64::MAX {
             // In the other order, a write between the listings would look like a difference.
@@ -115,7 +153,9 @@ pub(super) async fn synchronize_stripe(
                 }
             }
             let pairs = futures::stream::iter(pairs).map(Ok);
-            pairs.try_for_each_concurrent(SERVER_WINDOW_UNIT_COUNT, synchronize_unit).await?;
+            pairs
+                .try_for_each_concurrent(SERVER_WINDOW_UNIT_COUNT, synchronize_and_verify_unit)
+                .await?;
         }
     }
     Ok(stripe.get_summary().copy_versions)

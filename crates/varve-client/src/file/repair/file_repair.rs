@@ -70,6 +70,9 @@ impl<'a> FileRepair<'a> {
         let data = self.repeat_steps().await;
         if is_exclusive {
             worker.busy_inodes.lock().remove(&inode);
+            if data.is_some() {
+                worker.verified_units.remove_file(inode);
+            }
         }
         worker.service.engine.sleep(FILE_PAUSE).await;
         data
@@ -144,6 +147,8 @@ impl<'a> FileRepair<'a> {
         changes: Vec<CopyChange>,
     ) -> Result<(), Error> {
         tracing::debug!(inode = %self.home.inode, ?changes, "changing a file's copies");
+        // A copy that joins again, or whose server has restarted, is verified again.
+        self.worker.verified_units.remove_file(self.home.inode);
         self.home
             .change_data(DataChange::ChangeCopies { epoch: data.epoch, changes })
             .await
