@@ -78,11 +78,13 @@ nearly every change loads its key first, so no operation of the workload can cha
 
 CI runs only the first seeds of each range, and reaches none of these.
 
-From their traces, without a fix yet:
-
-- **10787 probably loses committed data.** A power loss follows `DeleteCopy` by 13 ms. The index row survives and its bytes do not, so the copy
-  rejoins with equal stamps, and a drain then removes the intact one.
-- **5161 reverts visible, unsynced bytes.** A dead client's write reached only the primary, and the copies were never compared. A truncation that
-  aborts the lease may not set `may_differ`.
-
-15260 and the three hangs are fixed, without scripted tests: a reader used the inode from before a recall timeout, and a wait for a layout did not notice free space.
+- **10787 lost committed data.** `DeleteCopy` removed the file before its record was durable, to free space for a full journal. After a power
+  loss the rows survived, and the replay recreated the file from the journaled writes alone, which defeated the check for a missing file. The copy
+  rejoined with equal stamps, and a drain removed the intact one. The removal is now deferred like a truncation; only `Delete`, whose inode is
+  gone, still removes the file first. Independently, the worker verifies each unit that a joining copy already had. That costs a local read of the
+  object at each rejoin. The worker remembers the verified units, or a file whose epoch changes often would never finish.
+- **5161 reverted visible, unsynced bytes.** Our guess was a truncation that ends a lease without `may_differ`, and it was wrong: the lease never
+  ended. Its holder died with a write on the primary alone, and readers, who do not evict, used any copy. Rule 7 now also applies under another
+  client's lease. Of the transitions that end a lease, only one could omit the flag: a truncation after the home has refused an abort. The client now aborts first.
+- **15260:** a reader used the inode from before a recall timeout.
+- **7760, 10213 and 15504:** a wait for a layout did not notice free space.

@@ -16,6 +16,7 @@ const SCRIPTED_TESTS: &[&str] =
     &["--package=varve-sim", "--test=simulation", "--", "--skip=seeds::"];
 const OVERLOAD_TESTS: &[&str] =
     &["--package=varve-sim", "--test=simulation", "--", "admission::", "overload::", "renewals::"];
+const STORE_TESTS: &[&str] = &["--package=varve-objects", "--test=store"];
 const REPLICA_TESTS: &[&str] = &["--package=varve-replica", "--test=replication"];
 
 #[derive(Deserialize)]
@@ -34,6 +35,9 @@ struct SeededBug {
     /// Selects the kind of run.
     #[serde(default)]
     first_seed: u64,
+    /// The bug needs a crash inside one request, which the tests of `varve-objects` enumerate.
+    #[serde(default)]
+    uses_store_tests: bool,
     /// Replace the seeds and the scripted scenarios.
     #[serde(skip)]
     own_tests: Option<&'static [&'static str]>,
@@ -60,9 +64,11 @@ impl SeededBug {
 fn load_bugs() -> Result<Vec<SeededBug>> {
     let mut bugs = toml::from_str::<Table>(include_str!("../seeded-bugs.toml"))?.bug;
     let mirror_bugs = toml::from_str::<Table>(include_str!("../seeded-mirror-bugs.toml"))?.bug;
-    bugs.extend(
-        mirror_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_MIRROR_SEED, ..bug }),
-    );
+    bugs.extend(mirror_bugs.into_iter().map(|bug| SeededBug {
+        first_seed: FIRST_MIRROR_SEED,
+        own_tests: bug.uses_store_tests.then_some(STORE_TESTS),
+        ..bug
+    }));
     let file_bugs = toml::from_str::<Table>(include_str!("../seeded-file-bugs.toml"))?.bug;
     bugs.extend(file_bugs.into_iter().map(|bug| SeededBug { first_seed: FIRST_FILE_SEED, ..bug }));
     bugs.extend(toml::from_str::<Table>(include_str!("../seeded-client-bugs.toml"))?.bug);

@@ -32,13 +32,18 @@ struct ReadPlan {
     range: Range<u64>,
     /// With their offsets. What leaves the buffers later is on the data servers by then.
     buffered_parts: Vec<(u64, Bytes)>,
+    /// This client has the exclusive lease of `data`.
+    holds_lease: bool,
 }
 
 impl ReadPlan {
     fn new(state: &State, range: &Range<u64>) -> Self {
         let range = limit_range(range, state.get_size());
         let parts = state.get_buffers().flat_map(|it| it.find_extents(range.start, range.end));
-        Self { data: state.get_data().clone(), buffered_parts: parts.collect(), range }
+        let data = state.get_data().clone();
+        let holds_lease =
+            state.get_lease().is_some_and(|it| it.get_generation() == data.generation);
+        Self { data, buffered_parts: parts.collect(), range, holds_lease }
     }
 }
 
@@ -239,7 +244,8 @@ impl OpenFile {
         let io = StripeIo::new(self.get_home(client), data, deadline);
         let read_unit = |(offset, length): (u64, usize)| {
             let (stripe_index, offset) = data.layout.locate_offset(offset);
-            io.read_range(stripe_index, ObjectRange { offset, length: length as u32 })
+            let range = ObjectRange { offset, length: length as u32 };
+            io.read_range(stripe_index, range, plan.holds_lease)
         };
         let list_units = || split_into_units(plan.range.start, plan.range.end);
         let results = try_join_all(Vec::from_iter(list_units().map(read_unit))).await?;

@@ -9,7 +9,7 @@ use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use std::time::Duration;
 use varve_proto::{
-    CopyId, DataState, Errno, MonotonicTime, ObjectRange, Timestamp, WriteId, WriteSummary,
+    CopyId, DataState, Errno, MonotonicTime, ObjectRange, Sharing, Timestamp, WriteId, WriteSummary,
 };
 
 use super::copies::replace_failed_copy;
@@ -76,15 +76,18 @@ impl<'a> StripeIo<'a> {
     }
 
     /// Reads `range`, which lies in one unit. The bytes are short if the unit ends inside it.
+    /// With `holds_lease`, the caller's buffers have every write that only some copies have.
     pub(super) async fn read_range(
         self,
         stripe_index: usize,
         range: ObjectRange,
+        holds_lease: bool,
     ) -> Result<Option<(Bytes, WriteSummary)>, Error> {
         let stripe = self.open_stripe(stripe_index);
+        let has_other_writer = self.data.sharing != Sharing::None && !holds_lease;
         // What a read has returned must survive the loss of any copy, and of the write's client.
         let read = async {
-            match self.data.may_differ || self.data.sharing.is_shared() {
+            match self.data.may_differ || has_other_writer {
                 true => Box::pin(stripe.read_mirrored(range)).await,
                 false => stripe.read_any_copy(range).await,
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use varve_proto::{ChangeOutput, DataChange, Errno, FileIntent, STRIPE_UNIT_BYTES};
+use varve_proto::{ChangeOutput, DataChange, Errno, FileIntent, STRIPE_UNIT_BYTES, Sharing};
 
 use super::check_range;
 use super::home::FileHome;
@@ -67,19 +67,30 @@ impl OpenFile {
             if state.is_release_pending() {
                 continue;
             }
+            let (holder, generation) = (self.service.holder, state.get_data().generation);
+            if state.get_lease().is_none() && state.get_data().sharing == Sharing::Exclusive(holder)
+            {
+                // The home may have refused an abort, whose writes are on only some copies.
+                break DataChange::AbortLease { holder, generation };
+            }
             // The truncation ends the lease. After an unknown outcome, the next write acquires a
             // new one, which makes the home refuse a delayed copy.
-            let generation = state.remove_lease().unwrap_or(state.get_data().generation);
+            let generation = state.remove_lease().unwrap_or(generation);
             break DataChange::Truncate {
-                holder: self.service.holder,
+                holder,
                 generation,
                 eviction_count: state.open_lease.get_verified_eviction_count(),
                 size,
                 acquires_lease: state.has_writable_file(),
             };
         };
+        let is_abort = matches!(change, DataChange::AbortLease { .. });
         let result = self.change_data(client, change).await;
         self.expire_state();
+        if is_abort {
+            result.map_err(Error::into_not_applied)?;
+            return Err(Errno::ESTALE.into());
+        }
         if let Ok(ChangeOutput::Leased { generation }) = result {
             let mut state = self.state.lock();
             state.accept_lease(generation);

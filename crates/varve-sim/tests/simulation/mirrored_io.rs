@@ -94,6 +94,14 @@ impl Scenario {
         });
     }
 
+    /// The worker runs on client 0.
+    fn start_repair_worker(&mut self) {
+        let shard = SingleFileShard(self.files[0].get_handle().inode);
+        self.cluster.spawn_task(0, async move |client| {
+            run_repair_worker(&client, &shard, 600 * SECOND).await.unwrap();
+        });
+    }
+
     fn get_third_server(&self) -> DataServerId {
         DataServerId(3 - self.primary.0 - self.secondary.0)
     }
@@ -318,10 +326,7 @@ fn outdated_worker_neither_commits_a_repair_nor_deletes_a_copy() {
             let mut scenario = Scenario::new(&[1]);
             scenario.remove_other_copies();
             scenario.add_joining_copy(scenario.get_third_server());
-            let shard = SingleFileShard(scenario.files[0].get_handle().inode);
-            scenario.cluster.spawn_task(0, async move |client| {
-                run_repair_worker(&client, &shard, 600 * SECOND).await.unwrap();
-            });
+            scenario.start_repair_worker();
             scenario.cluster.run_for(MILLISECOND * delay_microseconds / 1000);
             scenario.cluster.apply_fault(Fault::PauseClient(0));
             removed_counts
@@ -346,4 +351,30 @@ fn outdated_worker_neither_commits_a_repair_nor_deletes_a_copy() {
         removed_counts.dedup();
         assert_eq!(removed_counts, [1, 0], "the delays must span the whole move");
     }
+}
+
+#[test]
+fn bytes_that_were_read_under_a_dead_clients_lease_survive_the_loss_of_the_primary() {
+    let mut scenario = Scenario::new(&[0]);
+    scenario.leave_write_on_primary(b"later");
+    assert_eq!(scenario.read_bytes(), b"later");
+    let sharing = get_data(&mut scenario.cluster, &scenario.files[1]).sharing;
+    assert!(matches!(sharing, Sharing::Exclusive(_)), "{sharing:?}");
+    scenario.stop_server(scenario.primary);
+    assert_eq!(scenario.read_bytes(), b"later");
+}
+
+#[test]
+fn copy_that_rejoins_with_equal_stamps_has_its_bad_blocks_rewritten() {
+    let mut scenario = Scenario::new(&[1]);
+    scenario.remove_other_copies();
+    scenario.cluster.apply_fault(Fault::DataServer(scenario.secondary, DataFault::CorruptBlock));
+    scenario.start_repair_worker();
+    // No scrub runs in the first second.
+    scenario.cluster.run_for(200 * MILLISECOND);
+    let data = get_data(&mut scenario.cluster, &scenario.files[1]);
+    let servers = Vec::from_iter(data.layout.stripes[0].list_in_sync_copies().map(|it| it.server));
+    assert_eq!(servers, [scenario.primary, scenario.secondary]);
+    scenario.stop_server(scenario.primary);
+    assert_eq!(scenario.read_bytes(), b"first");
 }
