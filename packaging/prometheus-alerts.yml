@@ -108,7 +108,7 @@ groups:
         expr: varve_data_stalled > 0
         labels: {severity: critical}
         annotations:
-          summary: "The disk of data server {{ $labels.server }} has completed no write for 10 s, so clients treat the server as down"
+          summary: "The disk of data server {{ $labels.server }} has stopped completing writes, so clients treat the server as down"
       - alert: VarveDataDiskErrors
         expr: increase(varve_data_disk_errors_total[1h]) > 0
         labels: {severity: warning}

@@ -243,7 +243,7 @@ fn list_data_conditions(status: &DataServerStatus) -> Vec<(&'static str, String)
         conditions.push(("damaged", details));
     }
     if status.is_stalled {
-        conditions.push(("stalled", "its disk has completed no write for 10 s".into()));
+        conditions.push(("stalled", "its disk has stopped completing writes".into()));
     }
     if status.disk_error_count > 0 {
         let count = HumanCount(status.disk_error_count);

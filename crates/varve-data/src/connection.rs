@@ -16,6 +16,7 @@ use varve_proto::{
 
 use crate::disk::LocalDisk;
 use crate::settings::SettingsFile;
+use crate::watchdog::DiskWatchdog;
 
 /// Bound on the requests and unsent replies of one connection.
 const CONNECTION_BUFFER_BYTES: usize = 16 << 20;
@@ -35,6 +36,7 @@ type ReplySender = mpsc::UnboundedSender<BulkFrame<OwnedSemaphorePermit>>;
 /// What all connections share.
 pub(crate) struct Service {
     pub store: Store<LocalDisk>,
+    pub watchdog: DiskWatchdog,
     settings: SettingsFile,
     start_time: Instant,
     write_buffers: Arc<Semaphore>,
@@ -43,11 +45,23 @@ pub(crate) struct Service {
 impl Service {
     pub(crate) fn new(store: Store<LocalDisk>, settings: SettingsFile) -> Self {
         let write_buffers = Arc::new(Semaphore::new(WRITE_BUFFER_BYTES));
-        Self { store, settings, start_time: Instant::now(), write_buffers }
+        Self {
+            store,
+            watchdog: DiskWatchdog::default(),
+            settings,
+            start_time: Instant::now(),
+            write_buffers,
+        }
     }
 
     pub(crate) fn get_status(&self) -> DataServerStatus {
-        self.settings.complete_status(self.store.get_status(self.start_time.elapsed()))
+        self.complete_status(self.store.get_status(self.start_time.elapsed()))
+    }
+
+    /// Adds what the store does not know to its `status`.
+    fn complete_status(&self, mut status: DataServerStatus) -> DataServerStatus {
+        status.is_stalled = self.watchdog.is_disk_stalled(status.is_stalled);
+        self.settings.complete_status(status)
     }
 
     pub(crate) async fn serve_connection(self: Arc<Self>, stream: TlsStream) -> io::Result<()> {
@@ -62,14 +76,15 @@ impl Service {
         }
     }
 
-    /// Lets the client tell a slow disk from a dead server.
+    /// Lets the client tell a slow disk from a dead server. A hung disk is reported at once.
     async fn send_heartbeats(
         &self,
         slots: &Arc<Semaphore>,
         replies: &ReplySender,
     ) -> io::Result<()> {
+        let mut disk_changes = self.watchdog.subscribe_to_changes();
         loop {
-            tokio::time::sleep(HEARTBEAT_PERIOD).await;
+            let _ = tokio::time::timeout(HEARTBEAT_PERIOD, disk_changes.changed()).await;
             self.send_status(HEARTBEAT_TAG, slots, replies).await?;
         }
     }
@@ -122,13 +137,16 @@ impl Service {
                     continue;
                 }
                 DataRequest::Read { range, .. } => range.length as usize,
-                DataRequest::ReadUnit { .. } => STRIPE_UNIT_BYTES as usize,
+                DataRequest::ReadUnit { .. } | DataRequest::VerifyUnit { .. } => {
+                    STRIPE_UNIT_BYTES as usize
+                }
                 DataRequest::List { .. } | DataRequest::Inspect { .. } => MAX_DATA_PAYLOAD_BYTES,
                 _ => payload.len(),
             };
             let buffer = acquire_permits(&buffers, byte_count.max(MIN_REQUEST_BYTES));
             let buffer = tokio::time::timeout(IDLE_TIMEOUT, buffer).await?;
             let write_buffer = acquire_permits(&self.write_buffers, payload.len()).await;
+            let running_request = self.watchdog.register_request();
             let service = self.clone();
             let session = session.clone();
             let replies = replies.clone();
@@ -155,12 +173,13 @@ impl Service {
                 drop(payload);
                 let Some(mut response) = response else { return };
                 if let Ok(DataOutput::Status(status)) = &mut response.reply {
-                    *status = service.settings.complete_status(*status);
+                    *status = service.complete_status(*status);
                 }
                 let frame = BulkFrame::new(tag, &response.reply, vec![response.payload], buffer);
                 service.store.call_when_durable(response.position, move || {
                     // Until now, the journal's batch held a copy of the payload.
                     drop(write_buffer);
+                    drop(running_request);
                     let _ = replies.send(frame);
                 });
             });

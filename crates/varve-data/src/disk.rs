@@ -3,12 +3,13 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{Dev, FallocateFlags, OFlags};
 use varve_log::DirectoryStorage;
 use varve_log::server_directory::lock_directory;
 use varve_net::{ClusterId, PAYLOAD_ALIGNMENT};
@@ -19,6 +20,7 @@ use crate::directory::{
     FORMAT_VERSION, INCARNATIONS_FILE_NAME, Identity, JOURNAL_DIRECTORY_NAME,
     OBJECTS_DIRECTORY_NAME,
 };
+use crate::disk_counters::DiskCounters;
 use crate::incarnations::append_incarnation;
 use crate::index_store::IndexStore;
 use crate::migration::{convert_format_1, convert_format_2};
@@ -29,6 +31,7 @@ const MIN_DIRECT_BYTES: usize = 256 << 10;
 const MAX_RESERVED_BYTES: u64 = 512 << 20;
 const MAX_RESERVED_INODE_COUNT: u64 = 1024;
 const FULL_DISK_RETRY_DELAY: Duration = Duration::from_millis(200);
+const PROBE_FILE_NAME: &str = "probe";
 
 /// A formatted directory, locked against other processes.
 pub struct LocalDisk {
@@ -38,6 +41,8 @@ pub struct LocalDisk {
     index: IndexStore,
     /// Holds the lock. Open since the start, so `syncfs` reports every write-back error since then.
     directory: File,
+    device: Dev,
+    object_write_count: AtomicU64,
 }
 
 impl LocalDisk {
@@ -57,7 +62,15 @@ impl LocalDisk {
         }
         let index = IndexStore::open_directory(path, is_full(&directory))
             .context("cannot open the index")?;
-        let disk = Self { id: DiskId(identity.disk), path: path.into(), files, index, directory };
+        let disk = Self {
+            id: DiskId(identity.disk),
+            path: path.into(),
+            files,
+            index,
+            device: directory.metadata()?.dev(),
+            directory,
+            object_write_count: AtomicU64::new(0),
+        };
         if identity.data_format_version == 2 {
             convert_format_2(&disk).context("cannot convert format 2")?;
             identity.data_format_version = FORMAT_VERSION;
@@ -75,6 +88,18 @@ impl LocalDisk {
     /// Reads some rows from the key `start` on in both copies of the index. Returns the next key.
     pub fn verify_index_rows(&self, start: &[u8]) -> Option<Vec<u8>> {
         self.index.verify_rows(start)
+    }
+
+    /// Makes one small write durable.
+    pub(crate) fn write_probe(&self) -> io::Result<()> {
+        let path = self.path.join(PROBE_FILE_NAME);
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all_at(&[1], 0)?;
+        file.sync_data()
+    }
+
+    pub(crate) fn read_counters(&self) -> DiskCounters {
+        DiskCounters::read_for_device(self.device, self.object_write_count.load(Relaxed))
     }
 }
 
@@ -167,6 +192,7 @@ impl Disk for LocalDisk {
             && rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok()
         {
             let result = file.write_all_at(data, offset);
+            self.object_write_count.fetch_add(1, Relaxed);
             rustix::fs::fcntl_setfl(file, OFlags::empty())?;
             return result;
         }
@@ -190,7 +216,9 @@ impl Disk for LocalDisk {
     }
 
     fn sync_object(&self, file: &File) -> io::Result<()> {
-        file.sync_data()
+        file.sync_data()?;
+        self.object_write_count.fetch_add(1, Relaxed);
+        Ok(())
     }
 
     fn sync_object_name(&self, id: ObjectId) -> io::Result<()> {

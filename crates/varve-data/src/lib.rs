@@ -3,6 +3,7 @@
 mod connection;
 mod directory;
 mod disk;
+mod disk_counters;
 mod incarnations;
 mod index_copy;
 mod index_store;
@@ -12,6 +13,7 @@ mod migration;
 mod object_files;
 mod server;
 mod settings;
+mod watchdog;
 
 pub use directory::format_data_server;
 pub use disk::LocalDisk;

@@ -20,7 +20,7 @@ pub(crate) fn encode_metrics(
         ("capacity_inodes", "Inodes of the file system, or 0", status.total_inode_count),
         ("full", "1 if the server refuses new files", status.is_full().into()),
         ("nearly_full", "1 if new files avoid the server", status.is_nearly_full().into()),
-        ("stalled", "1 if the disk has completed no write for 10 s", status.is_stalled.into()),
+        ("stalled", "1 if the disk has stopped completing writes", status.is_stalled.into()),
         ("damaged_objects", "Objects that lack committed bytes", status.damaged_object_count),
     ] {
         registry.register(name, help, ConstGauge::new(value));

@@ -67,6 +67,10 @@ pub fn run_data_server(args: DataArgs) -> anyhow::Result<()> {
         let service = service.clone();
         move || maintain_index(&service.store)
     })?;
+    std::thread::Builder::new().name("varve-watchdog".into()).spawn({
+        let service = service.clone();
+        move || service.watchdog.monitor_disk(service.store.get_disk())
+    })?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(std::thread::available_parallelism()?.get().min(MAX_NETWORK_THREAD_COUNT))
         .thread_name("varve-data")

@@ -39,4 +39,5 @@ pub use scrub::Scrubber;
 pub use session::Session;
 #[cfg(feature = "test-support")]
 pub use simulated::SimulatedDisk;
+pub use stall::STALL_TIMEOUT;
 pub use store::{Response, Store, StoreSettings};

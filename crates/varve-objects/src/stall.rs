@@ -1,9 +1,9 @@
-//! Notices a disk that has stopped completing writes, while the server itself still answers.
+//! Notices a journal that has stopped committing, while the server itself still answers.
 
 use std::time::Duration;
 
-/// A busy disk completes some write in far less time.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A saturated disk can exceed this, so the driver ignores a stall while the disk is busy.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct StallDetector {

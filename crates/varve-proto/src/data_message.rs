@@ -285,7 +285,7 @@ pub struct DataServerStatus {
     /// Damage has destroyed journal records or index rows at some time. An object may therefore lack
     /// a version although another has a later one.
     pub has_lost_records: bool,
-    /// Writes are waiting, and none has become durable for 10 s. Clients treat the server as silent.
+    /// The disk has stopped completing writes. Clients treat the server as silent.
     pub is_stalled: bool,
     pub disk_error_count: u64,
     pub scrubbed_bytes: u64,

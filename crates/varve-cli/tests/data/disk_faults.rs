@@ -1,6 +1,7 @@
 //! Power loss, full disks and failing disks. These tests need root and loop devices.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use varve_client::OpenOptions;
@@ -167,8 +168,12 @@ async fn writes_continue_without_a_disk_that_hangs_under_a_live_server() {
     let _freeze = disk.freeze_disk();
     let expected = generate_bytes(2, 3 * MIB);
     let file = client.open("/file", OpenOptions::WRITE).await.unwrap();
+    let start_time = Instant::now();
     file.write_at(0, &expected).await.unwrap();
     file.close().await.unwrap();
+    // It takes 2.3 s on an idle machine. The journal's own timeout would take over 10 s.
+    let duration = start_time.elapsed();
+    assert!(duration < Duration::from_secs(8), "the write and the close took {duration:?}");
     assert_same_bytes(&read_file(&create_client(&cluster), "/file").await.unwrap(), &expected, 0);
     let new_file = client.create_and_open("/new", 0o644).await.unwrap();
     assert_eq!(get_stripe_servers(&client, &new_file).await, [get_data_server(1)]);

@@ -59,6 +59,9 @@ pub(super) struct Link {
     reply_senders: BTreeMap<u64, ReplySender>,
     /// Ends with each message from a server whose disk is not stalled.
     pub(super) silence: Option<Silence>,
+    /// Since when the server has reported a stall. It outlasts a disconnection, because a new
+    /// connection waits for the old one's hung requests.
+    pub(super) stall_time: Option<MonotonicTime>,
 
     /// Locked after the link.
     pub(super) ledger: Arc<Mutex<Ledger>>,
@@ -85,6 +88,7 @@ impl Link {
             last_tag: HEARTBEAT_TAG,
             reply_senders: BTreeMap::new(),
             silence: None,
+            stall_time: None,
             ledger: Arc::default(),
             hold_term: config.hold_term,
             renewal_tag: None,
@@ -183,6 +187,7 @@ impl Link {
         self.silence_deadline = now + self.silence_timeout;
         if let Ok(DataOutput::Status(status)) = reply {
             self.status = status;
+            self.stall_time = status.is_stalled.then(|| self.stall_time.unwrap_or(now));
             if self.phase == Phase::Attaching(tag) {
                 self.phase = Phase::Connected;
                 self.failure = None;

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use varve_proto::{DataServerId, MonotonicTime};
+use varve_proto::{DataCopy, DataServerId, MonotonicTime};
 
 use super::DataEngine;
 
 /// A live server sends a heartbeat each second, however slow its disk is.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server reports a stall only after its own timeout. This lets it answer from its caches, and lets
+/// the other servers report a stall with the same cause.
+const STALLED_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// A longer gap between checks may be a pause of this client, whose replies are then unread.
 const MAX_CHECK_GAP: Duration = Duration::from_secs(1);
@@ -20,8 +23,23 @@ pub(super) struct Silence {
 }
 
 impl DataEngine {
-    /// Returns once `server` has been silent or disconnected for [`SILENCE_TIMEOUT`]. All callers
-    /// share that time, so an outage delays only the first.
+    /// Like [`Self::wait_for_silence`], but waits on while `server` and all in-sync `copies` report
+    /// a stall. Their disks then most likely share the cause, and removing a copy would not help.
+    pub(super) async fn wait_for_failover(&self, server: DataServerId, copies: &[DataCopy]) {
+        let reports_stall = |server| self.get_status(server).is_ok_and(|it| it.is_stalled);
+        loop {
+            self.wait_for_silence(server).await;
+            if !(reports_stall(server)
+                && copies.iter().all(|it| it.is_joining || reports_stall(it.server)))
+            {
+                return;
+            }
+            self.sleep(MAX_CHECK_GAP).await;
+        }
+    }
+
+    /// Returns once `server` has been silent or disconnected for [`SILENCE_TIMEOUT`], or its disk is
+    /// stalled. All callers share that time, so an outage delays only the first.
     pub(crate) async fn wait_for_silence(&self, server: DataServerId) {
         loop {
             let now = self.get_time();
@@ -33,7 +51,10 @@ impl DataEngine {
                     start_time = start_time.min(link.disconnect_time);
                 }
                 link.silence = Some(Silence { start_time, check_time: now });
-                start_time + SILENCE_TIMEOUT
+                match link.stall_time {
+                    Some(stall_time) => start_time.max(stall_time) + STALLED_SILENCE_TIMEOUT,
+                    None => start_time + SILENCE_TIMEOUT,
+                }
             });
             if now >= deadline {
                 return;

@@ -101,7 +101,7 @@ impl StripeCopies<'_> {
                     if error.is_retryable() && self.engine.get_time() < self.deadline => error,
                 result => return result,
             },
-            () = self.engine.wait_for_silence(copy.server) => {
+            () = self.engine.wait_for_failover(copy.server, self.list_copies()) => {
                 let timeout = Error::DataUnavailable { server: copy.server, cause: Cause::Timeout };
                 self.engine.get_status(copy.server).err().unwrap_or(timeout)
             }

@@ -1,0 +1,162 @@
+//! Tells a hung disk from a busy one, so that clients leave only the former.
+//!
+//! A request's latency cannot do that, because it includes the wait behind other requests. A slow
+//! request therefore only starts a *probe*: one small synchronous write. The disk is hung if
+//! neither the probe nor any other write completes for [`HUNG_TICK_COUNT`] ticks.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use varve_objects::STALL_TIMEOUT;
+
+use crate::disk::LocalDisk;
+
+const TICK_PERIOD: Duration = Duration::from_millis(100);
+/// The timeout is in ticks, so that a pause of the whole process does not count. The probe starts
+/// up to two ticks after the request, which gives 2 s in all.
+const HUNG_TICK_COUNT: u32 = 18;
+/// Ends the wait for a hung file system on a device that others keep busy: 60 s.
+const MAX_PROBE_TICK_COUNT: u32 = 600;
+
+/// The ticks for which a probe has run.
+#[derive(Default)]
+struct ProbeTimer {
+    tick_count: u32,
+    last_busy_tick: u32,
+}
+
+impl ProbeTimer {
+    /// Returns whether the disk is hung.
+    fn add_tick(&mut self, is_busy: bool) -> bool {
+        self.tick_count += 1;
+        if is_busy {
+            self.last_busy_tick = self.tick_count;
+        }
+        self.tick_count >= MAX_PROBE_TICK_COUNT.min(self.last_busy_tick + HUNG_TICK_COUNT)
+    }
+}
+
+#[derive(Default)]
+struct Requests {
+    next_sequence: u64,
+    running_sequences: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct DiskWatchdog {
+    requests: Arc<Mutex<Requests>>,
+    is_hung: watch::Sender<bool>,
+    /// When other I/O last completed while a probe was waiting.
+    last_busy_time: Mutex<Option<Instant>>,
+}
+
+/// A request counts as running until this is dropped.
+pub(crate) struct RunningRequest {
+    requests: Arc<Mutex<Requests>>,
+    sequence: u64,
+}
+
+impl Drop for RunningRequest {
+    fn drop(&mut self) {
+        self.requests.lock().running_sequences.remove(&self.sequence);
+    }
+}
+
+impl DiskWatchdog {
+    pub(crate) fn register_request(&self) -> RunningRequest {
+        let mut requests = self.requests.lock();
+        let sequence = requests.next_sequence;
+        requests.next_sequence += 1;
+        requests.running_sequences.insert(sequence);
+        RunningRequest { requests: self.requests.clone(), sequence }
+    }
+
+    /// Returns whether the disk is hung, or `is_journal_stalled` although the disk is not busy.
+    pub(crate) fn is_disk_stalled(&self, is_journal_stalled: bool) -> bool {
+        let is_busy = || self.last_busy_time.lock().is_some_and(|it| it.elapsed() < STALL_TIMEOUT);
+        *self.is_hung.borrow() || (is_journal_stalled && !is_busy())
+    }
+
+    /// The receiver sees the start and the end of each hang.
+    pub(crate) fn subscribe_to_changes(&self) -> watch::Receiver<bool> {
+        self.is_hung.subscribe()
+    }
+
+    /// Never returns.
+    pub(crate) fn monitor_disk(&self, disk: &LocalDisk) {
+        // The first probe needs no request. It allocates the block that later ones overwrite.
+        loop {
+            thread::scope(|scope| self.wait_for_probe(disk, &scope.spawn(|| disk.write_probe())));
+            self.wait_for_slow_request();
+        }
+    }
+
+    /// Returns once a request has run for a whole tick.
+    fn wait_for_slow_request(&self) {
+        loop {
+            let next_sequence = self.requests.lock().next_sequence;
+            thread::sleep(TICK_PERIOD);
+            if self.requests.lock().running_sequences.first().is_some_and(|it| *it < next_sequence)
+            {
+                return;
+            }
+        }
+    }
+
+    /// A probe that fails also shows that the disk answers.
+    fn wait_for_probe(&self, disk: &LocalDisk, probe: &ScopedJoinHandle<io::Result<()>>) {
+        let mut previous = disk.read_counters();
+        let mut timer = ProbeTimer::default();
+        loop {
+            thread::sleep(TICK_PERIOD);
+            if probe.is_finished() {
+                return self.set_hung(false);
+            }
+            let current = disk.read_counters();
+            let is_busy = current.is_busy_since(previous, TICK_PERIOD);
+            previous = current;
+            if is_busy {
+                *self.last_busy_time.lock() = Some(Instant::now());
+            }
+            if timer.add_tick(is_busy) {
+                self.set_hung(true);
+            }
+        }
+    }
+
+    fn set_hung(&self, is_hung: bool) {
+        if self.is_hung.send_if_modified(|value| std::mem::replace(value, is_hung) != is_hung) {
+            match is_hung {
+                true => tracing::error!("the disk has stopped completing writes"),
+                false => tracing::info!("the disk completes writes again"),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the time from the start of a probe that never ends until the disk counts as hung.
+    fn measure_detection_time(is_busy_at_tick: impl Fn(u32) -> bool) -> Duration {
+        let mut timer = ProbeTimer::default();
+        TICK_PERIOD * (1..).find(|tick| timer.add_tick(is_busy_at_tick(*tick))).unwrap()
+    }
+
+    #[test]
+    fn timeout_counts_from_the_last_completed_io() {
+        assert_eq!(measure_detection_time(|_| false), Duration::from_millis(1800));
+        assert_eq!(measure_detection_time(|tick| tick <= 50), Duration::from_millis(6800));
+    }
+
+    #[test]
+    fn disk_with_one_completion_in_1800_ms_may_delay_a_probe_for_a_minute() {
+        assert_eq!(measure_detection_time(|tick| tick % 18 == 0), Duration::from_secs(60));
+    }
+}
