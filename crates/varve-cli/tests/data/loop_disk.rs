@@ -90,6 +90,10 @@ impl LoopDisk {
         varve_cluster::testing::wait_until("the disk is unmounted", || {
             CommandOutput::capture(Command::new("umount").arg(path)).exit_code == Some(0)
         });
+        // Each mount namespace that was created meanwhile has a copy of the mount, whose shut-down
+        // superblock the next mount would share. Removing the mount point detaches those copies.
+        fs::remove_dir(path).unwrap();
+        fs::create_dir(path).unwrap();
         self.mount_image();
     }
 }
