@@ -10,6 +10,7 @@ use varve_net::{ClusterConfig, ServerAddress, ServerEntry};
 
 use crate::creation::FIRST_EPHEMERAL_PORT;
 use crate::local_cluster::{ignore_not_found, list_configured_servers, run_for_each_server};
+use crate::ports::BLOCK_PORT_COUNT;
 use crate::{DEFAULT_BASE_PORT, LocalCluster, PortRange};
 
 const STAGING_FILE_NAME: &str = "cluster.toml.growing";
@@ -91,7 +92,11 @@ fn reserve_ports(config: &ClusterConfig, port_count: usize) -> anyhow::Result<Po
         .flat_map(|entry| [Some(&entry.address), entry.metrics_address.as_ref()])
         .filter_map(|address| address?.rsplit(':').next()?.parse::<u16>().ok())
         .fold(DEFAULT_BASE_PORT, u16::max);
-    let first_port = (highest_port / 100 + 1).saturating_mul(100);
+    // Another cluster could take a further block while the added servers are stopped.
+    if let Some(ports) = PortRange::extend_block(highest_port, port_count) {
+        return Ok(ports);
+    }
+    let first_port = (highest_port / BLOCK_PORT_COUNT + 1).saturating_mul(BLOCK_PORT_COUNT);
     let end_port = if first_port < FIRST_EPHEMERAL_PORT { FIRST_EPHEMERAL_PORT } else { u16::MAX };
     PortRange::reserve(first_port..end_port, port_count)
 }

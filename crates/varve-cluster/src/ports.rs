@@ -8,7 +8,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use anyhow::Context;
 
 /// Ranges start at multiples of this count, and are reserved in blocks of it.
-const BLOCK_PORT_COUNT: u16 = 100;
+pub(crate) const BLOCK_PORT_COUNT: u16 = 100;
 
 /// Consecutive free ports. While the value lives, no process obtains them from [`Self::reserve`].
 #[derive(Debug)]
@@ -26,6 +26,16 @@ impl PortRange {
             .take_while(|&base_port| usize::from(base_port) + port_count <= end_port)
             .find_map(|base_port| Self::reserve_at(base_port, port_count))
             .with_context(|| format!("no {port_count} consecutive free ports in {candidates:?}"))
+    }
+
+    /// Returns the `port_count` ports after `port`, if they are free and in its block. They need no
+    /// lock, because that block belongs to the cluster that has `port`.
+    pub(crate) fn extend_block(port: u16, port_count: usize) -> Option<Self> {
+        let is_in_block =
+            usize::from(port % BLOCK_PORT_COUNT) + port_count < BLOCK_PORT_COUNT.into();
+        let last_port = port.checked_add(port_count as u16)?;
+        (is_in_block && (port + 1..=last_port).all(|port| check_port(port).is_ok()))
+            .then(|| Self { base_port: port + 1, _block_locks: Vec::new() })
     }
 
     fn reserve_at(base_port: u16, port_count: usize) -> Option<Self> {

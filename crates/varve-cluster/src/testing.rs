@@ -25,7 +25,9 @@ use crate::{ClusterSpecification, LocalCluster, PortRange};
 
 /// The ports that tests reserve. They are below the ephemeral range.
 pub const TEST_PORTS: Range<u16> = 10000..20000;
-/// Ports that a test cluster reserves beyond its own, for servers that a test adds.
+/// Ports that a test cluster reserves after its own, which `varve cluster grow` takes.
+const GROWTH_PORT_COUNT: usize = 20;
+/// Ports that it reserves after those, for servers whose address a test chooses.
 const SPARE_PORT_COUNT: usize = 20;
 const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -111,7 +113,7 @@ impl TestCluster {
 
     /// Reserves ports and an empty directory, for tests that create the cluster themselves.
     pub fn reserve(program: impl Into<PathBuf>, mut specification: ClusterSpecification) -> Self {
-        let port_count = specification.get_port_count() + SPARE_PORT_COUNT;
+        let port_count = specification.get_port_count() + GROWTH_PORT_COUNT + SPARE_PORT_COUNT;
         let ports = PortRange::reserve(TEST_PORTS, port_count).unwrap();
         specification.base_port = Some(ports.base_port);
         let temporary_directory = TempDir::with_prefix("varve-test-").unwrap();
@@ -128,7 +130,8 @@ impl TestCluster {
     /// Returns a reserved port that no server uses. `index` is below 20.
     pub fn get_spare_port(&self, index: usize) -> u16 {
         assert!(index < SPARE_PORT_COUNT);
-        self.ports.base_port + (self.specification.get_port_count() + index) as u16
+        self.ports.base_port
+            + (self.specification.get_port_count() + GROWTH_PORT_COUNT + index) as u16
     }
 
     /// Returns a path for the test's own use, outside the cluster's directory.
