@@ -28,10 +28,16 @@ populated clusters were clean. Cells list the runs in order. A bold ratio marks 
 | A pass that compares only sizes and times, s | The same runs | 1.41, 1.39, 1.30 with `--quick` | **1.83** |
 | Cores that waited for the host | 0.08, 0.14, 0.08 | 0.13, 0.07, 0.10 | |
 
-No run isolated a cause, so these are suspects:
+**The shard count explains the loss of `climate`.** d7b9d99 and 819ea4e alternated three times with each count, on an empty namespace,
+in thousands of cross-server operations per second:
 
-- **`climate` lost 29% of its peak rate, and `populate` 22%.** Four times as many shards have smaller batches. A single
-  [earlier run](host-layer.md) with 64 clients lost 26% with four shards per server. `--shards 16` would test this.
+| Shards | d7b9d99 | 819ea4e |
+|---|---|---|
+| 16 | 251, 271, 313 | 266, 271, 290 |
+| 64 | 218, 224, 263 | 206, 221, 228 |
+
+No run isolated the other causes, so these are suspects:
+
 - **Writing small files takes 24% longer on a mount and 52% longer in an import.** Each file is now synced on two data servers, and here
   all of them share one disk. [One copy against two](../docs/data.md#speed) showed a similar cost for new files, 38%.
 - **A repeated import takes three times as long.** It now reads both sides, [by design](import.md). That does not explain `--quick`,
