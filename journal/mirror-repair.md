@@ -73,8 +73,15 @@ nothing where servers share a disk.
 Of 22 seeded bugs, 1,500 random seeds caught 13, and existing tests 2 more. Random runs destroy data on one server only, and rarely
 pause a worker at the one step that matters. Five scripted scenarios in `mirrored_io.rs` now catch 6 of the other 7.
 
-The last, "a torn unit keeps its stamp", was dropped from the list uncaught. Such a unit's blocks also fail their checksums, which
-probably repairs it anyway.
+The last, "a torn unit keeps its stamp", was first dropped uncaught, on the guess that such blocks fail their checksums. They do not:
+a torn block accepts any bytes. A test of the store now tears an overwrite at each disk operation.
+
+## A full copy
+
+Rule 8 first removed an in-sync copy that had no space for a write that the primary had applied, which left the committed bytes with one
+copy. Waiting for space would block readers. The full copy now becomes the primary: it has every committed write, so this is as safe as
+removing the primary of three copies, and reverting the write needs no space. Two full copies may each lack a block of the other in one
+unit, so a copy is promoted once per comparison, and then removed. The model does not include this transition; the simulator does.
 
 ## On separate machines
 

@@ -56,6 +56,8 @@ pub struct DataState {
     pub removed_copies: Vec<RemovedCopy>,
     /// A write may have reached only some in-sync copies, so a read must make them equal.
     pub may_differ: bool,
+    /// The subjects of `CopyChange::Promote` since the copies were last compared.
+    pub promoted_copies: Vec<CopyId>,
     /// A data server that has applied an epoch refuses the requests of earlier ones.
     pub epoch: DataEpoch,
     /// Every in-sync copy has durably applied this epoch and its truncations.
@@ -134,6 +136,17 @@ impl DataState {
             confirmed_epoch: if copy.is_joining { DataEpoch(0) } else { self.confirmed_epoch },
             version: self.copy_versions.get_version(copy.get_id()),
         }
+    }
+
+    /// Returns the stripe index and the copy index of `id`, if it may become the primary. It may do
+    /// so once per comparison, or two full copies that each lack a block of the other would alternate.
+    pub fn find_promotable_copy(&self, id: CopyId) -> Option<(usize, usize)> {
+        let (stripe_index, copy) = self.layout.find_copy(id)?;
+        let copy_index =
+            self.layout.stripes[stripe_index].copies.iter().position(|it| it == copy)?;
+        let is_promotable =
+            copy_index > 0 && !copy.is_joining && !self.promoted_copies.contains(&id);
+        is_promotable.then_some((stripe_index, copy_index))
     }
 
     /// Raises the disk versions of the listed copies to those in `versions`.

@@ -19,9 +19,9 @@ const SURVIVOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for the other stripes of a silent server, which the caller does not need yet.
 const OTHER_SURVIVOR_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Records the incarnation of the copy of `error`, or removes that copy. Returns whether the file's
-/// epoch now exceeds that of `data`. If it does not, the stripe has no reachable copy yet. In both
-/// cases the caller rereads the inode and repeats its request, until its deadline.
+/// Records the incarnation of the copy of `error`, or promotes or removes it. Returns whether the
+/// file's epoch now exceeds that of `data`. If it does not, the stripe has no reachable copy yet. In
+/// both cases the caller rereads the inode and repeats its request, until its deadline.
 pub(super) async fn replace_failed_copy(
     home: FileHome<'_>,
     data: &DataState,
@@ -36,6 +36,10 @@ pub(super) async fn replace_failed_copy(
             let mut changes = list_incarnation_changes(home, data);
             changes.push(CopyChange::RecordIncarnation { server, incarnation });
             changes
+        }
+        // Reverting the unfinished write needs no space, and keeps all copies of the committed bytes.
+        CopyFailure::NoSpace if data.find_promotable_copy(error.copy).is_some() => {
+            vec![CopyChange::Promote(error.copy)]
         }
         _ => {
             let is_silent = matches!(error.failure, CopyFailure::Silent(_));

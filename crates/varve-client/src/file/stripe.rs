@@ -9,7 +9,8 @@ use futures::future::select_all;
 use futures::stream::FuturesUnordered;
 use std::time::Duration;
 use varve_proto::{
-    CopyId, DataState, Errno, MonotonicTime, ObjectRange, Sharing, Timestamp, WriteId, WriteSummary,
+    CopyId, DataChange, DataState, Errno, MonotonicTime, ObjectRange, Sharing, Timestamp, WriteId,
+    WriteSummary,
 };
 
 use super::copies::replace_failed_copy;
@@ -127,9 +128,17 @@ impl<'a> StripeIo<'a> {
         let stripe = self.open_stripe(stripe_index);
         let write = stripe.write_shared(write, id, time);
         let Some(result) = self.run_operation(stripe_index, write).await else { return Ok(None) };
-        // Readers see what the primary has applied, so the write can no longer be refused.
-        let is_applied = |_| !stripe.get_summary().copy_versions.is_empty();
-        Ok(self.handle_result(result, is_applied).await?.map(|()| stripe.get_summary()))
+        // A write that only some copies have must be completed or reverted, in a new epoch.
+        let is_applied = !stripe.get_summary().copy_versions.is_empty();
+        if let Err(CopyError { copy, failure: CopyFailure::NoSpace }) = result
+            && copy == self.data.layout.stripes[stripe_index].get_primary().get_id()
+            && is_applied
+        {
+            // The other copies' stamps then no longer cover the primary's.
+            self.home.change_data_until(DataChange::RaiseEpoch, self.deadline).await?;
+            return Err(Errno::ENOSPC.into());
+        }
+        Ok(self.handle_result(result, |_| is_applied).await?.map(|()| stripe.get_summary()))
     }
 
     /// Applies the epoch and its truncations on all copies, and returns the writes that they hold.
@@ -170,7 +179,7 @@ impl<'a> StripeIo<'a> {
     }
 
     /// After a failure, records a copy's new incarnation or removes it, if that lets the operation
-    /// succeed. A copy without space is removed only if it is joining or `is_dispensable`.
+    /// succeed. A copy without space fails it, unless the copy is joining or `is_dispensable`.
     async fn handle_result<T>(
         self,
         result: Result<T, CopyError>,

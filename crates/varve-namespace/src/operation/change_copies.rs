@@ -27,6 +27,7 @@ pub(super) fn change_copies(
                 }
             }
             CopyChange::Remove(id) => remove_copy(data, id)?,
+            CopyChange::Promote(id) => promote_copy(data, id)?,
             CopyChange::Add { stripe_index, server, incarnation } => {
                 add_copy(data, stripe_index, server, incarnation)?
             }
@@ -46,7 +47,16 @@ fn remove_copy(data: &mut DataState, id: CopyId) -> Result<(), Errno> {
     let primary_index = copies.iter().position(|copy| !copy.is_joining).ok_or(Errno::EINVAL)?;
     copies.swap(0, primary_index);
     data.copy_versions.remove_version(id);
+    data.promoted_copies.retain(|promoted| *promoted != id);
     data.removed_copies.push(RemovedCopy { stripe_index: stripe_index as u8, id });
+    Ok(())
+}
+
+fn promote_copy(data: &mut DataState, id: CopyId) -> Result<(), Errno> {
+    let (stripe_index, copy_index) = data.find_promotable_copy(id).ok_or(Errno::EINVAL)?;
+    data.layout.stripes[stripe_index].copies.swap(0, copy_index);
+    data.promoted_copies.push(id);
+    data.may_differ = true;
     Ok(())
 }
 
@@ -83,6 +93,7 @@ pub(super) fn finish_repair(
         copy.is_joining = false;
     }
     data.may_differ &= data.sharing.is_shared();
+    data.promoted_copies.clear();
     data.layout.revision += 1;
     Ok(())
 }

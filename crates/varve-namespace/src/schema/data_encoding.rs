@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    Barrier, ClientId, CopyVersions, DataCopy, DataEpoch, DataPolicy, DataServerId, DataState,
-    DataStripe, FileGeneration, LayoutSegment, PendingAppend, RemovedCopy, Sharing, Timestamp,
-    Truncation,
+    Barrier, ClientId, CopyId, CopyVersions, DataCopy, DataEpoch, DataPolicy, DataServerId,
+    DataState, DataStripe, FileGeneration, LayoutSegment, PendingAppend, RemovedCopy, Sharing,
+    Timestamp, Truncation,
 };
 
 /// Stripes as they are created: all copies are in sync, and on servers that hold a primary.
@@ -117,4 +117,5 @@ define_fields! {
     MappingHolder(Option<ClientId>) = mapping_holder,
     EvictionCount(u64) = eviction_count,
     AbortedGeneration(Option<FileGeneration>) = aborted_generation,
+    PromotedCopies(Vec<CopyId>) = promoted_copies,
 }

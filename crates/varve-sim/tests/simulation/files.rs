@@ -3,19 +3,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use varve_client::{File, OpenOptions};
+use varve_client::{Error, File, OpenOptions};
 use varve_proto::{
     DataServerId, Errno, LockClass, LockMode, LockRequest, STRIPE_UNIT_BYTES, Space,
 };
-use varve_sim::{
-    Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, Task, run_campaign,
-};
+use varve_sim::{Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machine, Task};
 
+use crate::file_support::{HOLD_TERM, check_seeds, open_shared_file, read_bytes};
 use crate::support::{MILLISECOND, SECOND};
 
 /// One seed in eight has a sole writer, so about 1,000 have several.
 const SEED_COUNT: u64 = 1150;
-pub(crate) const HOLD_TERM: Duration = Duration::from_secs(3);
 
 const EXPECTED_MARKS: &[&str] = &[
     "data_server_crashed_inside_an_operation",
@@ -27,31 +25,7 @@ const EXPECTED_MARKS: &[&str] = &[
 
 #[test]
 fn quick_file_seeds_pass() {
-    let report = run_campaign(FIRST_FILE_SEED..FIRST_FILE_SEED + SEED_COUNT, 6, 1);
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-    assert_eq!(report.passed_count, SEED_COUNT);
-    for name in EXPECTED_MARKS {
-        assert!(report.marks.contains_key(name), "no seed reached {name}");
-    }
-}
-
-/// Returns a cluster with one data server, and a file of five bytes that both clients have open.
-pub(crate) fn open_shared_file() -> (Cluster, [Rc<File>; 2]) {
-    let mut config = ClusterConfig { data_server_count: 1, ..ClusterConfig::new(2, 1) };
-    config.settings.hold_term = HOLD_TERM;
-    config.is_tracing = std::env::var_os("VARVE_TRACE").is_some();
-    let mut cluster = Cluster::start_cluster(config);
-    cluster.run_task(0, async |client| {
-        let file = client.create_and_open("/file", 0o666).await.unwrap();
-        file.write_at(0, b"first").await.unwrap();
-        file.close().await.unwrap();
-    });
-    let files = [0, 1].map(|index| {
-        cluster.run_task(index, async |client| {
-            Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
-        })
-    });
-    (cluster, files)
+    check_seeds(FIRST_FILE_SEED, SEED_COUNT, EXPECTED_MARKS);
 }
 
 fn block_data_link(cluster: &mut Cluster, client: usize, is_blocked: bool) {
@@ -63,6 +37,30 @@ fn block_data_link(cluster: &mut Cluster, client: usize, is_blocked: bool) {
     });
 }
 
+/// Makes the file write-shared with appends.
+fn append_alternately(cluster: &mut Cluster, files: &[Rc<File>], bytes: &'static [u8]) {
+    for client in [0, 1, 0, 1] {
+        let file = files[client].clone();
+        cluster.run_task(client, async move |_| file.append(bytes).await.unwrap());
+    }
+}
+
+/// Returns an append of client 0 whose bytes are delayed until its reservation has expired.
+fn start_expired_append(cluster: &mut Cluster, files: &[Rc<File>]) -> Task<Result<u64, Error>> {
+    append_alternately(cluster, files, b"line");
+    block_data_link(cluster, 0, true);
+    let file = files[0].clone();
+    let append = cluster.spawn_task(0, async move |_| file.append(b"late").await);
+    cluster.run_for(HOLD_TERM + SECOND);
+    append
+}
+
+fn check_append_is_retryable(cluster: &mut Cluster, append: &Task<Result<u64, Error>>) {
+    block_data_link(cluster, 0, false);
+    let error = cluster.finish_task(append).unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+}
+
 #[test]
 fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     let (mut cluster, files) = open_shared_file();
@@ -71,14 +69,8 @@ fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
         cluster.apply_fault(set_free_space(Some(Space::ZERO)));
         cluster.run_for(SECOND);
     }
-    for client in [0, 1, 0, 1] {
-        let file = files[client].clone();
-        cluster.run_task(client, async move |_| file.append(b"line").await.unwrap());
-    }
-    let [slow_file, other_file] = files;
-    block_data_link(&mut cluster, 0, true);
-    let append = cluster.spawn_task(0, async move |_| slow_file.append(b"late").await);
-    cluster.run_for(HOLD_TERM + SECOND);
+    let append = start_expired_append(&mut cluster, &files);
+    let [_, other_file] = files;
     cluster.run_task(1, async move |client| {
         let error = other_file.write_at(STRIPE_UNIT_BYTES, b"refused").await.unwrap_err();
         assert_eq!(error, Errno::ENOSPC);
@@ -89,22 +81,14 @@ fn expired_append_does_not_take_an_aborted_lease_for_a_truncation() {
     });
     cluster.apply_fault(set_free_space(None));
     cluster.run_for(100 * MILLISECOND);
-    block_data_link(&mut cluster, 0, false);
-    let error = cluster.finish_task(&append).unwrap_err();
-    assert!(error.is_retryable(), "{error}");
+    check_append_is_retryable(&mut cluster, &append);
 }
 
 #[test]
 fn expired_append_does_not_take_a_failed_write_through_for_a_truncation() {
     let (mut cluster, files) = open_shared_file();
-    for client in [0, 1, 0, 1] {
-        let file = files[client].clone();
-        cluster.run_task(client, async move |_| file.append(b"line").await.unwrap());
-    }
-    let [slow_file, other_file] = files;
-    block_data_link(&mut cluster, 0, true);
-    let append = cluster.spawn_task(0, async move |_| slow_file.append(b"late").await);
-    cluster.run_for(HOLD_TERM + SECOND);
+    let append = start_expired_append(&mut cluster, &files);
+    let [_, other_file] = files;
     cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(true)));
     // This write exceeds its grant, so its failure aborts the lease.
     cluster.run_task(1, async move |_| {
@@ -113,18 +97,13 @@ fn expired_append_does_not_take_a_failed_write_through_for_a_truncation() {
     });
     cluster.run_for(100 * MILLISECOND);
     cluster.apply_fault(Fault::DataServer(DataServerId(0), DataFault::SetFull(false)));
-    block_data_link(&mut cluster, 0, false);
-    let error = cluster.finish_task(&append).unwrap_err();
-    assert!(error.is_retryable(), "{error}");
+    check_append_is_retryable(&mut cluster, &append);
 }
 
 #[test]
 fn appends_of_two_clients_outlast_a_long_outage_of_their_data_server() {
     let (mut cluster, files) = open_shared_file();
-    for client in [0, 1, 0, 1] {
-        let file = files[client].clone();
-        cluster.run_task(client, async move |_| file.append(b"-").await.unwrap());
-    }
+    append_alternately(&mut cluster, &files, b"-");
     let crash = DataFault::Crash { loses_power: true, downtime: 4 * HOLD_TERM };
     cluster.apply_fault(Fault::DataServer(DataServerId(0), crash));
     let appends = [0, 1].map(|client| {
@@ -158,11 +137,6 @@ fn start_write(
 fn write_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize, data: [u8; 5]) {
     let task = start_write(cluster, files, client, data);
     cluster.finish_task(&task);
-}
-
-pub(crate) fn read_bytes(cluster: &mut Cluster, files: &[Rc<File>], client: usize) -> Vec<u8> {
-    let file = files[client].clone();
-    cluster.run_task(client, async move |_| file.read_at(0, 10).await.unwrap().into())
 }
 
 #[test]
@@ -279,7 +253,7 @@ fn files_of_a_dead_data_server_fill_only_their_share_of_the_buffers() {
 }
 
 #[test]
-fn buffered_write_waits_for_space_that_another_program_has_taken() {
+fn buffered_write_outlasts_a_close_while_another_program_has_its_space() {
     let (mut cluster, _) = open_shared_file();
     cluster.run_for(2 * SECOND);
     let file = cluster.run_task(0, async |client| {
@@ -307,10 +281,7 @@ fn buffered_write_waits_for_space_that_another_program_has_taken() {
 #[test]
 fn read_beside_appends_returns_an_extending_write_whole() {
     let (mut cluster, files) = open_shared_file();
-    for client in [0, 1, 0, 1] {
-        let file = files[client].clone();
-        cluster.run_task(client, async move |_| file.append(b"a").await.unwrap());
-    }
+    append_alternately(&mut cluster, &files, b"a");
     // The write reaches the data server, but its size is not committed.
     for destination in cluster.get_all_servers().iter().map(Machine::Server) {
         let source = Machine::Client(0);

@@ -4,18 +4,17 @@ use std::rc::Rc;
 
 use varve_client::{File, OpenOptions};
 use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES, Space};
-use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine};
+use varve_sim::{Cluster, DataFault, Fault, Machine};
 
+use crate::file_support::{create_config, open_on_both_clients, open_shared_file};
 use crate::support::{MILLISECOND, SECOND};
 
 const SERVER: DataServerId = DataServerId(0);
 
 fn start_cluster(seed: u64, data_server_count: u16, free: Space) -> Cluster {
     let data_replica_count = data_server_count.min(2) as u8;
-    let config =
-        ClusterConfig { data_server_count, data_replica_count, ..ClusterConfig::new(2, seed) };
-    let is_tracing = std::env::var_os("VARVE_TRACE").is_some();
-    let mut cluster = Cluster::start_cluster(ClusterConfig { is_tracing, ..config });
+    let mut cluster =
+        Cluster::start_cluster(create_config(seed, data_server_count, data_replica_count));
     for server in (0..data_server_count).map(DataServerId) {
         cluster.apply_fault(Fault::DataServer(server, DataFault::SetFreeSpace(Some(free))));
     }
@@ -117,7 +116,7 @@ fn restarted_server_keeps_the_space_of_a_client_that_has_not_reconnected() {
 
 #[test]
 fn buffered_write_waits_for_space_that_another_program_has_taken() {
-    let (mut cluster, [file, other_file]) = crate::files::open_shared_file();
+    let (mut cluster, [file, other_file]) = open_shared_file();
     cluster.apply_fault(Fault::DataServer(SERVER, DataFault::SetFull(true)));
     let file = cluster.run_task(0, async move |_| {
         file.write_at(4096, b"kept").await.unwrap();
@@ -137,11 +136,7 @@ fn shared_write_that_one_copy_has_no_space_for_changes_nothing() {
         let free = Space { bytes: 2 * STRIPE_UNIT_BYTES + 500_000, object_count: 1000 };
         cluster.apply_fault(Fault::DataServer(full_server, DataFault::SetFreeSpace(Some(free))));
         cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
-        let files = [0, 1].map(|index| {
-            cluster.run_task(index, async |client| {
-                Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
-            })
-        });
+        let files = open_on_both_clients(&mut cluster);
         const LENGTH: usize = 128 << 10;
         let is_refused = |index: &usize| {
             let (file, offset) = (files[index % 2].clone(), (index * LENGTH) as u64);
@@ -193,4 +188,21 @@ fn write_through_that_one_copy_has_no_space_for_changes_nothing() {
             assert!(hole == vec![0; HOLE_LENGTH], "the refused write is visible");
         });
     }
+}
+
+#[test]
+fn first_write_that_waits_for_a_stopped_server_uses_space_that_another_regains() {
+    let mut cluster = Cluster::start_cluster(create_config(1, 2, 1));
+    cluster.apply_fault(Fault::DataServer(SERVER, DataFault::SetFreeSpace(Some(Space::ZERO))));
+    restart_server(&mut cluster, DataServerId(1), 1000 * SECOND);
+    let write = cluster.spawn_task(0, async |client| {
+        let file = client.with_timeout(None).create_and_open("/file", 0o644).await.unwrap();
+        file.write_at(0, b"first").await.unwrap();
+        file.sync().await.unwrap();
+        file.read_at(0, 10).await.unwrap()
+    });
+    assert!(!cluster.run_until(10 * SECOND, |_| write.is_finished()));
+    cluster.apply_fault(Fault::DataServer(SERVER, DataFault::SetFreeSpace(None)));
+    assert!(cluster.run_until(2 * SECOND, |_| write.is_finished()));
+    assert_eq!(cluster.finish_task(&write), b"first"[..]);
 }

@@ -5,6 +5,7 @@ mod contention;
 mod crash_points;
 mod disks;
 mod exchange;
+mod file_support;
 mod files;
 mod full_data_disks;
 mod fuzzing;

@@ -4,16 +4,22 @@
 use std::io;
 use std::rc::Rc;
 
-use varve_client::{File, OpenOptions, ShardAccess, run_repair_worker};
+use varve_client::{File, ShardAccess, run_repair_worker};
 use varve_proto::{
-    AttributeChanges, Change, CopyChange, DataChange, DataRepairStatus, DataServerId, DataState,
+    AttributeChanges, CopyChange, DataChange, DataRepairStatus, DataServerId, DataState, Errno,
     FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, STRIPE_UNIT_BYTES, ShardId, Sharing,
     TimeChange,
 };
-use varve_sim::{Cluster, ClusterConfig, DataFault, Fault, Machine, Task};
+use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
 
-use crate::files::{HOLD_TERM, read_bytes};
+use crate::file_support::{
+    HOLD_TERM, change_data, open_on_both_clients, read_bytes, read_data_state,
+    start_with_short_hold_term,
+};
 use crate::support::{MILLISECOND, SECOND};
+
+/// A block of the first stripe that has no space until a test writes it.
+const HOLE_OFFSET: u64 = 8192;
 
 /// A file of five bytes with two copies, which clients 0 and 1 have open.
 struct Scenario {
@@ -26,18 +32,10 @@ struct Scenario {
 impl Scenario {
     /// The file is write-shared if `writers` alternate.
     fn new(writers: &[usize]) -> Self {
-        let mut config = ClusterConfig::new(2, 1);
-        (config.data_server_count, config.data_replica_count) = (3, 2);
-        config.settings.hold_term = HOLD_TERM;
-        config.is_tracing = std::env::var_os("VARVE_TRACE").is_some();
-        let mut cluster = Cluster::start_cluster(config);
+        let mut cluster = start_with_short_hold_term(3, 2);
         cluster.run_task(0, async |client| client.create("/file", 0o666).await.unwrap());
-        let files = [0, 1].map(|index| {
-            cluster.run_task(index, async |client| {
-                Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
-            })
-        });
-        let copies = get_data(&mut cluster, &files[0]).layout.stripes[0].copies.clone();
+        let files = open_on_both_clients(&mut cluster);
+        let copies = read_data_state(&mut cluster, &files[0]).layout.stripes[0].copies.clone();
         let mut scenario =
             Self { cluster, files, primary: copies[0].server, secondary: copies[1].server };
         writers.iter().for_each(|&client| scenario.write_bytes(client, b"first"));
@@ -87,11 +85,23 @@ impl Scenario {
 
     /// Does what a client or the repair worker would do in the current epoch.
     fn change_data(&mut self, create_change: impl FnOnce(DataState) -> DataChange) {
-        let inode = self.files[0].get_handle().inode;
-        let change = create_change(get_data(&mut self.cluster, &self.files[0]));
-        self.cluster.run_task(1, async move |client| {
-            client.change(Change::Data { inode, change }).await.unwrap()
-        });
+        let change = create_change(read_data_state(&mut self.cluster, &self.files[0]));
+        change_data(&mut self.cluster, &self.files[0], change);
+    }
+
+    /// Another program takes the free and the granted space of `server`, or returns it.
+    fn set_disk_full(&mut self, server: DataServerId, is_full: bool) {
+        self.cluster.apply_fault(Fault::DataServer(server, DataFault::SetFull(is_full)));
+    }
+
+    fn list_in_sync_servers(&mut self) -> Vec<DataServerId> {
+        let data = read_data_state(&mut self.cluster, &self.files[1]);
+        data.layout.stripes[0].list_in_sync_copies().map(|copy| copy.server).collect()
+    }
+
+    fn read_hole(&mut self) -> Vec<u8> {
+        let file = self.files[1].clone();
+        self.cluster.run_task(1, async move |_| file.read_at(HOLE_OFFSET, 4).await.unwrap().into())
     }
 
     /// The worker runs on client 0.
@@ -159,14 +169,6 @@ impl ShardAccess for SingleFileShard {
     }
 }
 
-fn get_data(cluster: &mut Cluster, file: &File) -> DataState {
-    let inode = file.get_handle().inode;
-    cluster
-        .run_task(1, async move |client| client.get_file_state(inode, 0).await.unwrap())
-        .data
-        .unwrap()
-}
-
 #[test]
 fn bytes_that_were_read_survive_the_loss_of_their_writer_and_the_primary() {
     for ends_sharing in [false, true] {
@@ -178,7 +180,7 @@ fn bytes_that_were_read_survive_the_loss_of_their_writer_and_the_primary() {
             scenario.cluster.run_for(2 * SECOND);
         }
         assert_eq!(scenario.read_bytes()[..5], *b"later");
-        let sharing = get_data(&mut scenario.cluster, &scenario.files[1]).sharing;
+        let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).sharing;
         assert_eq!(sharing == Sharing::None, ends_sharing);
         scenario.stop_server(scenario.primary);
         assert_eq!(scenario.read_bytes()[..5], *b"later");
@@ -214,7 +216,7 @@ fn shared_write_that_is_repeated_after_the_end_of_sharing_is_applied_once() {
     assert_eq!(scenario.read_bytes(), b"older");
     scenario.cluster.run_for(2 * SECOND);
     scenario.write_bytes(1, b"newer");
-    let sharing = get_data(&mut scenario.cluster, &scenario.files[1]).sharing;
+    let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).sharing;
     assert!(matches!(sharing, Sharing::Exclusive(_)) && !write.is_finished());
     scenario.cluster.run_for(2 * SECOND);
     scenario.block_writer(scenario.get_home(), false);
@@ -329,8 +331,9 @@ fn outdated_worker_neither_commits_a_repair_nor_deletes_a_copy() {
             scenario.start_repair_worker();
             scenario.cluster.run_for(MILLISECOND * delay_microseconds / 1000);
             scenario.cluster.apply_fault(Fault::PauseClient(0));
-            removed_counts
-                .push(get_data(&mut scenario.cluster, &scenario.files[0]).removed_copies.len());
+            removed_counts.push(
+                read_data_state(&mut scenario.cluster, &scenario.files[0]).removed_copies.len(),
+            );
 
             scenario.remove_other_copies();
             if returns_to_secondary {
@@ -358,7 +361,7 @@ fn bytes_that_were_read_under_a_dead_clients_lease_survive_the_loss_of_the_prima
     let mut scenario = Scenario::new(&[0]);
     scenario.leave_write_on_primary(b"later");
     assert_eq!(scenario.read_bytes(), b"later");
-    let sharing = get_data(&mut scenario.cluster, &scenario.files[1]).sharing;
+    let sharing = read_data_state(&mut scenario.cluster, &scenario.files[1]).sharing;
     assert!(matches!(sharing, Sharing::Exclusive(_)), "{sharing:?}");
     scenario.stop_server(scenario.primary);
     assert_eq!(scenario.read_bytes(), b"later");
@@ -372,9 +375,52 @@ fn copy_that_rejoins_with_equal_stamps_has_its_bad_blocks_rewritten() {
     scenario.start_repair_worker();
     // No scrub runs in the first second.
     scenario.cluster.run_for(200 * MILLISECOND);
-    let data = get_data(&mut scenario.cluster, &scenario.files[1]);
-    let servers = Vec::from_iter(data.layout.stripes[0].list_in_sync_copies().map(|it| it.server));
-    assert_eq!(servers, [scenario.primary, scenario.secondary]);
+    assert_eq!(scenario.list_in_sync_servers(), [scenario.primary, scenario.secondary]);
     scenario.stop_server(scenario.primary);
     assert_eq!(scenario.read_bytes(), b"first");
+}
+
+#[test]
+fn shared_write_fails_rather_than_remove_a_copy_whose_grant_was_taken() {
+    for full_copy_index in [0, 1] {
+        let mut scenario = Scenario::new(&[0, 1, 0]);
+        assert!(scenario.start_write(0, 2 * HOLE_OFFSET, b"last").is_finished());
+        let mut servers = [scenario.primary, scenario.secondary];
+        servers.swap(0, full_copy_index);
+        let [full_server, _] = servers;
+        scenario.set_disk_full(full_server, true);
+        let file = scenario.files[0].clone();
+        let result =
+            scenario.cluster.run_task(0, async move |_| file.write_at(HOLE_OFFSET, b"full").await);
+        assert_eq!(result, Err(Errno::ENOSPC.into()));
+        assert_eq!(scenario.read_hole(), [0; 4]);
+        assert_eq!(scenario.list_in_sync_servers(), servers);
+        scenario.stop_server(full_server);
+        assert_eq!(scenario.read_hole(), [0; 4]);
+        assert_eq!(scenario.read_bytes()[..5], *b"first");
+    }
+}
+
+#[test]
+fn unfinished_write_is_reverted_if_a_copy_has_no_space_for_it() {
+    for uses_worker in [false, true] {
+        let mut scenario = Scenario::new(&[0]);
+        assert!(scenario.start_write(0, 2 * HOLE_OFFSET, b"last").is_finished());
+        scenario.block_writer(Machine::DataServer(scenario.secondary), true);
+        assert!(!scenario.start_write(0, HOLE_OFFSET, b"full").is_finished());
+        scenario.cluster.apply_fault(Fault::RestartClient(0));
+        scenario.set_disk_full(scenario.secondary, true);
+        scenario.block_writer(Machine::DataServer(scenario.secondary), false);
+        if uses_worker {
+            scenario.cluster.run_for(2 * HOLD_TERM);
+            scenario.change_data(|data| DataChange::EndWriting { generation: data.generation });
+            scenario.start_repair_worker();
+            scenario.cluster.run_for(SECOND);
+            assert!(!read_data_state(&mut scenario.cluster, &scenario.files[1]).may_differ);
+        }
+        assert_eq!(scenario.read_hole(), [0; 4]);
+        assert_eq!(scenario.list_in_sync_servers(), [scenario.secondary, scenario.primary]);
+        scenario.stop_server(scenario.secondary);
+        assert_eq!(scenario.read_hole(), [0; 4]);
+    }
 }

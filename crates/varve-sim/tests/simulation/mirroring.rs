@@ -3,12 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use varve_client::{File, OpenOptions};
-use varve_proto::{Change, CopyChange, DataChange, DataServerId, DataState, STRIPE_UNIT_BYTES};
-use varve_sim::{
-    Cluster, ClusterConfig, DataFault, FIRST_MIRROR_SEED, Fault, Machine, run_campaign,
-};
+use varve_client::File;
+use varve_proto::{CopyChange, DataChange, DataServerId, DataState, STRIPE_UNIT_BYTES};
+use varve_sim::{Cluster, DataFault, FIRST_MIRROR_SEED, Fault, Machine};
 
+use crate::file_support::{
+    change_data, check_seeds, create_config, open_on_both_clients, read_data_state,
+};
 use crate::support::SECOND;
 
 const SEED_COUNT: u64 = 500;
@@ -27,30 +28,16 @@ const EXPECTED_MARKS: &[&str] = &[
 
 #[test]
 fn quick_mirror_seeds_pass() {
-    let report = run_campaign(FIRST_MIRROR_SEED..FIRST_MIRROR_SEED + SEED_COUNT, 6, 1);
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
-    assert_eq!(report.passed_count, SEED_COUNT);
-    for name in EXPECTED_MARKS {
-        assert!(report.marks.contains_key(name), "no seed reached {name}");
-    }
+    check_seeds(FIRST_MIRROR_SEED, SEED_COUNT, EXPECTED_MARKS);
 }
 
 /// Returns a cluster without repair workers, and an empty file that both clients have open.
 fn open_mirrored_file() -> (Cluster, [Rc<File>; 2]) {
-    let config = ClusterConfig {
-        data_server_count: SERVER_COUNT,
-        data_replica_count: 2,
-        is_tracing: std::env::var_os("VARVE_TRACE").is_some(),
-        ..ClusterConfig::new(2, 1)
-    };
-    let mut cluster = Cluster::start_cluster(config);
+    let mut cluster = Cluster::start_cluster(create_config(1, SERVER_COUNT, 2));
     cluster.run_task(0, async |client| {
         client.create_and_open("/file", 0o666).await.unwrap().close().await.unwrap()
     });
-    let open_file = async |client: varve_client::Client| {
-        Rc::new(client.open("/file", OpenOptions::READ_WRITE).await.unwrap())
-    };
-    let files = [0, 1].map(|index| cluster.run_task(index, open_file));
+    let files = open_on_both_clients(&mut cluster);
     (cluster, files)
 }
 
@@ -65,13 +52,6 @@ async fn check_stripes(file: &File, value: u8) {
     for unit_index in 0..u64::from(SERVER_COUNT) {
         assert_eq!(file.read_at(unit_index * STRIPE_UNIT_BYTES, 2).await.unwrap()[..], [value; 2]);
     }
-}
-
-fn read_data_state(cluster: &mut Cluster, file: &File) -> DataState {
-    let inode = file.get_handle().inode;
-    cluster.run_task(1, async move |client| {
-        client.get_file_state(inode, 0).await.unwrap().data.unwrap()
-    })
 }
 
 fn create_crash(loses_power: bool) -> Fault {
@@ -121,12 +101,6 @@ fn no_call_waits_over_three_seconds_for_a_failed_server() {
 #[test]
 fn lease_holder_fails_over_to_a_copy_that_it_knows_as_joining() {
     let (mut cluster, [file, _]) = open_mirrored_file();
-    let inode = file.get_handle().inode;
-    let change_data = |cluster: &mut Cluster, change| {
-        cluster.run_task(1, async move |client| {
-            client.change(Change::Data { inode, change }).await.unwrap()
-        });
-    };
     let data = read_data_state(&mut cluster, &file);
     let is_partner = |(index, copy): &(usize, &varve_proto::DataCopy)| {
         copy.server != FAULTY_SERVER && data.layout.stripes[*index].has_server(FAULTY_SERVER)
@@ -137,12 +111,13 @@ fn lease_holder_fails_over_to_a_copy_that_it_knows_as_joining() {
     });
     change_data(
         &mut cluster,
+        &file,
         DataChange::ChangeCopies { epoch: data.epoch, changes: changes.collect() },
     );
     let writer = file.clone();
     cluster.run_task(0, async move |_| write_stripes(&writer, 1).await);
     let DataState { epoch, copy_versions: versions, .. } = read_data_state(&mut cluster, &file);
-    change_data(&mut cluster, DataChange::FinishRepair { epoch, versions });
+    change_data(&mut cluster, &file, DataChange::FinishRepair { epoch, versions });
 
     cluster.apply_fault(create_crash(false));
     let task = cluster.spawn_task(0, async move |_| {

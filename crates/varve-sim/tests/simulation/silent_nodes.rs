@@ -6,7 +6,7 @@ use varve_client::{File, OpenOptions};
 use varve_proto::{DataServerId, Errno};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::files::{HOLD_TERM, open_shared_file, read_bytes};
+use crate::file_support::{HOLD_TERM, open_shared_file, read_bytes};
 use crate::support::{MILLISECOND, SECOND};
 
 /// Returns a file with the committed bytes `first`, and client 0's buffered append `+1`.
@@ -56,6 +56,20 @@ fn first_write_after_a_pause_is_visible_when_it_returns() {
     let file = files[0].clone();
     cluster.run_task(0, async move |_| file.append(b"+2").await.unwrap());
     assert_eq!(get_size(&mut cluster), 9);
+}
+
+#[test]
+fn read_includes_a_commit_that_arrives_during_the_recall_timeout() {
+    let (mut cluster, files) = buffer_append();
+    let home = cluster.find_leader(files[0].get_handle().inode.get_home()).unwrap();
+    let (source, destination) = (Machine::Server(home), Machine::Client(0));
+    cluster.apply_fault(Fault::SetLinkBlocked { source, destination, is_blocked: true });
+    let [writer, reader] = files.clone();
+    let read = cluster.spawn_task(1, async move |_| reader.read_at(0, 10).await.unwrap());
+    cluster.run_for(50 * MILLISECOND);
+    let _sync = cluster.spawn_task(0, async move |_| writer.sync().await);
+    assert!(!cluster.run_until(SECOND / 2, |_| read.is_finished()));
+    assert_eq!(cluster.finish_task(&read), b"first+1"[..]);
 }
 
 #[test]

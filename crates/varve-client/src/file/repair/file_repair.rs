@@ -215,6 +215,11 @@ impl<'a> FileRepair<'a> {
         let mut versions = CopyVersions::default();
         match try_join_all(stripe_indexes.into_iter().map(synchronize)).await {
             Ok(results) => results.iter().for_each(|result| versions.merge_versions(result)),
+            Err(CopyError { copy, failure: CopyFailure::NoSpace })
+                if data.find_promotable_copy(copy).is_some() =>
+            {
+                return self.change_copies(data, vec![CopyChange::Promote(copy)]).await;
+            }
             Err(error) => return self.handle_failure(error),
         }
         self.scope = Scope::Synchronize;
