@@ -76,6 +76,12 @@ pause a worker at the one step that matters. Five scripted scenarios in `mirrore
 The last, "a torn unit keeps its stamp", was first dropped uncaught, on the guess that such blocks fail their checksums. They do not:
 a torn block accepts any bytes. A test of the store now tears an overwrite at each disk operation.
 
+## Concurrent commands
+
+The settings were first one value with one version, so the later of two concurrent commands erased the other's change. A compare-and-swap
+would need a majority of the data servers, and a cluster of two must be able to remove a dead one. Each setting, and each server's mode, is
+now its own last-writer-wins register. The price is that two valid commands can add up to too few servers, which the waiting commands report.
+
 ## A full copy
 
 Rule 8 first removed an in-sync copy that had no space for a write that the primary had applied, which left the committed bytes with one

@@ -8,7 +8,8 @@ use serde::Serialize;
 use varve_client::{Client, Error, ObjectClient};
 use varve_net::ClusterConfig;
 use varve_proto::{
-    DataRepairStatus, DataServerStatus, DataSettings, ShardStatus, compute_server_digest,
+    DataRepairStatus, DataServerMode, DataServerStatus, DataSettings, ShardStatus,
+    compute_server_digest,
 };
 
 /// After a data server's restart, a small cluster's scans end within this time.
@@ -48,8 +49,8 @@ impl DataRedundancy {
     ) -> Self {
         let mut state = Self::from_statuses(client, config, shards, servers).await;
         let down_count = servers.iter().filter(|status| status.is_err()).count();
-        let are_all_up =
-            shards.iter().all(Result::is_ok) && down_count <= state.settings.removed_servers.len();
+        let are_all_up = shards.iter().all(Result::is_ok)
+            && down_count <= state.settings.count_servers(DataServerMode::Removed);
         let deadline = Instant::now() + SCAN_TIMEOUT;
         while are_all_up && state.unscanned_shard_count > 0 && Instant::now() < deadline {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -76,7 +77,10 @@ impl DataRedundancy {
         let domains =
             usable_servers.enumerate().map(|(index, status)| status.failure_domain.ok_or(index));
         Self {
-            data_replica_count: settings.copy_count.map_or(config.data_replica_count, usize::from),
+            data_replica_count: settings
+                .copy_count
+                .get_value()
+                .map_or(config.data_replica_count, usize::from),
             degraded_file_count: sum.degraded_file_count,
             moving_file_count: sum.moving_file_count,
             repaired_file_count: sum.repaired_file_count,

@@ -3,10 +3,10 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use varve_client::{Client, ObjectClient};
 use varve_net::ClusterConfig;
-use varve_proto::{DataServerId, DataSettings, MAX_DATA_COPY_COUNT};
+use varve_proto::{DataServerId, DataServerMode, DataSettings, MAX_DATA_COPY_COUNT};
 
 use crate::client::ClientArgs;
 use crate::data_redundancy::{DataRedundancy, POLL_INTERVAL};
@@ -64,17 +64,18 @@ pub(crate) fn run_data_replication_command(command: DataReplicationCommand) -> R
     };
     match command {
         SetDataReplicas { copy_count, wait, client } => run_operator(client, async |operator| {
-            operator.change_settings(|settings| settings.copy_count = Some(copy_count)).await?;
-            if wait { operator.wait_for_all_files().await } else { Ok(()) }
+            operator
+                .change_settings(|settings, time| {
+                    settings.copy_count.set_value(Some(copy_count), time)
+                })
+                .await?;
+            if wait { operator.wait_for_all_files().await.map(drop) } else { Ok(()) }
         }),
         DrainDataServer { server, cancel: true, client } => {
             run_operator(client, async |operator| {
-                let server = operator.check_server(server)?;
-                let restore_server = |settings: &mut DataSettings| {
-                    settings.draining_servers.remove(&server);
-                    settings.removed_servers.remove(&server);
-                };
-                operator.change_settings(restore_server).await
+                operator
+                    .set_server_mode(operator.check_server(server)?, DataServerMode::Active)
+                    .await
             })
         }
         DrainDataServer { server, client, .. } => {
@@ -82,16 +83,18 @@ pub(crate) fn run_data_replication_command(command: DataReplicationCommand) -> R
         }
         RemoveDataServer { server, client } => run_operator(client, async |operator| {
             let server = operator.drain_server(server).await?;
-            operator.change_settings(|settings| settings.removed_servers.extend([server])).await?;
+            operator.set_server_mode(server, DataServerMode::Removed).await?;
             print_diagnostic(format_args!("Removed data server {server}. You can stop it."));
             Ok(())
         }),
         RebalanceData { cancel, client } => run_operator(client, async |operator| {
             if !cancel {
-                operator.change_settings(|settings| settings.is_rebalancing = true).await?;
+                operator
+                    .change_settings(|it, time| it.is_rebalancing.set_value(true, time))
+                    .await?;
                 operator.wait_for_workers().await?;
             }
-            operator.change_settings(|settings| settings.is_rebalancing = false).await
+            operator.change_settings(|it, time| it.is_rebalancing.set_value(false, time)).await
         }),
     }
 }
@@ -125,12 +128,30 @@ impl Operator<'_> {
         Ok(DataServerId(index))
     }
 
-    /// Fails unless half of the data servers that are expected to run have `settings`.
+    /// Returns the merge of `settings` with those of the servers, once half of the data servers that
+    /// are expected to run have it.
+    async fn publish_settings(&self, mut settings: DataSettings) -> Result<DataSettings> {
+        let objects = ObjectClient::new(self.client);
+        settings = objects.exchange_settings(&settings).await?;
+        loop {
+            objects.exchange_settings(&settings).await?;
+            let result = self.check_quorum(&settings).await;
+            let latest_settings = objects.exchange_settings(&settings).await?;
+            if latest_settings == settings {
+                return result.map(|()| settings);
+            }
+            // Another command has made a change meanwhile.
+            settings = latest_settings;
+        }
+    }
+
     async fn check_quorum(&self, settings: &DataSettings) -> Result<()> {
         let statuses = self.client.get_data_server_statuses().await;
-        let expected_count = statuses.len().saturating_sub(settings.removed_servers.len());
-        let has_settings =
-            |status: &&varve_proto::DataServerStatus| status.settings_version == settings.version;
+        let expected_count =
+            statuses.len().saturating_sub(settings.count_servers(DataServerMode::Removed));
+        let has_settings = |status: &&varve_proto::DataServerStatus| {
+            status.settings_version == settings.get_version()
+        };
         let count = statuses.iter().flatten().filter(has_settings).count();
         ensure!(
             count > 0 && 2 * count >= expected_count,
@@ -139,39 +160,68 @@ impl Operator<'_> {
         Ok(())
     }
 
-    async fn change_settings(&self, change: impl FnOnce(&mut DataSettings)) -> Result<()> {
-        let objects = ObjectClient::new(self.client);
-        let mut settings = objects.exchange_settings(&DataSettings::default()).await?;
-        objects.exchange_settings(&settings).await?;
-        self.check_quorum(&settings).await?;
-        change(&mut settings);
-        let copy_count = settings.copy_count.map_or(self.config.data_replica_count, usize::from);
-        let server_count =
-            self.config.data_servers.len().saturating_sub(settings.draining_servers.len());
+    /// Returns the counts of copies and of active servers.
+    fn count_copies_and_servers(&self, settings: &DataSettings) -> (usize, usize) {
+        let copy_count =
+            settings.copy_count.get_value().map_or(self.config.data_replica_count, usize::from);
+        let servers = (0..self.config.data_servers.len() as u16).map(DataServerId);
+        (copy_count, servers.filter(|server| !settings.is_draining(*server)).count())
+    }
+
+    /// Fails if `settings` have over `max_deficit` more copies than active servers.
+    fn check_copy_count(&self, settings: &DataSettings, max_deficit: usize) -> Result<()> {
+        let (copy_count, server_count) = self.count_copies_and_servers(settings);
         ensure!(
-            copy_count <= server_count,
+            copy_count <= server_count + max_deficit,
             "{copy_count} copies need {copy_count} data servers, but {server_count} would be in use"
         );
-        // The time keeps the versions of two concurrent commands distinct.
-        let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        settings.version = time.max(settings.version + 1);
-        objects.exchange_settings(&settings).await?;
-        self.check_quorum(&settings).await?;
+        Ok(())
+    }
+
+    /// `change` gets the time in seconds.
+    async fn change_settings(&self, change: impl FnOnce(&mut DataSettings, u64)) -> Result<()> {
+        let mut settings = self.publish_settings(DataSettings::default()).await?;
+        // After conflicting commands, more than one change may be needed to have enough servers.
+        let (copy_count, server_count) = self.count_copies_and_servers(&settings);
+        change(&mut settings, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+        self.check_copy_count(&settings, copy_count.saturating_sub(server_count))?;
+        // A concurrent command may overwrite the cluster file, and then repeats this too.
+        let mut saved_settings = None;
+        loop {
+            settings = self.publish_settings(settings).await?;
+            if saved_settings.replace(settings.clone()).as_ref() == Some(&settings) {
+                return Ok(());
+            }
+            self.update_cluster_file(&settings)?;
+        }
+    }
+
+    fn update_cluster_file(&self, settings: &DataSettings) -> Result<()> {
         crate::replication::update_cluster_file(&self.args.config, |config| {
-            config.data_replica_count = copy_count.min(config.data_servers.len().max(1));
+            if let Some(copy_count) = settings.copy_count.get_value() {
+                config.data_replica_count =
+                    usize::from(copy_count).min(config.data_servers.len().max(1));
+            }
             for (server, entry) in (0..).map(DataServerId).zip(&mut config.data_servers) {
-                entry.is_removed = settings.removed_servers.contains(&server);
+                entry.is_removed = settings.is_removed(server);
             }
         })
     }
 
-    /// Reports progress. The workers continue if the command is interrupted.
-    async fn wait_for_workers(&self) -> Result<()> {
+    async fn set_server_mode(&self, server: DataServerId, mode: DataServerMode) -> Result<()> {
+        self.change_settings(|settings, time| settings.set_server_mode(server, mode, time)).await
+    }
+
+    /// Reports progress. The workers continue if the command is interrupted. Returns the
+    /// settings that they have carried out.
+    async fn wait_for_workers(&self) -> Result<DataSettings> {
         let mut report_time = Instant::now() + PROGRESS_INTERVAL;
         loop {
             let state = DataRedundancy::fetch_state(self.client, self.config).await;
+            self.check_copy_count(&state.settings, 0)
+                .context("the settings conflict; cancel a drain or lower the count of copies")?;
             if state.is_settled() {
-                return Ok(());
+                return Ok(state.settings);
             } else if Instant::now() >= report_time {
                 report_time = Instant::now() + PROGRESS_INTERVAL;
                 print_diagnostic(format_args!("{}", state.format_progress().trim_end()));
@@ -181,16 +231,24 @@ impl Operator<'_> {
     }
 
     /// A second scan finds the files that clients created before they learned of the settings.
-    async fn wait_for_all_files(&self) -> Result<()> {
+    async fn wait_for_all_files(&self) -> Result<DataSettings> {
         futures::join!(self.wait_for_workers(), tokio::time::sleep(ANNOUNCEMENT_TIME)).0?;
-        self.change_settings(|_| ()).await?;
+        self.change_settings(|settings, _| settings.scan_count += 1).await?;
         self.wait_for_workers().await
     }
 
     async fn drain_server(&self, index: u16) -> Result<DataServerId> {
         let server = self.check_server(index)?;
-        self.change_settings(|settings| settings.draining_servers.extend([server])).await?;
-        self.wait_for_all_files().await?;
+        let start_drain = |settings: &mut DataSettings, time| {
+            if !settings.is_removed(server) {
+                settings.set_server_mode(server, DataServerMode::Draining, time);
+            }
+        };
+        self.change_settings(start_drain).await?;
+        ensure!(
+            self.wait_for_all_files().await?.is_draining(server),
+            "another command has cancelled the drain of data server {server}"
+        );
         print_diagnostic(format_args!("Data server {server} holds no copy of any file."));
         Ok(server)
     }

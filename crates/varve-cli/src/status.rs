@@ -179,10 +179,10 @@ impl Report {
         }
         for row in &mut self.data_servers {
             let server = DataServerId(row.index);
-            if self.data.settings.removed_servers.contains(&server) {
+            if self.data.settings.is_removed(server) {
                 (row.state, row.error) = ("removed", None);
                 continue;
-            } else if self.data.settings.draining_servers.contains(&server) {
+            } else if self.data.settings.is_draining(server) {
                 row.conditions.push("draining");
             }
             let conditions = row.status.iter().flat_map(list_data_conditions).collect();

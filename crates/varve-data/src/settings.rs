@@ -46,16 +46,17 @@ impl SettingsFile {
     pub(crate) fn exchange_settings(&self, offered: &DataSettings, role: Role) -> DataReply {
         // Heartbeats can read the settings during the write.
         let current = self.settings.upgradable_read();
-        if role != Role::Server || *offered <= *current {
+        let merged = current.clone().merge_settings(offered);
+        if role != Role::Server || merged == *current {
             return Ok(DataOutput::Settings(current.clone()));
         }
         let write_file = || {
-            let text = toml::to_string(offered)?;
+            let text = toml::to_string(&merged)?;
             anyhow::Ok(replace_file(&self.directory, FILE_NAME, text.as_bytes())?)
         };
         write_file().map_err(|error| DataError::Failed(format!("{error:#}")))?;
-        tracing::info!(settings = ?offered, "stored new settings");
-        RwLockUpgradableReadGuard::upgrade(current).clone_from(offered);
-        Ok(DataOutput::Settings(offered.clone()))
+        tracing::info!(settings = ?merged, "stored new settings");
+        RwLockUpgradableReadGuard::upgrade(current).clone_from(&merged);
+        Ok(DataOutput::Settings(merged))
     }
 }

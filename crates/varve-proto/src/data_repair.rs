@@ -1,35 +1,9 @@
-//! What administrators ask of the repair workers, and what those report.
-
-use std::collections::BTreeSet;
+//! What the repair workers read and report.
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode_value;
-use crate::{DataServerId, DataServerStatus, FileState, InodeId};
-
-/// The cluster's settings for file contents that can change while it runs. Every data server stores
-/// them, and the repair workers carry the greatest value to those that lack it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DataSettings {
-    pub version: u64,
-    /// Overrides the cluster file's `data_replica_count`, also for existing files.
-    pub copy_count: Option<u8>,
-    /// Their copies move to other servers. The set includes `removed_servers`.
-    pub draining_servers: BTreeSet<DataServerId>,
-    /// They are not expected to run, and their objects count as deleted.
-    pub removed_servers: BTreeSet<DataServerId>,
-    /// Copies move until the servers hold bytes in proportion to their capacity.
-    pub is_rebalancing: bool,
-}
-
-impl DataSettings {
-    /// Sets the fields by which clients learn these settings from the heartbeats of `server`.
-    pub fn update_status(&self, server: DataServerId, status: &mut DataServerStatus) {
-        status.settings_version = self.version;
-        status.default_copy_count = self.copy_count;
-        status.is_draining = self.draining_servers.contains(&server);
-    }
-}
+use crate::{DataServerStatus, FileState, InodeId};
 
 /// The state of the files of one shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -333,7 +333,7 @@ impl DataServerMachine {
                 let (tag, request, payload) = *frame;
                 let uptime = Duration::from_millis(status.uptime_milliseconds);
                 let response = if let DataRequest::ExchangeSettings(offered) = request {
-                    self.settings = offered.max(self.settings.clone());
+                    self.settings = offered.merge_settings(&self.settings);
                     let reply = Ok(DataOutput::Settings(self.settings.clone()));
                     Some(Response { reply, payload: Bytes::new(), position: 0 })
                 } else {

@@ -90,7 +90,7 @@ async fn reclaim_files(
     let mut files = Vec::new();
     for (inode, data) in apply_step(engine, shard, ReclaimStep::Begin, inodes).await {
         let mut copies = list_object_ids(&data);
-        copies.retain(|copy| !settings.removed_servers.contains(&copy.server));
+        copies.retain(|copy| !settings.is_removed(copy.server));
         files.push((inode, copies));
     }
     let deleted_inodes = delete_objects(engine, &files, client.compute_deadline()).await;

@@ -11,7 +11,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use varve_client::{CopyChecker, CopyReport, run_repair_worker};
 use varve_proto::{
-    DataServerId, DataSettings, DataState, InodeId, QueueReason, Sharing, compute_server_digest,
+    DataServerId, DataServerMode, DataSettings, DataState, InodeId, QueueReason, Sharing,
+    compute_server_digest,
 };
 use varve_txn::coverage::record_mark;
 
@@ -148,7 +149,7 @@ impl Mirroring {
         }
         let config = cluster.get_config();
         let server_count = config.data_server_count;
-        let copy_count = self.settings.copy_count.unwrap_or(config.data_replica_count);
+        let copy_count = self.settings.copy_count.get_value().unwrap_or(config.data_replica_count);
         let max_delay = (config.disk_latency + config.network_latency) * 12;
         let start = cluster.get_time() + self.random.draw_duration(max_delay / 64, max_delay);
         let downtime = self.random.draw_duration(max_delay / 64, config.settings.hold_term);
@@ -190,28 +191,41 @@ impl Mirroring {
             }
             (EventKind::Drain, _) if u16::from(copy_count) < server_count => {
                 let server = DataServerId(self.random.u16(..server_count));
-                self.change_settings(cluster, |settings| {
-                    settings.draining_servers = [server].into()
-                });
+                self.drain_only(cluster, Some(server));
             }
             (EventKind::Rebalancing, _) => {
-                self.change_settings(cluster, |it| it.is_rebalancing ^= true)
+                self.set_rebalancing(cluster, !self.settings.is_rebalancing.get_value())
             }
             (EventKind::CopyCountChange, _) => {
                 let copy_count = self.random.u8(2..=3).min(server_count as u8);
-                self.change_settings(cluster, |settings| {
-                    settings.copy_count = Some(copy_count);
-                    settings.draining_servers.clear();
-                });
+                self.set_copy_count(cluster, copy_count);
             }
             _ => {}
         }
     }
 
+    /// Cancels the drain of all other servers.
+    fn drain_only(&mut self, cluster: &mut Cluster, drained_server: Option<DataServerId>) {
+        for server in (0..cluster.get_config().data_server_count).map(DataServerId) {
+            let is_drained = Some(server) == drained_server;
+            let mode = if is_drained { DataServerMode::Draining } else { DataServerMode::Active };
+            self.settings.set_server_mode(server, mode, 0);
+        }
+        self.publish_settings(cluster);
+    }
+
+    fn set_copy_count(&mut self, cluster: &mut Cluster, copy_count: u8) {
+        self.settings.copy_count.set_value(Some(copy_count), 0);
+        self.drain_only(cluster, None);
+    }
+
+    fn set_rebalancing(&mut self, cluster: &mut Cluster, is_rebalancing: bool) {
+        self.settings.is_rebalancing.set_value(is_rebalancing, 0);
+        self.publish_settings(cluster);
+    }
+
     /// Gives the new settings to two servers, of which one keeps its disk. The workers spread them.
-    fn change_settings(&mut self, cluster: &mut Cluster, change: impl FnOnce(&mut DataSettings)) {
-        change(&mut self.settings);
-        self.settings.version += 1;
+    fn publish_settings(&self, cluster: &mut Cluster) {
         trace!(cluster.environment.scheduler, "{:?}", self.settings);
         for server in &mut cluster.data_servers[..2] {
             server.settings = self.settings.clone();
@@ -220,13 +234,14 @@ impl Mirroring {
 
     /// Call once the faults have ended. Every file is to have two copies or more, and no bad block.
     pub(super) fn require_redundancy(&mut self, cluster: &mut Cluster) {
-        if self.settings.copy_count.unwrap_or(cluster.get_config().data_replica_count) == 1 {
+        if self.settings.copy_count.get_value().unwrap_or(cluster.get_config().data_replica_count)
+            == 1
+        {
             record_mark("second_copy_added_to_existing_files");
-            self.settings.copy_count = Some(2);
-            self.settings.draining_servers.clear();
+            self.set_copy_count(cluster, 2);
         }
         if self.settings != DataSettings::default() {
-            self.change_settings(cluster, |settings| settings.is_rebalancing = false);
+            self.set_rebalancing(cluster, false);
         }
         cluster.data_servers.iter().for_each(|server| server.run_scrub());
     }
@@ -250,7 +265,8 @@ impl Mirroring {
     /// The task panics unless all files have their count of intact copies, with equal bytes.
     pub(super) fn start_comparison(&self, cluster: &mut Cluster) -> Task<()> {
         let (files, settings) = (self.list_linked_files(), self.settings.clone());
-        let copy_count = settings.copy_count.unwrap_or(cluster.get_config().data_replica_count);
+        let copy_count =
+            settings.copy_count.get_value().unwrap_or(cluster.get_config().data_replica_count);
         cluster.spawn_task(self.worker_client, async move |client| {
             let checker = CopyChecker {
                 client: &client,
@@ -261,7 +277,7 @@ impl Mirroring {
                 let data = client.get_file_state(inode, 0).await.unwrap().data.unwrap();
                 let mut servers = data.layout.list_copies().map(|(_, copy)| copy.server);
                 assert!(
-                    !servers.any(|it| settings.draining_servers.contains(&it)),
+                    !servers.any(|it| settings.is_draining(it)),
                     "inode {inode} uses a drained server"
                 );
                 drop(servers);

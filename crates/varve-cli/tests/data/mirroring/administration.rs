@@ -99,6 +99,30 @@ async fn servers_are_drained_refilled_and_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn concurrent_commands_keep_each_others_changes() {
+    let cluster = start_cluster(4);
+    write_files(&connect_client(&cluster).await).await;
+    let commands =
+        [["remove-data-server", "2"], ["remove-data-server", "3"], ["set-data-replicas", "2"]];
+    std::thread::scope(|scope| {
+        for command in commands {
+            let cluster = &cluster;
+            scope.spawn(move || cluster.run_successfully(command));
+        }
+    });
+    let (status, config) = (get_status(&cluster), cluster.load_config().unwrap());
+    assert_eq!(status["data_replica_count"], 2);
+    assert_eq!(config.data_replica_count, 2);
+    for index in 0..4 {
+        assert_eq!(status["data_servers"][index]["state"] == "removed", index >= 2, "{status}");
+        assert_eq!(config.data_servers[index].is_removed, index >= 2);
+    }
+    wait_for_repair(&cluster).await;
+    cluster.kill_servers(&[1, 2, 3].map(get_data_server)).unwrap();
+    check_files(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn draining_server_takes_the_second_copy_while_another_is_down() {
     let cluster = start_mirrored_cluster(3, 600);
     cluster.run_successfully(["drain-data-server", "2"]);

@@ -282,5 +282,6 @@ pub(super) fn find_new_default_count(data: &DataState, servers: &ServerView) -> 
     servers
         .settings
         .copy_count
+        .get_value()
         .filter(|count| follows_default && *count != layout.default_copy_count)
 }

@@ -51,7 +51,7 @@ pub(super) async fn rebalance_files(
             let mut repair = FileRepair::new(worker, inode, Scope::Synchronize);
             let additions;
             (repair.moved_copies, additions) = moves.into_iter().unzip();
-            if worker.get_servers().settings.is_rebalancing
+            if worker.get_servers().settings.is_rebalancing.get_value()
                 && repair.change_copies(&data, additions).await.is_ok()
             {
                 repair.run_steps().await;

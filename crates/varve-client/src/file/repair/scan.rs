@@ -59,7 +59,7 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
         let mut scan = Scan { worker, counts: ScanCounts::default(), is_complete: true };
         let mut result =
             visit_files(worker, shard, async |files| scan.check_page(files).await).await;
-        if result.is_ok() && servers.settings.is_rebalancing {
+        if result.is_ok() && servers.settings.is_rebalancing.get_value() {
             result = rebalance_files(worker, shard).await;
         }
         if let Err(error) = result {
@@ -75,7 +75,7 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
 
         // A client that had not learned of the change may have created files during the scan.
         let may_miss_files = !is_repetition
-            && (servers.settings.version > 0
+            && (servers.settings.get_version() > 0
                 || servers.list_conditions().any(|it| it != Condition::Up));
         let delay = if !is_complete || counts.degraded_file_count + counts.moving_file_count > 0 {
             retry_delay
@@ -152,9 +152,8 @@ impl Scan<'_> {
         let versions = data.copy_versions.list_versions();
         let is_degraded = data.layout.is_mirrored()
             && versions.iter().any(|(copy, _)| servers.get_status(copy.server).is_none());
-        let draining_servers = &servers.settings.draining_servers;
         let is_moving =
-            data.layout.list_copies().any(|(_, it)| draining_servers.contains(&it.server));
+            data.layout.list_copies().any(|(_, it)| servers.settings.is_draining(it.server));
         self.counts.degraded_file_count += u64::from(is_degraded);
         self.counts.moving_file_count += u64::from(is_moving && !is_degraded);
     }

@@ -51,7 +51,7 @@ impl ServerView {
         let view = Self { settings, states, time, ..*self };
         // The digest must not announce settings that this worker could not read.
         let is_behind =
-            view.list_statuses().any(|it| it.1.settings_version > view.settings.version);
+            view.list_statuses().any(|it| it.1.settings_version > view.settings.get_version());
         if is_behind { self.clone() } else { view }
     }
 
@@ -71,7 +71,7 @@ impl ServerView {
     }
 
     pub(super) fn get_condition(&self, server: DataServerId) -> Condition {
-        let is_draining = self.settings.draining_servers.contains(&server);
+        let is_draining = self.settings.is_draining(server);
         match self.get_status(server) {
             Some(_) if is_draining => Condition::Draining,
             Some(_) => Condition::Up,
@@ -91,7 +91,7 @@ impl ServerView {
     }
 
     pub(super) fn is_removed(&self, server: DataServerId) -> bool {
-        self.settings.removed_servers.contains(&server)
+        self.settings.is_removed(server)
     }
 
     /// Returns whether every server that is expected to run does.
@@ -110,14 +110,14 @@ impl ServerView {
     }
 }
 
-/// Exchanges `known` with the connected servers that have another version. Returns the latest.
+/// Exchanges `known` with the connected servers that have another version. Returns the merge of all.
 pub(in crate::file) async fn fetch_settings(
     engine: &DataEngine,
     known: &DataSettings,
 ) -> DataSettings {
     let deadline = engine.get_time() + SETTINGS_TIMEOUT;
     let exchange_settings = |server| async move {
-        engine.get_status(server).ok().filter(|it| it.settings_version != known.version)?;
+        engine.get_status(server).ok().filter(|it| it.settings_version != known.get_version())?;
         let request = DataRequest::ExchangeSettings(known.clone());
         match engine.send_request(server, deadline, &request).await {
             Ok(Ok((DataOutput::Settings(settings), _))) => Some(settings),
@@ -126,5 +126,5 @@ pub(in crate::file) async fn fetch_settings(
     };
     let servers = (0..engine.get_driver().get_server_count()).map(DataServerId);
     let replies = join_all(servers.map(exchange_settings)).await;
-    replies.into_iter().flatten().fold(known.clone(), Ord::max)
+    replies.iter().flatten().fold(known.clone(), DataSettings::merge_settings)
 }
