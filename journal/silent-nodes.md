@@ -27,3 +27,20 @@ node cannot detect a partition as it does a pause, so its writes count as a sile
 
 The file runs now fail if a call without a timeout returns a retryable error. One of 6,000 seeds did: the choice of a layout gave up
 after 2 s if the only server with space was connected but slow.
+
+## A change that overtakes the end of a silence
+
+A paused node resumed and created a symlink. Another node saw the symlink, and then read a file without the first node's earlier write.
+The change had reached the shard before the report that ends the silence. Two directed simulator runs reproduce it.
+
+| Case | Now |
+|---|---|
+| The change goes to the file's shard | It ends the silence |
+| It arrives while a query waits for the report, which then times out | That query gets the committed state, and starts no silence |
+| It goes to another shard, after a pause | The client first contacts the homes of its buffered writes. It waits for at most 1 s, or half of the call's timeout |
+| It goes to another shard, after a partition | **Unchanged** |
+
+The last case is the exception of P6, and the promises leave no alternative. Let a node with a buffered write be cut off from that
+file's home only. P5 requires its change on a healthy shard to succeed. A reader then sees the change, and must read the file without
+waiting, although the write exists only in the node's memory. Links that heal at different times give the same state. Flushing before
+every change would make a `mkdir` depend on the servers of unrelated files.

@@ -49,7 +49,7 @@ impl Client {
         self.check_cluster(request)?;
         let call = CallRequest::Submit { change: request.change.clone(), id: request.id };
         let client = self.with_credentials(request.credentials.clone());
-        client.run_call(call, self.compute_deadline(), CallResponse::into_changed).await
+        client.run_change_call(call, self.compute_deadline(), CallResponse::into_changed).await
     }
 
     /// Lets the shard discard the stored result. Later submissions give [`Error::Expired`].

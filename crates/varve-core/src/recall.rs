@@ -43,9 +43,11 @@ struct WaitingQuery {
     deadline: Duration,
     timer: Option<WaiterId>,
     is_acknowledged: bool,
+    /// A request of the holder has arrived since this query, so a timeout starts no `Silence`.
+    has_holder_contact: bool,
 }
 
-/// A holder has not answered a notice in time. That lasts until it reports, renews or reconnects.
+/// A holder has not answered a notice in time. That lasts until `record_contact` or a reconnection.
 struct Silence {
     connection: Option<ConnectionId>,
     /// A renewal or a new lease changes it.
@@ -84,7 +86,7 @@ impl Recalls {
         let Query::UseFile { inode, holder: client, intent } = query else {
             unreachable!("only `Query::UseFile` returns a `FileUse`")
         };
-        self.silences.remove(&client);
+        self.record_contact(client);
         let data = file_use.state.data.as_ref().expect("`use_file` requires a data state");
         let recalled_generation = (intent != FileIntent::Stat).then_some(data.generation);
         let holder = match data.sharing {
@@ -108,6 +110,7 @@ impl Recalls {
             deadline: compute_report_deadline(context).max(RECONNECTION_TIME),
             timer: None,
             is_acknowledged: false,
+            has_holder_contact: false,
         };
         query.send_notices(context, key);
         self.suspend_query(context, key, query);
@@ -132,8 +135,29 @@ impl Recalls {
             || (connection.is_none() && !holds.is_holder_alive(holder))
     }
 
+    /// Ends the silence of the client on `connection`. Whoever sees its change then waits for its
+    /// earlier writes.
+    #[inline]
+    pub(crate) fn record_change(&mut self, context: &Context, connection: ConnectionId) {
+        if !(self.silences.is_empty() && self.queries.is_empty())
+            && let Some(client) = context.leases.find_client(connection)
+        {
+            self.record_contact(client);
+        }
+    }
+
+    fn record_contact(&mut self, holder: ClientId) {
+        self.silences.remove(&holder);
+        // Tags rise, so the queries without a contact are the last ones.
+        let queries = self.queries.range_mut((holder, 0)..=(holder, u64::MAX)).rev();
+        for (_, query) in queries.take_while(|(_, query)| !query.has_holder_contact) {
+            query.has_holder_contact = true;
+        }
+    }
+
     /// Sends the notices that `holder` may have missed while it was not connected.
     pub(crate) fn resend_notices(&mut self, context: &mut Context, holder: ClientId) {
+        self.record_contact(holder);
         for (&key, query) in self.queries.range_mut((holder, 0)..=(holder, u64::MAX)) {
             query.send_notices(context, key);
         }
@@ -146,7 +170,7 @@ impl Recalls {
         tag: u64,
         report: Option<WriteReport>,
     ) {
-        self.silences.remove(&holder);
+        self.record_contact(holder);
         let key = (holder, tag & !RECALL_TAG_BIT);
         let Some(query) = self.queries.get_mut(&key) else { return };
         query.is_acknowledged = true;
@@ -173,9 +197,9 @@ impl Recalls {
             return self.suspend_query(context, key, query);
         }
         // After an acknowledgement, the holder is still flushing, and the sender asks again.
-        if !query.is_acknowledged {
+        query.file_use.is_holder_silent = !query.is_acknowledged;
+        if !query.has_holder_contact {
             record_mark("lease_holder_silent");
-            query.file_use.is_holder_silent = true;
             let silence = Silence {
                 connection: query.connection,
                 holder_expiry: context.database.namespace.holds.get_holder_expiry(holder),

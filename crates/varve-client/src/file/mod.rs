@@ -16,6 +16,7 @@ mod lock;
 mod objects;
 mod open;
 mod open_file;
+pub(crate) mod pause;
 mod placement;
 mod read;
 mod read_ahead;

@@ -15,6 +15,7 @@ use varve_proto::{ClientId, DataServerStatus, FileState, InodeId, MonotonicTime,
 use super::buffer::BufferUsage;
 use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
+use super::pause::{PauseDetector, report_pause};
 use super::recall::PendingCreates;
 use super::state::{MAX_TICK_INTERVAL, QueryStart, State};
 use crate::data_engine::DataEngine;
@@ -37,6 +38,7 @@ pub(crate) struct DataService {
     pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
     pub(super) pending_creates: PendingCreates,
+    pub(crate) pause_detector: PauseDetector,
     /// The shards that a task reconnects to, and whether it has to start another attempt.
     pub(super) reconnections: Mutex<BTreeMap<ShardId, bool>>,
     last_sequence: AtomicU64,
@@ -55,6 +57,7 @@ impl DataService {
             buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
+            pause_detector: PauseDetector::default(),
             reconnections: Mutex::default(),
             last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
@@ -114,6 +117,7 @@ impl DataService {
         link_time: MonotonicTime,
     ) -> Arc<OpenFile> {
         self.maintenance_start.call_once(|| {
+            self.pause_detector.record_tick(self.engine.get_time());
             self.engine.spawn_task(run_maintenance(Arc::downgrade(self), self.engine.clone()));
         });
         // Dropping a file locks the table, so this outlives the guard.
@@ -204,6 +208,12 @@ async fn run_maintenance(service: Weak<DataService>, engine: Arc<DataEngine>) {
     loop {
         engine.sleep(period).await;
         let Some(service) = service.upgrade() else { return };
+        let now = engine.get_time();
+        if service.pause_detector.has_unreported_pause(|| now) {
+            engine.spawn_task(report_pause(service.clone()));
+        } else {
+            service.pause_detector.record_tick(now);
+        }
         renewals.retain(|_, renewal| renewal.now_or_never().is_none());
         for (shard, files) in service.maintain_files() {
             renewals.entry(shard).or_insert_with(|| {

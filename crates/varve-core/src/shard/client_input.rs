@@ -60,6 +60,7 @@ impl ClientInput {
         context.counters.client_request_count += 1;
         match message {
             ClientMessage::Change { tag, id, body, lease } => {
+                executor.reads.recalls.record_change(context, connection);
                 self.receive_change(context, executor, (connection, tag), id, body, lease)?
             }
             ClientMessage::Query { tag, credentials, query, lease } => {

@@ -2,8 +2,10 @@
 
 use std::rc::Rc;
 
-use varve_client::{File, OpenOptions};
-use varve_proto::{DataServerId, Errno};
+use varve_client::{Client, File, OpenOptions};
+use varve_proto::{
+    DataServerId, DirectoryHandle, Errno, LayoutRequest, Name, NewFile, ShardId, ShardSet,
+};
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
 use crate::file_support::{HOLD_TERM, open_shared_file, read_bytes};
@@ -167,4 +169,74 @@ fn client_without_a_timeout_writes_through_an_outage_of_all_servers() {
     cluster.finish_task(&job);
     assert_eq!(cluster.finish_task(&read), b"before"[..]);
     assert_eq!(cluster.run_task(1, async |client| client.stat("/log").await.unwrap().size), 12);
+}
+
+/// Returns a new directory on `shard`. Client 0 has a session there.
+fn create_directory(cluster: &mut Cluster, shard: ShardId) -> DirectoryHandle {
+    cluster.run_task(0, async move |client| {
+        let layout = LayoutRequest::Servers(ShardSet::from_iter([shard]));
+        let directory = client.mkdir("/markers", 0o777, layout).await.unwrap().handle;
+        client.create("/markers/started", 0o666).await.unwrap();
+        directory
+    })
+}
+
+#[test]
+fn change_on_any_shard_after_a_pause_follows_the_earlier_writes() {
+    for is_home_reachable in [true, false] {
+        let (mut cluster, files) = buffer_append();
+        let home = files[0].get_handle().inode.get_home();
+        let directory = create_directory(&mut cluster, ShardId(1 - home.0));
+        cluster.apply_fault(Fault::PauseClient(0));
+        assert_eq!(get_size(&mut cluster), 5);
+        let source = Machine::Client(0);
+        let destination = Machine::Server(cluster.find_leader(home).unwrap());
+        cluster.apply_fault(match is_home_reachable {
+            true => Fault::SetAddedLatency { source, destination, latency: SECOND / 5 },
+            false => Fault::SetLinkBlocked { source, destination, is_blocked: true },
+        });
+        cluster.apply_fault(Fault::ResumeClient(0));
+        let start_time = cluster.get_time();
+        for name in ["first", "second"] {
+            cluster.run_task(0, async move |client| {
+                client
+                    .create_at(directory, Name::new(name).unwrap(), NewFile::Regular, 0o666)
+                    .await
+                    .unwrap();
+            });
+            assert_eq!(get_size(&mut cluster), if is_home_reachable { 7 } else { 5 });
+        }
+        assert!(cluster.get_time() - start_time < 1200 * MILLISECOND);
+    }
+}
+
+#[test]
+fn change_that_reaches_the_home_ends_a_silence() {
+    // The change arrives before or after the first `stat` times out.
+    for delay in [SECOND / 2, 1200 * MILLISECOND] {
+        let (mut cluster, files) = buffer_append();
+        let home = files[0].get_handle().inode.get_home();
+        let directory = create_directory(&mut cluster, home);
+        let fault = DataFault::SetDiskLatency(4 * SECOND);
+        cluster.apply_fault(Fault::DataServer(DataServerId(0), fault));
+        let source = Machine::Server(cluster.find_leader(home).unwrap());
+        let destination = Machine::Client(0);
+        let block_notices = |is_blocked| Fault::SetLinkBlocked { source, destination, is_blocked };
+        cluster.apply_fault(block_notices(true));
+        let get_stat = async |client: Client| client.stat("/file").await.unwrap().size;
+        let stat = cluster.spawn_task(1, get_stat);
+        cluster.run_for(delay);
+        let _change = cluster.spawn_task(0, async move |client| {
+            client
+                .create_at(directory, Name::new("done").unwrap(), NewFile::Regular, 0o666)
+                .await
+                .unwrap();
+        });
+        assert_eq!(cluster.finish_task(&stat), 5);
+        cluster.run_for(20 * MILLISECOND);
+        let stat = cluster.spawn_task(1, get_stat);
+        cluster.run_for(20 * MILLISECOND);
+        cluster.apply_fault(block_notices(false));
+        assert_eq!(cluster.finish_task(&stat), 7, "delay {delay:?}");
+    }
 }
