@@ -57,13 +57,13 @@ The load is 21 processes on three mounts: sole writers, shared writers, appender
 
 ## Repeat at 0dab515
 
-81 of 84 cases passed, with the audit and all directed scripts. No data was lost. Three wrong answers are open, and the manual states them:
+81 of 84 cases passed, with the audit and all directed scripts. No data was lost. There were three wrong answers:
 
-| Case | Observation |
-|---|---|
-| A cached read beside an extending shared write | It showed 4 KiB of an aligned 64 KiB write, as before |
-| `sendfile` after another node's truncation and a `flock` | It sent 1,966,080 bytes of a file of 1,048,581. New, seen once, not diagnosed |
-| A read after a returned node's later `symlink` was visible | One read missed that node's earlier write. New, seen once, not diagnosed |
+| Case | Observation | Outcome |
+|---|---|---|
+| A cached read beside an extending shared write | It showed 4 KiB of an aligned 64 KiB write, as before | [A limit of the kernel](reads-during-resizing.md#a-part-of-an-extending-write), outside P6 |
+| `sendfile` after another node's truncation and a `flock` | It sent 1,966,080 bytes of a file of 1,048,581 | [Fixed](reads-during-resizing.md#zeros-after-a-truncation) |
+| A read after a returned node's later `symlink` was visible | One read missed that node's earlier write | [Fixed](silent-nodes.md#a-change-that-overtakes-the-end-of-a-silence), except across shards after a partition |
 
 ## Not covered
 

@@ -460,7 +460,7 @@ impl Filesystem for Adapter {
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
         // Only a direct read names a lock owner.
-        let operation = self.file_system.files.read_file(handle, offset, length, owner.is_none());
+        let operation = self.file_system.files.read_file(handle, offset, length, owner.is_none(), request.pid());
         self.dispatcher.run_operation(request, DataRead, reply, operation);
     }
 

@@ -17,7 +17,9 @@ use crate::caller::Caller;
 use crate::convert::convert_inode;
 use crate::errno::{RequestKind, report_stale_inode};
 use crate::handle_table::HandleTable;
-use crate::page_cache::{FileReference, PageAccess, PageCache, PageChanges, ValidationRequest};
+use crate::page_cache::{
+    FileReference, HandleCaller, PageAccess, PageCache, PageChanges, PageRead,
+};
 use crate::reply::Opened;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of an `execve`.
@@ -39,6 +41,10 @@ impl OpenFile {
             PageAccess::Writable => self.reference.file.deferred_stores.write_stores().await,
             _ => Ok(()),
         }
+    }
+
+    fn get_caller(&self, thread_id: u32) -> HandleCaller<'_> {
+        HandleCaller { thread_id, descriptor_hint: &self.descriptor_hint }
     }
 
     fn is_direct(&self) -> bool {
@@ -249,8 +255,7 @@ impl OpenFiles {
         thread_id: u32,
     ) -> Result<FileAttr, Error> {
         let open_file = self.handles.get_handle(handle)?;
-        let request = ValidationRequest { thread_id, descriptor_hint: &open_file.descriptor_hint };
-        open_file.reference.file.validate_pages(request).await
+        open_file.reference.file.validate_pages(open_file.get_caller(thread_id)).await
     }
 
     /// `unprivileged_writer` is the caller, if that lacks `CAP_FSETID`.
@@ -292,13 +297,16 @@ impl OpenFiles {
         offset: u64,
         length: u32,
         fills_pages: bool,
+        thread_id: u32,
     ) -> Result<Bytes, Error> {
         let open_file = self.handles.get_handle(handle)?;
         let OpenFile { file, reference, .. } = &*open_file;
         reference.file.deferred_stores.write_stores().await?;
+        let (cached_file, caller) = (&reference.file, open_file.get_caller(thread_id));
+        let length = length as usize;
         match fills_pages {
-            true => reference.file.read_pages(file, offset, length as usize).await,
-            false => file.read_at(offset, length as usize).await,
+            true => PageRead { cached_file, file, caller, offset, length }.read_pages().await,
+            false => file.read_at(offset, length).await,
         }
     }
 

@@ -16,6 +16,7 @@ mod deferred_stores;
 mod file_state;
 mod kernel_size;
 mod notifier;
+mod page_read;
 mod readers;
 mod recent_sizes;
 
@@ -28,12 +29,13 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore};
 use varve_client::{Client, File};
 
-pub(crate) use self::cached_file::{AttributeRequest, CachedFile, RequestType, ValidationRequest};
+pub(crate) use self::cached_file::{AttributeRequest, CachedFile, HandleCaller, RequestType};
 use self::clean_pages::{CleanPages, PAGE_BYTES};
 pub(crate) use self::deferred_stores::PageChanges;
 use self::file_state::FileState;
 pub(crate) use self::file_state::PageAccess;
 use self::notifier::KernelNotifier;
+pub(crate) use self::page_read::PageRead;
 use self::recent_sizes::RecentSizes;
 use crate::attributes::ReplyAttributes;
 

@@ -20,5 +20,6 @@ mod permissions;
 mod real_clients;
 mod replaced_names;
 mod request_order;
+mod resized_reads;
 mod waiting;
 mod watches;

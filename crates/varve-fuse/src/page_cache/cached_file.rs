@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo, Notifier};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
+use tokio::task::JoinHandle;
 use varve_client::{Client, Error, File};
 use varve_proto::{Attributes, ContentState, Errno, FileHandle, FileKind, InodeId, Node};
 
@@ -20,7 +21,7 @@ use super::readers::Readers;
 use crate::attributes::{ReplyAttributes, read_attributes};
 use crate::convert::convert_attributes;
 use crate::errno::report_stale_inode;
-use crate::own_thread::is_own_thread;
+use crate::own_thread::{is_own_thread, run_on_own_thread};
 
 /// Bound on the wait of a `stat` for notifications, which may need a dead data server.
 const STAT_DELAY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,8 +55,9 @@ impl AttributeRequest {
     }
 }
 
-/// The GETATTR that precedes a read or a seek.
-pub(crate) struct ValidationRequest<'a> {
+/// The thread that sent a request with a file handle.
+#[derive(Clone, Copy)]
+pub(crate) struct HandleCaller<'a> {
     pub(crate) thread_id: u32,
     /// The descriptor that a caller last had for this handle.
     pub(crate) descriptor_hint: &'a AtomicI32,
@@ -88,6 +90,9 @@ pub(crate) struct CachedFile {
     pub(super) state: Mutex<FileState>,
     /// Held exclusively to correct the kernel's size, and shared to invalidate all pages.
     size_order: Arc<RwLock<()>>,
+    /// Has a receiver per task of `start_lowering`. That cannot wait for `size_order`, whose holder
+    /// may be waiting for the pages of its READ.
+    running_lowerings: watch::Sender<()>,
     pub(crate) deferred_stores: DeferredStores,
     readers: Readers,
     /// Each READ into the page cache holds this shared.
@@ -109,6 +114,7 @@ impl CachedFile {
             notifier,
             state: Mutex::new(state),
             size_order: Arc::default(),
+            running_lowerings: watch::Sender::new(()),
             deferred_stores: DeferredStores::default(),
             readers: Readers::default(),
             running_reads: RwLock::default(),
@@ -151,12 +157,12 @@ impl CachedFile {
         Ok(())
     }
 
-    /// Answers `request`. The kernel's pages and size are then no older than the request.
+    /// Answers the GETATTR before a read or a seek, with pages and a size that are no older than it.
     pub(crate) async fn validate_pages(
         self: &Arc<Self>,
-        request: ValidationRequest<'_>,
+        caller: HandleCaller<'_>,
     ) -> Result<FileAttr, Error> {
-        self.readers.remove_reader(request.thread_id);
+        self.readers.remove_reader(caller.thread_id);
         let attributes = self.read_attributes().await?;
         let mut reply = convert_attributes(&attributes);
         self.drop_stale_pages(attributes.contents).await?;
@@ -168,24 +174,26 @@ impl CachedFile {
         };
         if !is_size_known {
             let correction = self.state.lock().begin_correction(attributes.contents);
-            Box::pin(self.correct_size(&request, reply.size)).await?;
+            Box::pin(self.correct_size(caller, reply.size)).await?;
             self.state.lock().end_size_correction(correction);
         }
-        self.readers.insert_reader(request.thread_id);
+        self.readers.insert_reader(caller.thread_id);
         Ok(reply)
+    }
+
+    pub(super) fn find_descriptor(&self, caller: HandleCaller<'_>) -> Option<CallerDescriptor> {
+        let device = self.notifier.get_device();
+        CallerDescriptor::find(device, self.number, caller.thread_id, caller.descriptor_hint)
     }
 
     async fn correct_size(
         self: &Arc<Self>,
-        request: &ValidationRequest<'_>,
+        caller: HandleCaller<'_>,
         size: u64,
     ) -> Result<(), Error> {
         let guard = self.lock_size().await;
-        let ValidationRequest { thread_id, descriptor_hint } = *request;
-        let device = self.notifier.get_device();
-        let descriptor = CallerDescriptor::find(device, self.number, thread_id, descriptor_hint);
         let Some((descriptor, mut kernel_size)) =
-            descriptor.and_then(|it| Some((it, it.read_cached_size()?)))
+            self.find_descriptor(caller).and_then(|it| Some((it, it.read_cached_size()?)))
         else {
             return self.raise_size(size, &guard).await.map(drop);
         };
@@ -197,8 +205,7 @@ impl CachedFile {
             kernel_size = descriptor.read_cached_size().unwrap_or(size);
         }
         if needs_refresh {
-            let refresh = tokio::task::spawn_blocking(move || descriptor.refresh_size(size));
-            refresh.await.map_err(|_| Errno::EIO)?;
+            descriptor.refresh_size(size).await?;
         }
         self.state.lock().confirm_size(size);
         Ok(())
@@ -242,6 +249,14 @@ impl CachedFile {
     ) -> Option<FileAttr> {
         let attributes = self.record_reply(request, reply);
         let state = self.state.lock();
+        if let Some(&descriptor) = state.lowering_threads.get(&request.thread_id) {
+            drop(state);
+            // The file has grown again, and a higher size would show the padding of cached pages.
+            if descriptor.read_cached_size() <= Some(attributes.size) {
+                self.notifier.discard_pending_attributes(self.number);
+            }
+            return Some(attributes);
+        }
         let may_grow = reply.size > state.get_minimum_size()
             || state.direct_extension_count > 0 && state.may_use_pages();
         (!may_grow || !reply.is_exact).then_some(attributes)
@@ -284,6 +299,7 @@ impl CachedFile {
             // The kernel must apply the reply to `refresh_size`, whose caller holds `size_order`.
             if is_own_thread(request.thread_id) {
                 drop(self.running_reads.write().await);
+                self.drop_padded_pages(reply.size).await?;
                 self.readers.clone().wait_for_readers().await;
                 return Ok(*reply);
             }
@@ -306,7 +322,34 @@ impl CachedFile {
     }
 
     async fn lock_size(&self) -> SizeGuard {
-        Arc::new(self.size_order.clone().write_owned().await)
+        let guard = self.size_order.clone().write_owned().await;
+        self.running_lowerings.closed().await;
+        Arc::new(guard)
+    }
+
+    /// Makes one attempt to give the kernel the file's size, if that is lower.
+    pub(super) fn start_lowering(
+        self: Arc<Self>,
+        descriptor: CallerDescriptor,
+    ) -> JoinHandle<std::io::Result<()>> {
+        let receiver = self.running_lowerings.subscribe();
+        tokio::task::spawn_blocking(move || {
+            let _receiver = receiver;
+            run_on_own_thread(|thread_id| {
+                self.state.lock().lowering_threads.insert(thread_id, descriptor);
+                descriptor.request_size();
+                self.state.lock().lowering_threads.remove(&thread_id);
+            })
+        })
+    }
+
+    /// Drops the padding that `size` would show. A READ may have met a truncation since the caller
+    /// dropped all pages.
+    async fn drop_padded_pages(&self, size: u64) -> Result<(), Errno> {
+        let Some(start) = self.state.lock().padding_start.take_if(|start| *start < size) else {
+            return Ok(());
+        };
+        self.invalidate_pages(start, 0).await
     }
 
     /// Returns `attributes` or later ones, whose size the kernel has reached.
@@ -345,6 +388,7 @@ impl CachedFile {
         let offset = size - 1;
         // A mapping may have changed that byte.
         self.invalidate_pages(offset, 1).await?;
+        self.drop_padded_pages(size).await?;
         let last_byte = match reader {
             Some(reader) => reader.read_at(offset, 1).await?,
             None => Bytes::from_static(&[0]),
@@ -364,10 +408,9 @@ impl CachedFile {
     /// Avoids a store once the kernel has applied the size, since a mapping may then use that byte.
     fn confirm_pending_size(&self) {
         let Some(pending) = self.state.lock().pending_size else { return };
-        let read_kernel_size = || {
-            let (device, hint) = (self.notifier.get_device(), &self.pending_descriptor_hint);
-            CallerDescriptor::find(device, self.number, pending.thread_id, hint)?.read_cached_size()
-        };
+        let descriptor_hint = &self.pending_descriptor_hint;
+        let caller = HandleCaller { thread_id: pending.thread_id, descriptor_hint };
+        let read_kernel_size = || self.find_descriptor(caller)?.read_cached_size();
         if pending.time.elapsed() > CALLER_WAKEUP_TIMEOUT
             || read_kernel_size() == Some(pending.size)
         {
@@ -385,13 +428,19 @@ impl CachedFile {
         byte: Bytes,
     ) -> std::io::Result<bool> {
         self.confirm_pending_size();
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         // After a local write or truncation, `byte` could replace a newer one.
         if offset < state.get_minimum_size() || offset >= state.get_latest_size() {
             return Ok(offset < state.get_minimum_size());
         }
+        if state.padding_start.is_some_and(|start| start <= offset) {
+            return Ok(false);
+        }
+        state.stored_size = offset + 1;
         drop(state);
-        notifier.store(self.number, offset, &byte)?;
+        let result = notifier.store(self.number, offset, &byte);
+        self.state.lock().stored_size = 0;
+        result?;
         if let mut state = self.state.lock()
             && state.may_have_dirty_pages()
         {
@@ -409,6 +458,7 @@ impl CachedFile {
             return Ok(());
         }
         let _order = self.size_order.read().await;
+        self.state.lock().padding_start = None;
         self.invalidate_pages(0, 0).await
     }
 
@@ -419,8 +469,8 @@ impl CachedFile {
         self.notifier.send_notifications(send).await
     }
 
-    /// Serves a READ of `file` into the page cache.
-    pub(crate) async fn read_pages(
+    /// Reads the bytes of `file` for a READ into the page cache.
+    pub(super) async fn read_pages(
         &self,
         file: &File,
         offset: u64,
@@ -431,7 +481,12 @@ impl CachedFile {
         let data = file.read_at(offset, length).await?;
         self.record_pages(offset, &data);
         if data.len() < length {
-            self.state.lock().limit_minimum_size(offset + data.len() as u64);
+            let end = offset + data.len() as u64;
+            let mut state = self.state.lock();
+            state.record_short_read(end);
+            if state.get_latest_size() > end {
+                self.notifier.discard_pending_attributes(self.number);
+            }
         }
         Ok(data)
     }

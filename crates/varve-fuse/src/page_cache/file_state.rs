@@ -1,5 +1,6 @@
 //! What the mount knows of the kernel's pages and size of one file.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::{Instant, SystemTime};
@@ -8,6 +9,7 @@ use varve_client::File;
 use varve_proto::{ContentState, FileGeneration};
 
 use super::clean_pages::CleanPages;
+use super::kernel_size::CallerDescriptor;
 
 /// How a handle can use the page cache. Each variant permits more than the one before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +59,10 @@ pub(super) struct FileState {
     size_version: Option<FileGeneration>,
     /// A store without the real last byte may be running, so a new handle must wait for it.
     pub(super) is_storing_placeholder: bool,
+    /// The size that a running store gives the kernel, or 0.
+    pub(super) stored_size: u64,
+    /// The lowest offset from which a cached page may have the zeros that pad a short READ.
+    pub(super) padding_start: Option<u64>,
     /// The kernel's size is at least this, whichever replies it has discarded.
     minimum_size: u64,
     pub(super) pending_size: Option<PendingSize>,
@@ -71,6 +77,8 @@ pub(super) struct FileState {
     /// Of the request for which the kernel holds the file's lock.
     pub(super) change_start_time: Option<Instant>,
     pub(super) is_truncating: bool,
+    /// By ID, the mount's threads whose `statx` may lower the kernel's size but not raise it.
+    pub(super) lowering_threads: BTreeMap<u32, CallerDescriptor>,
     /// Empty without a `PageAccess::Writable` handle.
     pub(super) clean_pages: CleanPages,
 }
@@ -85,6 +93,8 @@ impl FileState {
             stale_count: 0,
             size_version: None,
             is_storing_placeholder: false,
+            stored_size: 0,
+            padding_start: None,
             minimum_size,
             pending_size: None,
             latest_size: minimum_size,
@@ -93,6 +103,7 @@ impl FileState {
             direct_extension_count: 0,
             change_start_time: None,
             is_truncating: false,
+            lowering_threads: BTreeMap::new(),
             clean_pages,
         }
     }
@@ -149,6 +160,12 @@ impl FileState {
 
     pub(super) fn begin_page_read(&mut self) {
         self.may_have_pages = true;
+    }
+
+    /// Notes a READ that has found no byte at `end`.
+    pub(super) fn record_short_read(&mut self, end: u64) {
+        self.limit_minimum_size(end);
+        self.padding_start = Some(self.padding_start.map_or(end, |start| start.min(end)));
     }
 
     /// Makes the next open, read or refresh drop the pages.

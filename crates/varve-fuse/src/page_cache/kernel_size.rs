@@ -8,11 +8,12 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use fuser::INodeNo;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
+use varve_proto::Errno;
 
 use crate::own_thread::run_on_own_thread;
 
 /// Each attempt fails if a local write overtakes it.
-const MAX_REFRESH_ATTEMPT_COUNT: usize = 32;
+pub(super) const MAX_REFRESH_ATTEMPT_COUNT: usize = 32;
 
 /// A caller's descriptor of one file of this mount.
 #[derive(Clone, Copy)]
@@ -50,6 +51,11 @@ impl CallerDescriptor {
         self.read_size(AtFlags::STATX_DONT_SYNC)
     }
 
+    /// Makes the kernel send a GETATTR. Call it within `run_on_own_thread`.
+    pub(super) fn request_size(self) -> Option<u64> {
+        self.read_size(AtFlags::STATX_FORCE_SYNC)
+    }
+
     fn read_size(self, flags: AtFlags) -> Option<u64> {
         let path = format!("/proc/{}/fd/{}", self.thread_id, self.descriptor);
         let status =
@@ -58,18 +64,21 @@ impl CallerDescriptor {
         (device == self.device && status.stx_ino == self.number.0).then_some(status.stx_size)
     }
 
-    /// Makes the kernel request the attributes until its size is no older than `size`. It blocks.
-    pub(super) fn refresh_size(self, size: u64) {
+    /// Makes the kernel request the attributes until its size is no older than `size`.
+    pub(super) async fn refresh_size(self, size: u64) -> Result<(), Errno> {
         let is_refreshed = move || {
-            let current_size = self.read_size(AtFlags::STATX_FORCE_SYNC)?;
+            let current_size = self.request_size()?;
             Some(
                 (size.min(current_size)..=size.max(current_size))
                     .contains(&self.read_cached_size()?),
             )
         };
-        let refresh = |_| (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false));
-        if !run_on_own_thread(refresh).unwrap_or(false) {
+        let refresh =
+            move |_| (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false));
+        let task = tokio::task::spawn_blocking(move || run_on_own_thread(refresh));
+        if !task.await.map_err(|_| Errno::EIO)?.unwrap_or(false) {
             tracing::debug!(number = self.number.0, size, "cannot refresh the kernel's file size");
         }
+        Ok(())
     }
 }

@@ -1,0 +1,50 @@
+# Cached reads while another node changes the size
+
+[The independent check](independent-check-files.md#repeat-at-0dab515) found two wrong answers at the end of a file.
+
+## Zeros after a truncation
+
+`sendfile` after a `flock` sent 1,966,080 bytes of a file that had been truncated from 3 MiB to 1,048,581. That looked like an old
+size, but the file never had it: it is the offset of a READ.
+
+A refresh left a size that was too high to the next short READ. But `fuse_read_update_size` applies a short reply only if the inode's
+`attr_version` is no later than the request. A READ beyond the end needs no data server, so it ends first, sets the size to its own
+offset, and raises that version. The reply with the true end is then ignored, and its padding counts as data. A plain `read` had the
+same fault if the truncation followed its GETATTR.
+
+| Option | Result |
+|---|---|
+| Lower the size at the lock | Not built: it covers neither `read` nor the periodic refresh, which has no caller's descriptor |
+| Before a short reply, lower the size with a `statx` through the caller's descriptor | Fixes `sendfile`. If the file had grown again, the `statx` waited for the READ's pages, which stalled a read for 2 s |
+| Also discard that reply unless it lowers the size | No stall. Another reader's store could still raise the size over new padding |
+| **Also record where padding starts, and drop it before any raise** | No zeros |
+
+Three processes on one mount read a file that another mount rewrote and truncated in a loop, on Linux 7.3:
+
+| Version | Reads with zeros |
+|---|---|
+| Before | 83 of 4,244 |
+| Third row | 4 of 2,398 |
+| Last row | 0 of 7,456 |
+
+## A part of an extending write
+
+A `read` gets its size from a GETATTR, and its pages from later READs. A write in between that covers the end of the file shows up to the
+earlier size. The read began before that write returned, so P6 allows either version, but the result is a part of the write.
+
+| Option | Result |
+|---|---|
+| Raise the size during the READ. `fuse_notify_store` sets it before it locks the page | Built. It fixed `sendfile`, but `read` was cut off 116 times in 25 s on Linux 7.3, and reads at the end of a growing file were up to 4 times slower. Removed |
+| Serve the READs from a copy made at the GETATTR | Not built. The GETATTR has no range, so each `read` would fetch up to 1 MiB. It also fails with two readers, as below |
+| Direct I/O | It is fixed at the open, before any sharing is known, and ends shared mappings on older kernels |
+
+A minimal FUSE server shows why the first failed. It reports 4 KiB, and raises that to 64 KiB during the first READ. A `pread` of 64 KiB
+returns 65,536 on Linux 6.1, and 4,096 on 7.3, also if the first READ fails. So 7.3 fixes a read's length before its first READ. That is
+measured: its source was not available.
+
+No FUSE server can make cached reads atomic on any of these kernels. `filemap_read` takes no lock, and copies one batch of pages at a time
+from a cache that all readers share. FUSE reports neither the range of a `read` nor its end. Let one reader stop between two batches, let
+a write return, and let a second reader start. P6 requires new pages for the second, and the first then copies those too.
+
+ext4 uses the same function. On Linux 6.1 in QEMU, 2,270 of 3,000 local writes of 64 KiB at the end of a file were first seen in part,
+followed by the end of the file. On 7.3 none of 3,000 was. The manual states the limit.
