@@ -8,7 +8,7 @@ use libc::{EAGAIN, EIO, ENOLCK};
 use rustix::fs::{FlockOperation, XattrFlags};
 use varve_net::ServerAddress;
 
-use crate::fixture::{DATA_SERVER_COUNT, MountedCluster, get_errno};
+use crate::fixture::{DATA_SERVER_COUNT, MountedCluster, get_errno, get_kernel_version};
 
 #[test]
 fn no_call_reports_an_outage_as_permanent_or_as_missing_data() {
@@ -89,12 +89,21 @@ fn failed_lookup_during_an_outage_keeps_the_working_directory() {
 }
 
 #[test]
-fn file_handles_for_nfs_are_refused_at_once() {
+fn file_handles_for_nfs_are_refused() {
     let Some(mounts) = MountedCluster::start() else { return };
-    let output = mounts.run_script(
-        r#"touch file; python3 -c "from ctypes import *
-libc = CDLL(None, use_errno=True)
-print(libc.name_to_handle_at(-100, b'file', (c_uint * 34)(128), byref(c_int()), 0), get_errno())""#,
+    let output = mounts.run_python(
+        r#"
+open("file", "w").close()
+libc, handle = ctypes.CDLL(None, use_errno=True), (ctypes.c_uint * 34)(128)
+if libc.name_to_handle_at(-100, b"file", handle, ctypes.byref(ctypes.c_int()), 0) == 0:
+    print("open", libc.open_by_handle_at(os.open(SECOND, os.O_RDONLY), handle, 0), end=" ")
+print(ctypes.get_errno())
+"#,
     );
-    assert_eq!(output, format!("-1 {}\n", libc::EOPNOTSUPP));
+    // An older kernel returns a handle, which it resolves only while it has the inode cached.
+    let expected = match get_kernel_version() < [6, 9] {
+        true => format!("open -1 {}\n", libc::ESTALE),
+        false => format!("{}\n", libc::EOPNOTSUPP),
+    };
+    assert_eq!(output, expected);
 }

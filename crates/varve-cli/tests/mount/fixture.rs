@@ -87,6 +87,13 @@ pub(crate) fn get_errno<T: std::fmt::Debug>(result: std::io::Result<T>) -> i32 {
     result.unwrap_err().raw_os_error().unwrap()
 }
 
+/// Returns the major and minor version of the running Linux.
+pub(crate) fn get_kernel_version() -> [u32; 2] {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let mut numbers = release.split('.');
+    std::array::from_fn(|_| numbers.next().unwrap().parse().unwrap())
+}
+
 pub(crate) fn list_names(directory: &Path) -> Vec<String> {
     let entries = std::fs::read_dir(directory).unwrap();
     let mut names: Vec<_> =

@@ -10,10 +10,10 @@ use std::process::{Command, Stdio};
 
 use libc::{AT_FDCWD, EACCES, O_DIRECTORY, O_PATH, c_long};
 use varve_cluster::Signal;
-use varve_cluster::testing::{report_skip, require_root};
+use varve_cluster::testing::require_root;
 use varve_proto::MetadataServerId;
 
-use crate::fixture::MountedCluster;
+use crate::fixture::{MountedCluster, get_kernel_version};
 use crate::permissions::{NON_MEMBER, expect_denial, start_shared_mounts};
 
 /// The user of `NON_MEMBER`.
@@ -115,8 +115,8 @@ fn fanotify_needs_read_permission() {
     mounts.run_script("mkdir public; mkdir -m 700 private; mkdir -m 711 searchable");
     run_as_user(|| {
         if let Err(errno) = add_mark(&mounts.first, "public") {
-            assert_ne!(errno, EACCES);
-            return report_skip(&format!("fanotify on FUSE gives errno {errno} to a user"));
+            // After its permission check, an older kernel refuses a file system without an ID.
+            assert!(errno == libc::ENODEV && get_kernel_version() < [6, 8], "errno {errno}");
         }
         assert_eq!(add_mark(&mounts.first, "private"), Err(EACCES));
         assert_eq!(add_mark(&mounts.first, "searchable"), Err(EACCES));
