@@ -40,6 +40,8 @@ pub enum DataFault {
     },
     /// The process dies, with or without its page cache, after this many disk operations.
     CrashAfterOperations(u64),
+    /// While set, the next deletion or replacement is followed by a power loss before its reply.
+    SetCrashAfterRepairRequest(bool),
     /// Another program takes all free space, granted or not.
     SetFull(bool),
     /// Leaves this much space besides the grants, or removes the limit.
@@ -86,6 +88,7 @@ pub(crate) struct DataServerMachine {
     pub(crate) settings: DataSettings,
     disk_latency: Duration,
     is_full: bool,
+    crashes_after_repair_request: bool,
     /// Count of crashes. Events of an earlier generation are dropped.
     generation: u64,
     process: Option<Process>,
@@ -99,6 +102,7 @@ impl DataServerMachine {
             disk: SimulatedDisk::format_disk(environment.scheduler.random.u64(..)),
             disk_latency: environment.config.disk_latency,
             is_full: false,
+            crashes_after_repair_request: false,
             snapshot: None,
             settings: DataSettings::default(),
             generation: 0,
@@ -146,6 +150,9 @@ impl DataServerMachine {
             }
             DataFault::CrashAfterOperations(operation_count) => {
                 self.disk.schedule_crash(operation_count)
+            }
+            DataFault::SetCrashAfterRepairRequest(is_set) => {
+                self.crashes_after_repair_request = is_set
             }
             DataFault::SetFull(is_full) => {
                 self.is_full = is_full;
@@ -332,8 +339,8 @@ impl DataServerMachine {
             DataServerEvent::Execute { socket, session, frame } => {
                 let (tag, request, payload) = *frame;
                 let uptime = Duration::from_millis(status.uptime_milliseconds);
-                let response = if let DataRequest::ExchangeSettings(offered) = request {
-                    self.settings = offered.merge_settings(&self.settings);
+                let response = if let DataRequest::ExchangeSettings(offered) = &request {
+                    self.settings = self.settings.clone().merge_settings(offered);
                     let reply = Ok(DataOutput::Settings(self.settings.clone()));
                     Some(Response { reply, payload: Bytes::new(), position: 0 })
                 } else {
@@ -350,6 +357,17 @@ impl DataServerMachine {
                         &send_output,
                     )
                 };
+                let is_repair_request = matches!(
+                    request,
+                    DataRequest::Delete { .. }
+                        | DataRequest::DeleteCopy { .. }
+                        | DataRequest::ReplaceUnit { .. }
+                        | DataRequest::RestoreUnit { .. }
+                );
+                if is_repair_request && std::mem::take(&mut self.crashes_after_repair_request) {
+                    record_mark("data_server_crashed_after_a_repair_request");
+                    return self.crash_process(true, RESTART_DELAY, environment);
+                }
                 if let Some(response) = response {
                     process.responses.push((socket, tag, response));
                     self.schedule_disk_event(DataServerEvent::Commit, environment);

@@ -22,6 +22,7 @@ const RECONNECT_TIME: Duration = Duration::from_secs(3);
 enum FaultKind {
     DataServerCrash,
     DataServerCrashInsideOperation,
+    DataServerCrashAfterRepairRequest,
     FullDataDisk,
     ExhaustedDataDisk,
     NearlyFullDataDisk,
@@ -37,6 +38,8 @@ enum FaultKind {
     ClientPartition,
     ClientPause,
     ClientDeath,
+    /// The client dies at the end of a `BlockedDataLink`, so its writes reach only some copies.
+    ClientDeathDuringWrite,
 }
 
 const FAULT_KINDS: &[FaultKind] = {
@@ -44,6 +47,7 @@ const FAULT_KINDS: &[FaultKind] = {
     &[
         DataServerCrash,
         DataServerCrashInsideOperation,
+        DataServerCrashAfterRepairRequest,
         FullDataDisk,
         ExhaustedDataDisk,
         NearlyFullDataDisk,
@@ -58,6 +62,7 @@ const FAULT_KINDS: &[FaultKind] = {
         ClientPartition,
         ClientPause,
         ClientDeath,
+        ClientDeathDuringWrite,
     ]
 };
 
@@ -70,6 +75,8 @@ impl FaultKind {
             FullDataDisk
                 | DataServerCrash
                 | DataServerCrashInsideOperation
+                | DataServerCrashAfterRepairRequest
+                | ClientDeathDuringWrite
                 | SlowDataDisk
                 | BlockedDataLink
                 | ClientPartition
@@ -122,9 +129,12 @@ impl FileInjector {
     /// Returns whether a write may have been delayed past the reclamation of its file.
     pub(super) fn may_leave_orphans(&self) -> bool {
         use FaultKind::*;
-        self.kinds
-            .iter()
-            .any(|kind| matches!(kind, SlowDataDisk | BlockedDataLink | ClientPartition))
+        self.kinds.iter().any(|kind| {
+            matches!(
+                kind,
+                SlowDataDisk | BlockedDataLink | ClientPartition | ClientDeathDuringWrite
+            )
+        })
     }
 
     /// Advances `cluster` by `duration`, and applies the faults and repairs that fall into it.
@@ -246,6 +256,11 @@ impl FileInjector {
             FaultKind::DataServerCrashInsideOperation => {
                 (create_data_fault(DataFault::CrashAfterOperations(random.u64(..12))), None)
             }
+            FaultKind::DataServerCrashAfterRepairRequest => {
+                let set_crash =
+                    |is_set| create_data_fault(DataFault::SetCrashAfterRepairRequest(is_set));
+                (set_crash(true), Some(set_crash(false)))
+            }
             FaultKind::FullDataDisk => (
                 create_data_fault(DataFault::SetFull(true)),
                 Some(create_data_fault(DataFault::SetFull(false))),
@@ -268,6 +283,11 @@ impl FileInjector {
             }
             FaultKind::BlockedDataLink => {
                 return block_links(client, [Machine::DataServer(data_server)], random);
+            }
+            FaultKind::ClientDeathDuringWrite => {
+                let mut faults = block_links(client, [Machine::DataServer(data_server)], random);
+                faults.insert(0, (faults[0].0, Some(Fault::RestartClient(client))));
+                return faults;
             }
             FaultKind::BrokenDataConnection => (
                 Fault::BreakConnections(Machine::Client(client), Machine::DataServer(data_server)),

@@ -22,6 +22,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "copies_may_differ_without_a_writer",
     "copy_joining_under_writes",
     "copy_removed",
+    "data_server_crashed_after_a_repair_request",
     "data_server_returned_with_an_old_disk",
     "second_copy_added_to_existing_files",
 ];
