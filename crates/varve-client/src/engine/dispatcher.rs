@@ -387,7 +387,9 @@ impl Dispatcher {
                 ChannelEvent::Opened => link.handle_opened(now, &mut self.router),
                 ChannelEvent::Closed(cause) => self.end_channel(shard, Some(cause), now),
                 ChannelEvent::LeaderChanged => {
-                    if link.get_state() == LinkState::Open {
+                    // A call that an earlier event has resent may have opened a channel to the
+                    // new leader already.
+                    if link.get_state() == LinkState::Open && !self.router.has_channel(shard) {
                         self.end_channel(shard, None, now);
                     }
                     if !self.is_closing() {

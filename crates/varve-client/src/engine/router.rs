@@ -110,6 +110,11 @@ impl Router {
         }
     }
 
+    pub(super) fn has_channel(&self, shard: ShardId) -> bool {
+        let route = self.routes.get(shard.to_index());
+        route.is_some_and(|route| !matches!(route.state, ChannelState::Closed))
+    }
+
     fn get_route(&mut self, shard: ShardId) -> &mut Route {
         while self.routes.len() <= shard.to_index() {
             let leader =

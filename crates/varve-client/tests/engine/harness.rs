@@ -66,6 +66,12 @@ pub(crate) fn create_unlink(shard: u8) -> Change {
 #[derive(Default)]
 pub(crate) struct WakeFlag(AtomicBool);
 
+impl WakeFlag {
+    pub(crate) fn take_wake_up(&self) -> bool {
+        self.0.swap(false, Relaxed)
+    }
+}
+
 impl Wake for WakeFlag {
     fn wake(self: Arc<Self>) {
         self.0.store(true, Relaxed);
@@ -88,7 +94,7 @@ impl<'a, T> Task<'a, T> {
     }
 
     pub(crate) fn is_finished(&mut self) -> bool {
-        if self.output.is_none() && self.flag.0.swap(false, Relaxed) {
+        if self.output.is_none() && self.flag.take_wake_up() {
             let waker = Waker::from(self.flag.clone());
             if let Poll::Ready(output) = self.future.as_mut().poll(&mut Context::from_waker(&waker))
             {
@@ -191,8 +197,7 @@ impl Harness {
                 self.handle_event(event);
             }
             let mut connections = self.connections.values();
-            let Some(&(connection, _)) = connections.find(|(_, flag)| flag.0.swap(false, Relaxed))
-            else {
+            let Some(&(connection, _)) = connections.find(|(_, flag)| flag.take_wake_up()) else {
                 return;
             };
             let mut frame = Vec::new();

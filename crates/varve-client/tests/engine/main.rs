@@ -6,6 +6,7 @@ mod leases;
 mod listings;
 mod overload;
 mod paths;
+mod random_faults;
 mod requests;
 mod routing;
 mod stalls;

@@ -47,6 +47,26 @@ fn leader_that_another_server_names_gets_the_call_without_a_timeout_or_a_probe()
 }
 
 #[test]
+fn channel_that_a_resent_call_opens_survives_a_later_change_of_the_same_map() {
+    for seed in 0..8 {
+        let config = EngineConfig { is_replicated: true, ..EngineConfig::new(SHARD_COUNT, seed) };
+        let mut harness = Harness::with_config(config);
+        let shards = [ShardId(1), ShardId(2)].into_iter().collect();
+        let node = Node::Directory(DirectoryHandle { shards, ..create_directory(1, 1) });
+        let client = harness.client.clone();
+        let _query =
+            Task::start_task(async move { client.query(Query::GetPermissions { node }).await });
+        let _change = harness.start_change(create_unlink(3));
+        let idle_shard = if harness.take_messages(1).is_empty() { 1 } else { 2 };
+        harness.move_shard(1, 3);
+        harness.move_shard(2, 3);
+        harness.send_map(3, SHARD_COUNT);
+        harness.expect_query(idle_shard);
+        assert_eq!(harness.channels[&idle_shard], (3, 1), "seed {seed}");
+    }
+}
+
+#[test]
 fn waiting_client_probes_once_in_two_seconds_while_another_server_reports_its_map() {
     let mut harness = create_replicated_harness();
     let _tasks = [2, 3].map(|shard| harness.start_change(create_unlink(shard)));
