@@ -97,6 +97,7 @@ impl Connector {
             first_leaders: shards.map(|shard| cluster.get_first_leader(shard)).collect(),
             is_replicated: cluster.replica_count > 1,
             root_squash: cluster.root_squash,
+            lease_term: cluster.get_lease_term(),
             seed: ClusterId::generate_random().0,
             options: options.clone(),
         };

@@ -24,6 +24,8 @@ use crate::fair_queue::FairQueue;
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// Every coordinator has a limit for a slow participant, so each is this much lower than its own.
 const PARTICIPANT_LIMIT_DIVISOR: usize = 4;
+/// A client that floods the queue raises the limit only as much as this many changes do.
+const MAX_COUNTED_CHANGES_PER_CLIENT: usize = 16;
 /// The count of votes over which a participant's latency is averaged.
 const VOTE_WINDOW: u32 = 8;
 
@@ -121,7 +123,8 @@ impl Admission {
         if context.now.monotonic >= self.next_check {
             self.next_check = context.now.monotonic + CHECK_INTERVAL;
             self.update_limited_peers(context);
-            self.limit.set_waiting_client_count(self.queue.get_client_count());
+            let max_count = self.queue.get_client_count() * MAX_COUNTED_CHANGES_PER_CLIENT;
+            self.limit.set_waiting_count(self.queue.len().min(max_count));
         }
     }
 

@@ -57,6 +57,28 @@ pub(crate) struct ChangeTask {
 
 impl ChangeTask {
     #[inline]
+    fn new(context: &Context, request: ChangeRequest) -> Box<Self> {
+        let ChangeRequest { connection, id, digest, body, byte_count, .. } = request;
+        let now = context.now.monotonic;
+        Box::new(Self {
+            id,
+            digest,
+            body,
+            hints: RemoteStateHints::default(),
+            first_time: context.now.wall,
+            connection,
+            byte_count,
+            queue_time: now,
+            awaited_participant: None,
+            missing_voters: ShardSet::EMPTY,
+            deadline: now + context.settings.request_timeout,
+            retry_count: 0,
+            abort_vote: None,
+            lease_updates: Vec::new(),
+        })
+    }
+
+    #[inline]
     fn create_record(
         &self,
         time: Timestamp,
@@ -98,6 +120,8 @@ struct RunningRequest {
     reply_targets: SmallVec<[(ConnectionId, u64); 1]>,
     /// `None` if the request arrived before a restart.
     timer: Option<RequestTimer>,
+    /// The arguments of such a request, from a duplicate. It runs if the restored attempt aborts.
+    retry_task: Option<Box<ChangeTask>>,
 }
 
 /// Executes each request at most once: its ID is in `running_requests` until `sessions` has its reply.
@@ -146,6 +170,7 @@ impl Coordinator {
             digest: request.digest,
             reply_targets: SmallVec::new(),
             timer: None,
+            retry_task: None,
         };
         self.running_requests.insert_new(request.id, running);
     }
@@ -155,10 +180,10 @@ impl Coordinator {
     pub(crate) fn receive_change(
         &mut self,
         context: &mut Context,
-        request: ChangeRequest,
+        mut request: ChangeRequest,
         is_paused: bool,
     ) {
-        let ChangeRequest { connection, tag, id, digest, body, lease, byte_count } = request;
+        let ChangeRequest { connection, tag, id, digest, .. } = request;
         let result = match self.running_requests.get_mut(&id) {
             Some(running) if running.digest == digest => {
                 record_mark("duplicate_joined_running_request");
@@ -172,6 +197,9 @@ impl Coordinator {
                 running.lease = None;
                 running.is_expired = self.sessions.find_result(id, digest, context.now.monotonic)
                     == Some(Err(Refusal::Expired));
+                if running.timer.is_none() {
+                    running.retry_task = Some(ChangeTask::new(context, request));
+                }
                 return;
             }
             Some(_) => Some(Err(Refusal::ArgumentMismatch)),
@@ -190,38 +218,23 @@ impl Coordinator {
             );
             return;
         }
-        let timer = Some(RequestTimer::from_change(&body.change, context.now.monotonic));
+        let timer = Some(RequestTimer::from_change(&request.body.change, context.now.monotonic));
         self.running_requests.insert_new(
             id,
             RunningRequest {
                 is_expired: false,
-                lease,
+                lease: request.lease.take(),
                 digest,
                 reply_targets: [(connection, tag)].into(),
                 timer,
+                retry_task: None,
             },
         );
-        let now = context.now.monotonic;
-        let task = Box::new(ChangeTask {
-            id,
-            digest,
-            body,
-            hints: RemoteStateHints::default(),
-            first_time: context.now.wall,
-            connection,
-            byte_count,
-            queue_time: now,
-            awaited_participant: None,
-            missing_voters: ShardSet::EMPTY,
-            deadline: now + context.settings.request_timeout,
-            retry_count: 0,
-            abort_vote: None,
-            lease_updates: Vec::new(),
-        });
+        let task = ChangeTask::new(context, request);
         if !is_paused && self.admission.try_admit() {
             self.attempt_change(context, task);
         } else if self.check_queue(context, &task, None) {
-            self.admission.enqueue_new(task, now);
+            self.admission.enqueue_new(task, context.now.monotonic);
         }
     }
 
@@ -541,7 +554,11 @@ impl Coordinator {
         let blocker = (record.header.participants - context.membership.get_reachable())
             .get_first()
             .unwrap_or(context.id);
-        let Some(mut task) = task else {
+        let take_retry_task = || {
+            let running = self.running_requests.get_mut(&record.request.as_ref()?.id)?;
+            running.retry_task.take().inspect(|_| record_mark("duplicate_replaced_aborted_attempt"))
+        };
+        let Some(mut task) = task.or_else(take_retry_task) else {
             // The arguments were lost in a restart. The client sends them again.
             if let Some(request) = &record.request {
                 self.complete_request(

@@ -9,6 +9,7 @@ mod grant;
 mod holder;
 mod registry;
 mod relay;
+mod restore;
 mod table;
 mod timer;
 
@@ -29,6 +30,7 @@ pub(crate) use self::grant::GrantBuilder;
 use self::holder::{Holder, HolderIndex, Holders};
 use self::registry::HolderRegistry;
 pub(crate) use self::relay::EncodedLeaseUpdate;
+pub(crate) use self::restore::RestoreTask;
 use self::table::GrantTable;
 use self::timer::GrantLimit;
 pub use self::timer::LeaseTimer;

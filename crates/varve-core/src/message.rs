@@ -118,4 +118,9 @@ pub enum PeerMessage {
         tag: u64,
         update: Option<LeaseUpdate>,
     },
+    /// Directly precedes the `AttributesResponse` to `tag`. The receiver relays it with its reply.
+    AttributesGrant {
+        tag: u64,
+        update: EncodedLeaseUpdate,
+    },
 }

@@ -11,7 +11,7 @@ use varve_txn::{LockMode, LockSet, SendPolicy, WaiterId};
 use crate::context::Context;
 use crate::directory_read::DirectoryReads;
 use crate::latency::RequestTimer;
-use crate::lease::GrantBuilder;
+use crate::lease::{EncodedLeaseUpdate, GrantBuilder};
 use crate::listing::Listings;
 use crate::message::ReadFailure;
 use crate::permission_fetch::PermissionFetch;
@@ -129,12 +129,12 @@ impl QueryTask {
                     builder.send_with_reply(tag, policy);
                 }
             }
-            Origin::Peer { lease_client: Some(client), .. } => {
+            Origin::Peer { shard, tag, lease_client: Some(client) } => {
                 if let Some(mut builder) =
                     GrantBuilder::for_client(context, client, LeaseScope::All)
                 {
                     builder.add_query(&self.query);
-                    builder.send_without_reply();
+                    builder.send_through_peer(shard, tag, policy);
                 }
             }
             _ => {}
@@ -409,6 +409,20 @@ impl Reads {
             Err(ReadFailure::Errno(errno)) => Err(ReadFailure::Errno(convert_inode_errno(errno))),
         };
         task.send_result(context, result, context.get_read_policy(&watch.locks));
+    }
+}
+
+/// Passes on the grant of the home for which the stat `waiter` waits.
+pub(crate) fn relay_attributes_grant(
+    context: &mut Context,
+    waiter: WaiterId,
+    update: &EncodedLeaseUpdate,
+) {
+    if let Some(Task::RemoteStat(stat)) = context.tasks.get_task(waiter)
+        && let Origin::Client { connection, tag, .. } = stat.task.origin
+    {
+        let append_message = |output: &mut _| update.append_message(tag, output);
+        context.outbox.write_to_client(connection, append_message, SendPolicy::Immediate);
     }
 }
 

@@ -13,6 +13,7 @@ use varve_proto::{ClientId, DirectoryHandle, InodeId, MonotonicTime, ShardId};
 use varve_txn::{LockKey, LockTable, WaiterId};
 
 use crate::coordinator::ChangeTask;
+use crate::lease::RestoreTask;
 use crate::participant::PrepareTask;
 use crate::permission_fetch::{PermissionFetch, PermissionGrant};
 use crate::query::{QueryTask, RemoteStat};
@@ -26,6 +27,7 @@ pub(crate) enum Task {
     RemoteStat(Box<RemoteStat>),
     PermissionFetch(Box<PermissionFetch>),
     PermissionGrant(Box<PermissionGrant>),
+    Restore(Box<RestoreTask>),
     RankUpdate(Box<RankUpdateTask>),
     RankCall(Box<RankCall>),
     Stripe(Box<StripeTask>),

@@ -3,14 +3,18 @@
 //! The host answers probes and renewals itself, so they wait behind no shard's queue.
 
 mod overflow;
+mod redirect;
 mod relay;
 mod socket;
+
+use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use varve_core::{LeaseTimer, ProtocolError};
 use varve_proto::codec::decode_value;
 use varve_proto::{ChannelHeader, MetadataServerId, RenewalRequest, SectionKind, ShardId};
 
+use self::redirect::PendingRedirect;
 pub use self::relay::RelayMessage;
 use self::socket::{Channel, ClientSocket};
 use crate::context::Context;
@@ -25,6 +29,7 @@ const MAX_OVERFLOW_BYTES: usize = 16 << 20;
 pub(crate) struct ClientRouter {
     sockets: FxHashMap<SocketId, ClientSocket>,
     last_socket: u64,
+    redirects: BTreeMap<ShardId, PendingRedirect>,
     /// The size of a shard's queue of client events from which requests are refused.
     queue_bytes: usize,
 }
@@ -43,7 +48,16 @@ fn check_overflow(led: &LedShard, queue_bytes: usize) -> Result<(), ProtocolErro
 
 impl ClientRouter {
     pub(crate) fn new(queue_bytes: usize) -> Self {
-        Self { sockets: FxHashMap::default(), last_socket: 0, queue_bytes }
+        Self {
+            sockets: FxHashMap::default(),
+            last_socket: 0,
+            redirects: BTreeMap::new(),
+            queue_bytes,
+        }
+    }
+
+    pub(crate) fn get_socket_count(&self) -> usize {
+        self.sockets.len()
     }
 
     pub(crate) fn add_socket(&mut self, is_administrator: bool) -> SocketId {
@@ -207,9 +221,22 @@ impl ClientRouter {
 
     /// Closes all channels of `shard`, which this server no longer leads.
     pub(crate) fn close_channels(&mut self, shard: ShardId, context: &mut Context) {
-        for client in self.sockets.values_mut() {
-            if let Some(number) = client.remove_channel(shard) {
-                client.send_close(shard, number, context);
+        let redirect =
+            self.redirects.entry(shard).or_insert_with(|| PendingRedirect::new(shard, context));
+        for (&socket, client) in &mut self.sockets {
+            redirect.channels.extend(client.remove_channel(shard).map(|number| (socket, number)));
+        }
+        self.send_due_redirects(context);
+    }
+
+    pub(crate) fn send_due_redirects(&mut self, context: &mut Context) {
+        let is_due =
+            |&shard: &ShardId, redirect: &mut PendingRedirect| redirect.is_due(shard, context);
+        for (shard, redirect) in Vec::from_iter(self.redirects.extract_if(.., is_due)) {
+            for (socket, number) in redirect.channels {
+                if let Some(client) = self.sockets.get(&socket) {
+                    client.send_close(shard, number, context);
+                }
             }
         }
     }

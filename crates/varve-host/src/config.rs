@@ -44,6 +44,8 @@ impl HostConfig {
 pub struct HostSettings {
     /// Bytes of clients' frames that may wait for one shard.
     pub client_queue_bytes: usize,
+    /// Packets to clients that may be queued on the server's link.
+    pub client_window_packet_count: usize,
     /// Segment space of the log that one shard may keep from being reused.
     pub pinned_log_bytes: u64,
     /// Bytes of a table file or a full copy in one frame.
@@ -73,6 +75,7 @@ impl HostSettings {
     pub fn from_lease_term(lease_term: std::time::Duration) -> Self {
         Self {
             client_queue_bytes: 16 << 20,
+            client_window_packet_count: 512,
             pinned_log_bytes: 64 << 20,
             chunk_bytes: 256 << 10,
             copy_write_bytes: 32 << 20,

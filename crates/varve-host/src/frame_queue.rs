@@ -64,8 +64,8 @@ impl FrameQueues {
         queue.lengths.push_back(queue.bytes.len() - start);
     }
 
-    pub(crate) fn take_ready_endpoints(&mut self, endpoints: &mut Vec<Endpoint>) {
-        endpoints.append(&mut self.ready);
+    pub(crate) fn drain_ready_endpoints(&mut self) -> impl Iterator<Item = Endpoint> {
+        self.ready.drain(..)
     }
 
     #[inline]

@@ -16,6 +16,7 @@ use varve_replica::{Effect, Replicator};
 
 pub use self::recovery::RejectedCopy;
 use crate::client_router::ClientRouter;
+use crate::client_window::ClientWindow;
 use crate::context::Context;
 use crate::empty_disk::{self, EmptyDisk};
 use crate::frame_queue::FrameQueues;
@@ -65,6 +66,7 @@ pub struct Host {
     /// The first call for each shard, if its next takeover here is a forced recovery.
     rollbacks: BTreeMap<ShardId, ServerCall>,
     clients: ClientRouter,
+    client_window: ClientWindow,
     peers: PeerRouter,
     monitor: ShardMonitor,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
@@ -96,6 +98,7 @@ impl Host {
             empty_disk: EmptyDisk::default(),
             leaders: (0, config.first_leaders.clone().into()),
             clients: ClientRouter::new(config.settings.client_queue_bytes),
+            client_window: ClientWindow::new(config.settings.client_window_packet_count),
             peers: PeerRouter::new(config.server),
             monitor: ShardMonitor::default(),
             rollbacks: BTreeMap::new(),
@@ -142,7 +145,10 @@ impl Host {
 
     /// Returns when [`Self::start_due_work`] has work without further input.
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        self.get_replicator().get_next_deadline().min(self.get_store_deadline())
+        self.get_replicator()
+            .get_next_deadline()
+            .min(self.get_store_deadline())
+            .min(self.client_window.get_next_deadline())
     }
 
     /// Runs the timers, and starts what the input since the last call has made possible.
@@ -167,6 +173,8 @@ impl Host {
         self.start_store_work();
         self.apply_effects();
         self.update_leaders();
+        self.clients.send_due_redirects(&mut self.context);
+        self.client_window.send_due_echo(&mut self.context);
         let logs = &self.context.logs;
         for (&shard, led) in &mut self.shards.0 {
             led.update_progress(logs.get_durable_position(shard), logs.get_lease(shard));
@@ -404,6 +412,12 @@ impl Host {
             HostMessage::Relay(message) => {
                 self.clients.handle_relay_message(peer, message, &self.shards, &mut self.context)
             }
+            HostMessage::EchoRequest { packet_count } => {
+                HostMessage::EchoResponse { packet_count }.send_to(peer, &mut self.context.queues)
+            }
+            HostMessage::EchoResponse { packet_count } => {
+                self.client_window.handle_echo(packet_count)
+            }
             HostMessage::EmptyDisk => self.empty_disk.record_empty_peer(peer),
             HostMessage::ShardStarted { shard, epoch } => {
                 if epoch == LeaderEpoch(0) {
@@ -436,7 +450,12 @@ impl Host {
 
     /// Appends the connections that have frames. Each is reported again only once it is drained.
     pub fn take_ready_endpoints(&mut self, endpoints: &mut Vec<Endpoint>) {
-        self.context.queues.take_ready_endpoints(endpoints);
+        let ready_endpoints = self.context.queues.drain_ready_endpoints();
+        self.client_window.admit_endpoints(
+            ready_endpoints,
+            self.clients.get_socket_count(),
+            endpoints,
+        );
     }
 
     /// Appends the payload of the next frame for `endpoint`, and returns whether there was one.

@@ -6,6 +6,7 @@
 
 mod backoff;
 mod client_router;
+mod client_window;
 mod config;
 mod context;
 mod copy;

@@ -35,6 +35,13 @@ pub enum HostMessage<'a> {
     /// Follows each heartbeat, for the shards that the sender serves.
     Progress(Vec<ShardProgress>),
     Relay(RelayMessage),
+    /// Follows the sender's first `packet_count` packets to clients on its link.
+    EchoRequest {
+        packet_count: u64,
+    },
+    EchoResponse {
+        packet_count: u64,
+    },
 }
 
 /// Moves the contents of stores.
@@ -76,6 +83,8 @@ impl HostMessage<'_> {
         let traffic = match self {
             Self::EmptyDisk
             | Self::Relay(_)
+            | Self::EchoRequest { .. }
+            | Self::EchoResponse { .. }
             | Self::ShardFrame { .. }
             | Self::ShardStarted { .. }
             | Self::ShardStopped { .. } => PeerTraffic::Commit,

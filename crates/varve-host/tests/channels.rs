@@ -82,7 +82,10 @@ fn probe_is_answered_despite_a_full_queue_and_lists_no_shard_that_is_not_serving
         host.take_frame(client, &mut frame);
         frame.split_off(ChannelHeader::BYTE_COUNT)
     });
-    assert_eq!(decode_value(&summary), Ok(MapSummary { server_count: 1, leaders: Vec::new() }));
+    assert_eq!(
+        decode_value(&summary),
+        Ok(MapSummary { server_count: 1, leaders: Vec::new(), next_leaders: Vec::new() })
+    );
     let renewal: Renewal = decode_value(&renewal).unwrap();
     assert_eq!((renewal.request, renewal.shards), (request, Vec::new()));
 }

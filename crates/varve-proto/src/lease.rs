@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, FileState, InodeId, Name, Node, Permissions, ShardId, ShardIncarnation, Xattrs,
+    Attributes, FileHandle, FileState, InodeId, Name, Node, Permissions, ShardId, ShardIncarnation,
+    Xattrs,
 };
 
 /// What one lease covers, on the shard that granted it.
@@ -25,6 +26,18 @@ impl LeaseKey {
     pub fn from_entry(directory: InodeId, name: &Name) -> Self {
         Self::Entry { directory, name_hash: name.get_hash() }
     }
+}
+
+/// Bound on the targets of one `ClientMessage::RestoreLeases`.
+pub const MAX_RESTORED_LEASE_COUNT: usize = 64;
+
+/// A [`LeaseKey`] with what a shard needs to read its value.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseTarget {
+    Entry { directory: InodeId, name: Name },
+    File(FileHandle),
+    Directory(InodeId),
+    Stripe(InodeId),
 }
 
 /// A stripe without its entries.

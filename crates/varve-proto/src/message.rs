@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attachment, Change, ChangeReply, ClientId, ConnectionGeneration, Credentials, Errno,
-    LeaseRequest, LeaseUpdate, ListingId, Notice, Query, QueryOutput, RequestId, Revocation,
-    SessionId, ShardId,
+    LeaseRequest, LeaseTarget, LeaseUpdate, ListingId, Notice, Query, QueryOutput, RequestId,
+    Revocation, SessionId, ShardId,
 };
 
 /// The arguments of a change. Retries must send identical bytes.
@@ -69,6 +69,11 @@ pub enum ClientMessage<'a> {
         generation: ConnectionGeneration,
         /// The client's last attachment, whose leases it has dropped.
         previous: Option<Attachment>,
+    },
+    /// Asks for new grants of keys that the client has lost with its previous attachment. It may be
+    /// answered by a `Leased` without a tag.
+    RestoreLeases {
+        targets: Vec<LeaseTarget>,
     },
 }
 

@@ -82,6 +82,8 @@ pub struct MapSummary {
     pub server_count: usize,
     /// Indexed by shard. It is empty if the cluster is not replicated.
     pub leaders: Vec<LeaderHint>,
+    /// Each shard whose preferred leader is in sync but does not lead it yet, with that server.
+    pub next_leaders: Vec<(ShardId, MetadataServerId)>,
 }
 
 /// Requests one [`Renewal`] for all channels of the connection. It replaces an unanswered request.

@@ -349,9 +349,13 @@ impl Leader {
             environment.effects.push_back(Effect::PrepareHandover { group: self.group });
         }
         self.is_handing_over = successor.is_some();
-        // With a hung disk, the leader stops before its leases end, while its successor replays.
-        let lead_time =
-            if environment.health.is_disk_hung() { lease_term * 2 / 5 } else { Duration::ZERO };
+        // The successor replays during the margin. Serving without leases would turn all clients' hits
+        // into requests, on the link that the handover needs. With a hung disk, the leader stops earlier.
+        let lead_time = if environment.health.is_disk_hung() {
+            lease_term * 2 / 5
+        } else {
+            environment.settings.get_lease_margin()
+        };
         successor
             .zip(cause)
             .filter(|_| now + lead_time >= self.get_successor_serve_time(environment))

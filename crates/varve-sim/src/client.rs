@@ -46,6 +46,7 @@ impl ClientMachine {
                 .map(|it| environment.config.get_first_leader(it))
                 .collect(),
             is_replicated: environment.config.replica_count > 1,
+            lease_term: environment.config.settings.lease_term,
             ..EngineConfig::new(environment.config.server_count, seed)
         };
         let shared_time = monotonic_time.clone();

@@ -11,6 +11,14 @@ use crate::fault::Fault;
 use crate::server::ServerMachine;
 
 impl Cluster {
+    /// Has the effect of SIGTERM, except that the process stays until it is killed.
+    pub fn begin_shutdown(&mut self, server: MetadataServerId) {
+        self.servers[server.to_index()].update_host(
+            |host| host.update_replicator(|replicator| replicator.begin_shutdown()),
+            &mut self.environment,
+        );
+    }
+
     fn iterate_hosts(&self) -> impl Iterator<Item = &Host> {
         self.servers.iter().filter_map(ServerMachine::get_host)
     }

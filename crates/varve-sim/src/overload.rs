@@ -68,6 +68,7 @@ impl LoadShape {
             &mut admission.min_limit,
             &mut admission.queue_bytes,
             &mut admission.iteration_request_count,
+            &mut config.host_settings.client_window_packet_count,
         ] {
             *count = count.div_ceil(self.scale as usize);
         }

@@ -4,6 +4,7 @@
 //! with the connection to that shard, with its eviction, and when this client sends a change that
 //! affects it.
 
+mod lost;
 mod policy;
 mod reader;
 mod shard;
@@ -16,10 +17,11 @@ use indexmap::map::Entry;
 use rustc_hash::FxBuildHasher;
 use varve_proto::{
     Attachment, Change, DirectoryEntry, DirectoryHandle, Grant, GrantId, InodeId, LeaseGeneration,
-    LeaseKey, LeaseRequest, LeaseScope, LeaseUpdate, ListingId, MonotonicTime, Name, Node, Query,
-    Revocation, ShardId, ShardSet, TimerRenewal,
+    LeaseKey, LeaseRequest, LeaseScope, LeaseTarget, LeaseUpdate, ListingId, MonotonicTime, Name,
+    Node, Query, Revocation, ShardId, ShardSet, TimerRenewal,
 };
 
+use self::lost::LostLeases;
 pub(crate) use self::policy::GrantOrigin;
 use self::policy::RequestPolicy;
 pub(crate) use self::reader::CacheReader;
@@ -46,6 +48,8 @@ struct Lease {
     is_for_path_walks: bool,
     /// The lease was granted or used since the CLOCK hand last passed it.
     is_referenced: bool,
+    /// When it was last granted or used.
+    use_time: MonotonicTime,
 }
 
 pub(crate) struct Cache {
@@ -53,7 +57,9 @@ pub(crate) struct Cache {
     leases: IndexMap<(ShardId, LeaseKey), Lease, FxBuildHasher>,
     /// Indexed by shard. `leases` has keys only of the shards that are `Some`.
     shards: Vec<Option<Box<ShardLease>>>,
+    lost_leases: LostLeases,
     policy: RequestPolicy,
+    lease_term: Duration,
     capacity: usize,
     total_weight: usize,
     clock_hand: usize,
@@ -80,11 +86,13 @@ fn list_written_entries(change: &Change) -> impl Iterator<Item = (&DirectoryHand
 }
 
 impl Cache {
-    pub(crate) fn new(capacity: usize) -> Self {
+    pub(crate) fn new(capacity: usize, lease_term: Duration) -> Self {
         Self {
             leases: IndexMap::default(),
             shards: Vec::new(),
+            lost_leases: LostLeases::default(),
             policy: RequestPolicy::new(capacity),
+            lease_term,
             capacity,
             total_weight: 0,
             clock_hand: 0,
@@ -99,7 +107,7 @@ impl Cache {
 
     /// Drops all leases, and accepts none from now on.
     pub(crate) fn disable_caching(&mut self) {
-        *self = Self::new(0);
+        *self = Self::new(0, self.lease_term);
     }
 
     #[inline]
@@ -118,9 +126,26 @@ impl Cache {
     /// Drops the leases of a connection that has ended, because it may have lost revocations.
     pub(crate) fn detach_shard(&mut self, shard: ShardId) {
         if self.shards.get_mut(shard.to_index()).and_then(Option::take).is_some() {
-            self.leases.retain(|&(granting_shard, _), _| granting_shard != shard);
+            let leases =
+                self.leases.extract_if(.., |&(granting_shard, _), _| granting_shard == shard);
+            self.lost_leases.record_leases(shard, leases.map(|((_, key), lease)| (key, lease)));
             self.total_weight = self.leases.values().map(|lease| lease.value.get_weight()).sum();
         }
+    }
+
+    /// Returns, once, the keys to request again after the previous channel to `shard` has ended.
+    #[inline]
+    pub(crate) fn take_lost_leases(
+        &mut self,
+        shard: ShardId,
+        now: MonotonicTime,
+    ) -> Option<Vec<LeaseTarget>> {
+        self.lost_leases.take_targets(shard, now)
+    }
+
+    #[inline]
+    pub(crate) fn is_attached(&self, shard: ShardId) -> bool {
+        self.shards.get(shard.to_index()).is_some_and(Option::is_some)
     }
 
     #[inline]
@@ -144,7 +169,12 @@ impl Cache {
         }
     }
 
-    pub(crate) fn insert_grants(&mut self, update: LeaseUpdate, origin: GrantOrigin) {
+    pub(crate) fn insert_grants(
+        &mut self,
+        update: LeaseUpdate,
+        origin: GrantOrigin,
+        now: MonotonicTime,
+    ) {
         let Some(shard) = self.find_shard(update.shard) else { return };
         if shard.attachment != update.attachment {
             return;
@@ -153,7 +183,7 @@ impl Cache {
         let mut grants = update.grants;
         grants.retain(|grant| !shard.is_grant_void(grant.get_key(), update.sequence));
         for grant in grants {
-            self.insert_grant(update.shard, update.sequence, grant, origin, is_in_order);
+            self.insert_grant(update.shard, update.sequence, grant, origin, is_in_order, now);
         }
         self.evict_leases();
     }
@@ -167,6 +197,7 @@ impl Cache {
         grant: Grant,
         origin: GrantOrigin,
         is_in_order: bool,
+        now: MonotonicTime,
     ) {
         self.last_generation = self.last_generation.get_next();
         let is_for_path_walks = grant.is_for_path_walks();
@@ -185,6 +216,7 @@ impl Cache {
                 lease.is_for_path_walks = is_for_path_walks;
                 lease.is_suspended = false;
                 lease.is_referenced = true;
+                lease.use_time = now;
                 lease
             }
             Entry::Vacant(entry) => entry.insert(Lease {
@@ -195,6 +227,7 @@ impl Cache {
                 is_suspended: false,
                 is_for_path_walks,
                 is_referenced: false,
+                use_time: now,
             }),
         };
         self.total_weight += lease.value.get_weight();
@@ -384,6 +417,7 @@ impl Cache {
     #[inline]
     fn suspend_key(&mut self, shards: ShardSet, key: LeaseKey, grants: &mut Vec<GrantId>) {
         for shard in shards.iter() {
+            self.lost_leases.remove_key(shard, key);
             let Some(lease) = self.leases.get_mut(&(shard, key)) else { continue };
             lease.is_suspended = true;
             let sequence = lease.sequence;

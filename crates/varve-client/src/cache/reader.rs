@@ -1,7 +1,6 @@
 //! Answering queries from the leases that are valid at one instant.
 
 use smallvec::SmallVec;
-use varve_proto::limits::LEASE_TERM;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, Attributes, Credentials, DirectoryEntry, DirectoryHandle, Errno,
     FileKind, InodeId, LeaseGeneration, LeaseKey, LeasedFile, Listing, MonotonicTime, Name, Node,
@@ -78,13 +77,14 @@ impl<'a> CacheReader<'a> {
             if !self.ignores_timers {
                 return None;
             }
-        } else if self.now + LEASE_TERM / 2 > timer.expiry {
+        } else if self.now + self.cache.lease_term / 2 > timer.expiry {
             self.expiring_shards.insert(shard);
             if self.now + timer.renewal_margin > timer.expiry {
                 self.renewal_shards.insert(shard);
             }
         }
         lease.is_referenced = true;
+        lease.use_time = self.now;
         if !lease.is_for_path_walks {
             self.origin = Some(lease.origin);
         }

@@ -62,6 +62,10 @@ impl Channel {
         self.unanswered_count > 0
     }
 
+    pub(super) fn has_session_waiters(&self) -> bool {
+        !self.session_waiters.is_empty()
+    }
+
     pub(super) fn has_queued_messages(&self) -> bool {
         !self.messages.is_empty()
     }

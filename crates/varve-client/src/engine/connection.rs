@@ -49,6 +49,7 @@ pub(super) struct Connection {
     is_sender_woken: bool,
     /// Until then, requests and probes collect for one packet, because the link is congested.
     pause_end: Option<MonotonicTime>,
+    pause_start: MonotonicTime,
     /// The `Open` and `Close` sections to send.
     headers: VecDeque<ChannelHeader>,
     /// The shards whose channel has output, which take turns.
@@ -61,7 +62,12 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(id: ConnectionId, silence_timeout: Duration, now: MonotonicTime) -> Self {
+    pub(super) fn new(
+        id: ConnectionId,
+        silence_timeout: Duration,
+        lease_term: Duration,
+        now: MonotonicTime,
+    ) -> Self {
         Self {
             id,
             state: State::Connecting,
@@ -69,11 +75,12 @@ impl Connection {
             silence_deadline: now + silence_timeout,
             is_sender_woken: false,
             pause_end: None,
+            pause_start: now,
             headers: VecDeque::new(),
             ready_shards: VecDeque::new(),
             probe: Probe::Absent,
             renewal_time: now,
-            latency: Latency::default(),
+            latency: Latency::new(lease_term),
             has_received_frame: false,
         }
     }
@@ -188,6 +195,7 @@ impl Connection {
             self.is_sender_woken = false;
             if !self.latency.get_packet_spacing().is_zero() {
                 let now = get_time();
+                self.pause_start = now;
                 self.pause_end = Some(now + self.latency.get_current(now).get_packet_spacing());
                 driver.schedule_tick(self.get_pause_end());
             }
@@ -213,8 +221,17 @@ impl Connection {
     }
 
     #[inline]
-    pub(super) fn record_renewal(&mut self, renewal: &Renewal, now: MonotonicTime) {
+    pub(super) fn record_renewal(
+        &mut self,
+        renewal: &Renewal,
+        now: MonotonicTime,
+        driver: &mut Driver,
+    ) {
         self.latency.record_renewal(renewal, now);
+        if let Some(pause_end) = &mut self.pause_end {
+            *pause_end = (self.pause_start + self.latency.get_packet_spacing()).min(*pause_end);
+            driver.schedule_tick(*pause_end);
+        }
         if renewal.request.is_probe {
             self.probe = Probe::Absent;
             self.silence_deadline = MonotonicTime::NEVER;

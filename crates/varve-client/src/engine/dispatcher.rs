@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use varve_proto::codec::append_encoded;
 use varve_proto::{ClientMessage, DirectoryHandle, MonotonicTime, QueryOutput, ShardId, ShardSet};
 
 use super::call::{Call, CallResult, CallState, Calls, Refusals};
@@ -27,8 +28,6 @@ use crate::{Cause, Error};
 
 /// A frame takes no further call once it has this size.
 const FRAME_TARGET_BYTES: usize = 64 << 10;
-/// Above the time for which a healthy shard lets a request wait for locks, leases and recovery.
-const MAX_SERVICE_TIME: Duration = Duration::from_secs(5);
 /// Bound on the wait for shards to confirm that the client has closed.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -58,7 +57,7 @@ impl Dispatcher {
         Self {
             calls: Calls::new(),
             links: Links::new(config.options.clone(), root_replica),
-            cache: Cache::new(config.options.cache_capacity),
+            cache: Cache::new(config.options.cache_capacity, config.lease_term),
             router: Router::new(config),
             renewal_waiters: BTreeSet::new(),
             relays: Relays::default(),
@@ -238,7 +237,7 @@ impl Dispatcher {
             call.is_outcome_unknown()
                 && call.sent_on.get_first().is_some_and(|shard| {
                     now - call.send_time
-                        >= MAX_SERVICE_TIME + self.router.get_latency(shard, now).get_queue_delay()
+                        >= self.router.get_latency(shard, now).get_max_service_time()
                 })
         };
         let is_blocked = |call: &Call| {
@@ -328,6 +327,15 @@ impl Dispatcher {
         {
             self.transmit_call(shard, index, output, now);
         }
+        // A change that is sent while the grants are pending has to wait for their revocation. So they
+        // are requested only once the shard serves, and after the queued changes.
+        if output.len() > start
+            && !self.links.get_or_create_link(shard).channel.has_session_waiters()
+            && (self.cache.is_attached(shard) || now >= self.router.get_takeover_end(shard))
+            && let Some(targets) = self.cache.take_lost_leases(shard, now)
+        {
+            append_encoded(&ClientMessage::RestoreLeases { targets }, output);
+        }
         self.links.get_or_create_link(shard).finish_frame(now, &mut self.router);
         output.len() > start
     }
@@ -361,8 +369,8 @@ impl Dispatcher {
                 self.counters.sent_request_count += 1;
                 // A coordinator that cannot decide a transaction answers probes, but not its request.
                 if let Some(timeout) = links.get_options().unreachable_timeout {
-                    let queue_delay = router.get_latency(shard, now).get_queue_delay();
-                    let reply_deadline = now + MAX_SERVICE_TIME + queue_delay + timeout;
+                    let reply_deadline =
+                        now + router.get_latency(shard, now).get_max_service_time() + timeout;
                     call.reply_deadline = reply_deadline;
                     calls.schedule_scan(reply_deadline, &mut router.driver);
                 }

@@ -5,17 +5,12 @@
 
 use std::time::Duration;
 
-use varve_proto::limits::LEASE_TERM;
 use varve_proto::{MonotonicTime, Renewal};
 
-/// Bounds the time to a probe, so that a client that hears from no other server suspects a silent
-/// one by about the time at which its successor serves.
-const MAX_PROBE_DELAY: Duration = LEASE_TERM;
 /// Time without a reply after which a read that several shards can answer goes to a second one.
 const BASE_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// Most timers are renewed in time by the reply to some other request, so this is short.
 const MIN_RENEWAL_MARGIN: Duration = Duration::from_millis(60);
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 /// A sample raises the estimate to at most this plus twice its value, because a pause of either
 /// process gives one very long sample.
 const ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
@@ -26,25 +21,45 @@ const SPACING_FACTOR: u32 = 6;
 /// Older measurements are not used.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(8);
 
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub(super) struct Latency {
+    lease_term: Duration,
     /// Includes the queues of the network and of the server's sockets, but no shard's.
     round_trip: Duration,
     /// The part of the round trip that no queue causes.
     min_sample: Option<Duration>,
+    /// The lower of the last two samples, and the last one.
+    sustained_sample: Duration,
+    last_sample: Duration,
     queue_delay: Duration,
     pub(super) update_time: MonotonicTime,
 }
 
 impl Latency {
+    pub(super) fn new(lease_term: Duration) -> Self {
+        Self {
+            lease_term,
+            round_trip: Duration::ZERO,
+            min_sample: None,
+            sustained_sample: Duration::ZERO,
+            last_sample: Duration::ZERO,
+            queue_delay: Duration::ZERO,
+            update_time: MonotonicTime::default(),
+        }
+    }
+
     #[inline]
     pub(super) fn record_renewal(&mut self, renewal: &Renewal, now: MonotonicTime) {
         let elapsed_time = now - MonotonicTime(renewal.request.send_nanoseconds);
         let sample = elapsed_time.saturating_sub(Duration::from_micros(renewal.hold_microseconds));
         let estimate = self.get_current(now).round_trip;
-        let limit = MAX_ROUND_TRIP.min(estimate * 2 + ROUND_TRIP_STEP);
+        let limit = (self.lease_term * 2).min(estimate * 2 + ROUND_TRIP_STEP);
         *self = Self {
-            round_trip: limit.min((estimate + sample) / 2),
+            lease_term: self.lease_term,
+            // A short sample proves that the queue has drained, so the estimate falls at once.
+            round_trip: limit.min((estimate + sample) / 2).min(sample),
+            sustained_sample: self.last_sample.min(sample),
+            last_sample: sample,
             queue_delay: Duration::from_millis(renewal.queue_delay_milliseconds.into()),
             min_sample: Some(self.min_sample.unwrap_or(sample).min(sample)),
             update_time: now,
@@ -53,29 +68,40 @@ impl Latency {
 
     #[inline]
     pub(super) fn get_current(self, now: MonotonicTime) -> Self {
-        if now < self.update_time + MEASUREMENT_LIFETIME { self } else { Self::default() }
+        if now < self.update_time + MEASUREMENT_LIFETIME {
+            self
+        } else {
+            Self::new(self.lease_term)
+        }
     }
 
     pub(super) fn get_queue_delay(self) -> Duration {
         self.queue_delay
     }
 
+    /// Returns a bound on a request's wait for a healthy shard's queue, locks, leases and recovery.
+    pub(super) fn get_max_service_time(self) -> Duration {
+        self.lease_term * 5 + self.queue_delay
+    }
+
     /// Returns how long a request waits without any sign of its shard before the server is probed.
+    /// Its bound lets a client that hears from no other server suspect a silent one by about the time
+    /// at which the successor serves.
     #[inline]
     pub(super) fn get_probe_delay(self) -> Duration {
-        MAX_PROBE_DELAY.min(LEASE_TERM / 4 + self.queue_delay + self.round_trip * 4)
+        self.lease_term.min(self.lease_term / 4 + self.queue_delay + self.round_trip * 4)
             + self.get_packet_spacing()
     }
 
     /// Like [`Self::get_probe_delay`], while other servers report that the shard has not moved. The
     /// probe then serves only to detect a fault of the connection.
     pub(super) fn get_max_probe_delay(self) -> Duration {
-        LEASE_TERM * 2 + self.queue_delay.min(LEASE_TERM * 2)
+        self.lease_term * 2 + self.queue_delay.min(self.lease_term * 2)
     }
 
     /// Returns how long after a probe the shards that it has not confirmed are suspect.
     pub(super) fn get_probe_timeout(self) -> Duration {
-        LEASE_TERM / 10 + self.round_trip * 2 + self.get_packet_spacing()
+        self.lease_term / 10 + self.round_trip * 2 + self.get_packet_spacing()
     }
 
     /// Returns after how long without an answer a connection or a channel is replaced.
@@ -88,12 +114,12 @@ impl Latency {
     #[inline]
     pub(super) fn get_packet_spacing(self) -> Duration {
         let threshold = self.min_sample.unwrap_or_default() + MAX_UNPACED_QUEUE;
-        LEASE_TERM.min(self.round_trip.saturating_sub(threshold) * SPACING_FACTOR)
+        self.lease_term.min(self.round_trip.saturating_sub(threshold) * SPACING_FACTOR)
     }
 
     /// Returns the time to add to the backoff of a refused request.
     pub(super) fn get_retry_delay(self) -> Duration {
-        self.queue_delay.min(LEASE_TERM / 2) + self.round_trip
+        self.queue_delay.min(self.lease_term / 2) + self.round_trip.min(self.sustained_sample)
     }
 
     #[inline]
@@ -106,7 +132,7 @@ impl Latency {
     pub(super) fn get_renewal_margin(self) -> Duration {
         match self.round_trip * 2 {
             // Such a margin would double the probes on a link that is already congested.
-            margin if margin > LEASE_TERM / 4 => Duration::ZERO,
+            margin if margin > self.lease_term / 4 => Duration::ZERO,
             margin => margin.max(MIN_RENEWAL_MARGIN),
         }
     }

@@ -76,6 +76,8 @@ pub struct EngineConfig {
     /// If false, the engine learns it from the first leader that a server names.
     pub is_replicated: bool,
     pub root_squash: bool,
+    /// The cluster's lease term. The timers that detect a failure are proportional to it.
+    pub lease_term: std::time::Duration,
     /// The client's ID, which must be unique in the cluster. It also seeds all random choices.
     pub seed: u64,
     pub options: ClientOptions,
@@ -95,6 +97,7 @@ impl EngineConfig {
                 .collect(),
             is_replicated: false,
             root_squash: false,
+            lease_term: varve_proto::limits::LEASE_TERM,
             seed,
             options: ClientOptions::default(),
         }

@@ -236,7 +236,7 @@ impl Receiver<'_> {
             let send_time = call.send_time;
             renew_timer(self.dispatcher, update.shard, update.get_renewal(), send_time, self.now);
         }
-        self.dispatcher.cache.insert_grants(update, origin);
+        self.dispatcher.cache.insert_grants(update, origin, self.now);
         Ok(())
     }
 

@@ -14,8 +14,10 @@ use varve_proto::{
 
 use super::router::Router;
 
-/// A request is repeated through another server after this time.
-const RETRY_INTERVAL: Duration = Duration::from_millis(150);
+/// Returns after how long a request is repeated through another server.
+fn get_retry_interval(router: &Router) -> Duration {
+    router.lease_term * 3 / 20
+}
 
 #[derive(Default)]
 struct Source {
@@ -41,7 +43,7 @@ impl Relays {
     #[inline]
     pub(super) fn record_change(&mut self, shard: ShardId, router: &Router, now: MonotonicTime) {
         if !self.expiring_shards.is_empty()
-            && router.get_latency(shard, now).get_queue_delay() < RETRY_INTERVAL
+            && router.get_latency(shard, now).get_queue_delay() < get_retry_interval(router)
         {
             self.relay_server = Some(router.get_leader(shard));
         }
@@ -67,7 +69,7 @@ impl Relays {
                 && let Some(source) = self.sources.get_mut(&leader)
                 && now >= source.next_request_time
             {
-                source.next_request_time = now + RETRY_INTERVAL;
+                source.next_request_time = now + get_retry_interval(router);
                 sources.push((leader, source.socket));
             }
         }

@@ -3,12 +3,12 @@
 //! Leaders are learned from closed channels and from map summaries. A dead or paused server sends
 //! neither, so while a shard is suspect, the router probes other servers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use varve_proto::limits::{LEASE_TERM, MAX_METADATA_SERVER_COUNT};
+use varve_proto::limits::MAX_METADATA_SERVER_COUNT;
 use varve_proto::{
     ChannelHeader, ClientId, LeaderEpoch, LeaderHint, MapSummary, MetadataServerId,
     MetadataServerSet, MonotonicTime, Renewal, SectionKind, ShardId, ShardSet,
@@ -19,12 +19,6 @@ use super::driver::Driver;
 use super::latency::Latency;
 use super::leader_search::LeaderSearch;
 use super::{ConnectionId, Disconnection, DriverEvent, EngineConfig};
-
-/// How long a failed attempt waits for another server's map before its link learns of the failure.
-const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A new leader waits about this long before it serves, so a map of this age delays no call.
-const MAP_LIFETIME: Duration = Duration::from_millis(400);
 
 /// What a shard's link has to be told.
 pub(super) enum ChannelEvent {
@@ -39,7 +33,7 @@ enum ChannelState {
     /// The link has sent nothing yet, so the channel can move to another server unnoticed.
     Opening,
     Open,
-    /// The attempt has failed, but another server's map may redirect it.
+    /// The attempt has failed, but another server's map may redirect it within one lease term.
     Failed {
         cause: Disconnection,
         deadline: MonotonicTime,
@@ -64,6 +58,7 @@ pub(super) struct Router {
     is_replicated: bool,
     server_count: usize,
     silence_timeout: Duration,
+    pub(super) lease_term: Duration,
     /// Indexed by shard. It grows on demand.
     routes: Vec<Route>,
     /// Indexed by server. A connection stays open without channels, so that the client learns of
@@ -73,6 +68,8 @@ pub(super) struct Router {
     /// The servers whose latest connection has failed, since a working connection last ended.
     failed_servers: MetadataServerSet,
     search: LeaderSearch,
+    /// When to connect to each server that is about to receive a shard which this client uses.
+    planned_connections: BTreeMap<MetadataServerId, MonotonicTime>,
     events: VecDeque<(ShardId, ChannelEvent)>,
     random: fastrand::Rng,
 }
@@ -86,11 +83,13 @@ impl Router {
             is_replicated: config.is_replicated,
             server_count: config.server_count,
             silence_timeout: config.options.silence_timeout,
+            lease_term: config.lease_term,
             routes: Vec::new(),
             connections: Vec::new(),
             connection_count: 0,
             failed_servers: MetadataServerSet::EMPTY,
-            search: LeaderSearch::new(),
+            search: LeaderSearch::new(config.lease_term),
+            planned_connections: BTreeMap::new(),
             events: VecDeque::new(),
             random: fastrand::Rng::with_seed(config.seed),
         }
@@ -160,7 +159,7 @@ impl Router {
         let connection = self.connections[server.to_index()].get_or_insert_with(|| {
             self.connection_count += 1;
             let id = ConnectionId { server, number: self.connection_count };
-            let connection = Connection::new(id, self.silence_timeout, now);
+            let connection = Connection::new(id, self.silence_timeout, self.lease_term, now);
             self.driver.push_event(DriverEvent::Connect(id));
             self.driver.schedule_tick(connection.get_silence_deadline());
             Box::new(connection)
@@ -172,7 +171,7 @@ impl Router {
     #[inline]
     pub(super) fn get_latency(&self, shard: ShardId, now: MonotonicTime) -> Latency {
         let connection = self.find_connection(self.get_leader(shard));
-        connection.map(|connection| connection.latency.get_current(now)).unwrap_or_default()
+        connection.map_or(Latency::new(self.lease_term), |it| it.latency.get_current(now))
     }
 
     /// Returns whether the count has risen.
@@ -210,9 +209,11 @@ impl Router {
         let leader = self.get_leader(shard);
         let others = self.connections.iter().flatten().filter(|it| it.id.server != leader);
         let renewal_time = others.map(|connection| connection.latency.update_time).max();
+        // A new leader waits about this long before it serves, so a map of this age delays no call.
+        let map_lifetime = self.lease_term * 2 / 5;
         renewal_time
             .filter(|_| self.is_replicated)
-            .map_or(MonotonicTime(0), |time| time + MAP_LIFETIME)
+            .map_or(MonotonicTime(0), |time| time + map_lifetime)
     }
 
     pub(super) fn get_takeover_end(&self, shard: ShardId) -> MonotonicTime {
@@ -383,6 +384,18 @@ impl Router {
         {
             self.record_leader(shard, hint, now);
         }
+        for (shard, server) in summary.next_leaders {
+            let route = self.routes.get(shard.to_index());
+            if route.is_some_and(|route| matches!(route.state, ChannelState::Open))
+                && server.to_index() < self.server_count
+                && self.find_connection(server).is_none()
+            {
+                // The random delay spreads the handshakes of thousands of clients.
+                let draw_time = || now + (self.lease_term * 2).mul_f64(self.random.f64());
+                let connect_time = self.planned_connections.entry(server).or_insert_with(draw_time);
+                self.driver.schedule_tick(*connect_time);
+            }
+        }
     }
 
     #[inline]
@@ -392,7 +405,9 @@ impl Router {
         renewal: &Renewal,
         now: MonotonicTime,
     ) {
-        self.update_connection(id, |connection, _| connection.record_renewal(renewal, now));
+        self.update_connection(id, |connection, driver| {
+            connection.record_renewal(renewal, now, driver)
+        });
         if renewal.request.is_probe {
             // A changed map would have preceded the answer.
             self.report_failed_attempts(MonotonicTime::NEVER);
@@ -408,13 +423,15 @@ impl Router {
         let has_moved = route.leader.server != hint.server;
         let is_opening = matches!(route.state, ChannelState::Opening | ChannelState::Failed { .. });
         if has_moved {
-            self.close_channel(shard);
+            // The former leader closes all its channels itself, so it needs no packet from each client.
+            self.remove_channel(shard);
         }
         self.is_replicated = true;
+        let takeover_end = now + self.lease_term;
         let route = self.get_route(shard);
         (route.leader, route.is_hint_unused) = (hint, true);
         if has_moved {
-            route.takeover_end = now + LEASE_TERM;
+            route.takeover_end = takeover_end;
         }
         if has_moved && is_opening {
             self.redirect_channel(shard, now);
@@ -451,7 +468,7 @@ impl Router {
                 state @ ChannelState::Opening if self.is_replicated => {
                     *state = ChannelState::Failed {
                         cause: cause.clone(),
-                        deadline: now + REDIRECT_TIMEOUT,
+                        deadline: now + self.lease_term,
                     };
                     self.driver.schedule_tick(now);
                 }
@@ -486,7 +503,8 @@ impl Router {
         }
     }
 
-    /// Ends the pauses, connections and failed attempts whose time has run out.
+    /// Ends the pauses, connections and failed attempts whose time has run out, and starts the
+    /// planned connections that are due.
     pub(super) fn handle_timeouts(&mut self, now: MonotonicTime) {
         for connection in self.connections.iter_mut().flatten() {
             if now >= connection.get_pause_end() {
@@ -501,6 +519,11 @@ impl Router {
             }
         }
         self.report_failed_attempts(now);
+        let is_due = |_: &_, connect_time: &mut _| now >= *connect_time;
+        for (server, _) in Vec::from_iter(self.planned_connections.extract_if(.., is_due)) {
+            let (connection, driver) = self.get_or_open_connection(server, now);
+            connection.send_probe(now, driver);
+        }
     }
 
     pub(super) fn describe_silence(&self) -> String {
@@ -533,7 +556,9 @@ impl Router {
             .flatten()
             .map(|it| it.get_silence_deadline().min(it.get_pause_end()));
         let deadlines = silence_deadlines.chain(self.routes.iter().filter_map(find_deadline));
-        deadlines.fold(self.search.next_query_time, Ord::min)
+        deadlines
+            .chain(self.planned_connections.values().copied())
+            .fold(self.search.next_query_time, Ord::min)
     }
 
     /// Probes a random one of `candidates`, if possible one that is not suspect and needs no handshake.
@@ -549,7 +574,7 @@ impl Router {
         let mut servers = Vec::from_iter(candidates.iter().filter(|&server| !is_probed(server)));
         self.random.shuffle(&mut servers);
         // A connected server may be cut off together with the leader, so later queries ask any.
-        let prefers_connected = now - self.search.suspicion_time < REDIRECT_TIMEOUT;
+        let prefers_connected = now - self.search.suspicion_time < self.lease_term;
         let choice = servers.into_iter().min_by_key(|&server| {
             (
                 suspect_servers.contains(server),

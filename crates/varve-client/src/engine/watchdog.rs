@@ -14,9 +14,10 @@ use super::router::Router;
 
 /// A call's age counts from the first check that finds it, so that dispatching reads no clock.
 pub(super) const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The age of a stalled call, in lease terms.
+const STALL_TERM_COUNT: u32 = 10;
 /// Longer, because a correct coordinator does not answer while a participant's vote is unknown.
-const SENT_CHANGE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const SENT_CHANGE_STALL_TERM_COUNT: u32 = 60;
 const QUEUE_DELAY_FACTOR: u32 = 4;
 
 fn is_stalled(call: &Call, router: &Router, now: MonotonicTime) -> bool {
@@ -25,11 +26,14 @@ fn is_stalled(call: &Call, router: &Router, now: MonotonicTime) -> bool {
     if is_sent && call.reply_deadline != MonotonicTime::NEVER {
         return false;
     }
-    let timeout =
-        if is_sent && is_change(&call.request) { SENT_CHANGE_STALL_TIMEOUT } else { STALL_TIMEOUT };
+    let term_count = if is_sent && is_change(&call.request) {
+        SENT_CHANGE_STALL_TERM_COUNT
+    } else {
+        STALL_TERM_COUNT
+    };
     let get_queue_delay = |shard| router.get_latency(shard, now).get_queue_delay();
     let queue_delay = call.shards.iter().map(get_queue_delay).max().unwrap_or_default();
-    now - call.first_check_time >= timeout + queue_delay * QUEUE_DELAY_FACTOR
+    now - call.first_check_time >= router.lease_term * term_count + queue_delay * QUEUE_DELAY_FACTOR
 }
 
 /// Returns the time of the next check.

@@ -129,6 +129,7 @@ pub(crate) struct Harness {
     pub(crate) channels: BTreeMap<u8, (u8, u32)>,
     /// By shard. The client is told only by [`Self::send_map`] and in answers to probes.
     pub(crate) leaders: Vec<LeaderHint>,
+    pub(crate) next_leaders: Vec<(ShardId, MetadataServerId)>,
     /// Servers that refuse connections.
     pub(crate) down: MetadataServerSet,
     /// Servers that accept connections and channels but answer nothing, not even probes.
@@ -145,6 +146,7 @@ pub(crate) struct Harness {
     pub(crate) renewal_count: u64,
     pub(crate) lease_request_count: u64,
     pub(crate) released_grants: Vec<GrantId>,
+    pub(crate) restore_requests: Vec<Vec<LeaseTarget>>,
     last_lease_sequence: u64,
 }
 
@@ -171,6 +173,7 @@ impl Harness {
             inboxes: BTreeMap::new(),
             channels: BTreeMap::new(),
             leaders,
+            next_leaders: Vec::new(),
             down: MetadataServerSet::EMPTY,
             silent: MetadataServerSet::EMPTY,
             unserved_shards: ShardSet::EMPTY,
@@ -181,6 +184,7 @@ impl Harness {
             renewal_count: 0,
             lease_request_count: 0,
             released_grants: Vec::new(),
+            restore_requests: Vec::new(),
             last_lease_sequence: 0,
         }
     }
@@ -251,7 +255,11 @@ impl Harness {
     }
 
     pub(crate) fn send_map(&self, server: u8, server_count: usize) {
-        let summary = MapSummary { server_count, leaders: self.leaders.clone() };
+        let summary = MapSummary {
+            server_count,
+            leaders: self.leaders.clone(),
+            next_leaders: self.next_leaders.clone(),
+        };
         self.send_section(
             server,
             ChannelHeader::from_kind(SectionKind::MapSummary),
@@ -312,6 +320,7 @@ impl Harness {
                 return self.send_reply(shard, &ShardMessage::Attached(self.get_attachment(shard)));
             }
             Attach { .. } => return,
+            RestoreLeases { targets } => return self.restore_requests.push(targets),
             OpenSession { tag } if is_answering => {
                 self.session_count += 1;
                 let session = SessionId(self.session_count);

@@ -318,3 +318,22 @@ fn closed_client_uses_no_entry() {
     assert!(!is_cached(&harness, "a"));
     assert_eq!(harness.take_messages(SHARD), [Received::Other(ClientMessage::ReleaseLeases)]);
 }
+
+#[test]
+fn new_channel_requests_the_recently_used_keys_once_and_does_not_read_them() {
+    let mut harness = Harness::new();
+    cache_entry(&mut harness, "idle", PUBLIC);
+    harness.advance_milliseconds(21_000);
+    cache_entry(&mut harness, "recent", PUBLIC);
+    cache_entry(&mut harness, "file", PUBLIC);
+    harness.break_connection(SHARD);
+    let _unlink = harness.start_change(create_unlink(SHARD));
+    harness.advance_milliseconds(10);
+    harness.expect_change(SHARD);
+    cache_entry(&mut harness, "new", PUBLIC);
+
+    let directory = get_parent().inode;
+    let entry = LeaseTarget::Entry { directory, name: create_name("recent") };
+    assert_eq!(harness.restore_requests, [[LeaseTarget::Directory(directory), entry]]);
+    assert!(!is_cached(&harness, "recent"));
+}

@@ -108,13 +108,13 @@ fn congestion_delays_only_retries_to_its_server() {
 }
 
 #[test]
-fn one_slow_round_trip_delays_a_retry_by_at_most_10_milliseconds() {
+fn one_slow_round_trip_delays_no_retry() {
     let mut harness = Harness::new();
     let _task = harness.start_change(create_unlink(2));
     let (tag, _) = harness.expect_change(2);
     answer_probes_slowly(&mut harness, 2, 1);
     harness.send_unavailable(2, tag, 3);
-    harness.advance_milliseconds(11);
+    harness.advance_milliseconds(1);
     harness.expect_change(2);
 }
 
@@ -155,4 +155,17 @@ fn reset_of_a_congested_connection_ends_the_delay() {
     harness.break_connection(2);
     harness.advance_milliseconds(5);
     harness.expect_change(2);
+}
+
+#[test]
+fn probe_interval_is_proportional_to_the_lease_term() {
+    let probe_counts = [500, 1000, 4000].map(|milliseconds| {
+        let lease_term = Duration::from_millis(milliseconds);
+        let mut harness =
+            Harness::with_config(EngineConfig { lease_term, ..EngineConfig::new(SHARD_COUNT, 1) });
+        let _task = harness.start_change(create_unlink(2));
+        harness.expect_change(2);
+        count_probes_in_two_seconds(&mut harness)
+    });
+    assert_eq!(probe_counts, [16, 8, 2]);
 }

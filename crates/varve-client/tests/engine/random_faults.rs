@@ -140,7 +140,7 @@ impl Run {
 
     fn encode_map(&self) -> Vec<u8> {
         let leaders = self.harness.leaders[..SHARD_COUNT].to_vec();
-        let summary = MapSummary { server_count: SHARD_COUNT, leaders };
+        let summary = MapSummary { next_leaders: Vec::new(), server_count: SHARD_COUNT, leaders };
         ChannelHeader::from_kind(SectionKind::MapSummary).encode_section(&encode_value(&summary))
     }
 

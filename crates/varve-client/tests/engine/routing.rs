@@ -149,3 +149,18 @@ fn only_labeled_calls_that_wait_for_a_failed_shard_are_failed() {
     harness.client.fail_blocked_calls(7, ShardId(3).into());
     assert!(tasks[0].is_finished() && !unlabeled.is_finished());
 }
+
+#[test]
+fn client_connects_only_to_the_next_leaders_of_shards_that_it_uses() {
+    let mut harness = create_replicated_harness();
+    let task = harness.start_change(create_unlink(2));
+    let (tag, _) = harness.expect_change(2);
+    harness.send_done(2, tag);
+    task.take_output().unwrap();
+    harness.next_leaders =
+        vec![(ShardId(2), MetadataServerId(3)), (ShardId(1), MetadataServerId(0))];
+    harness.send_map(2, SHARD_COUNT);
+    harness.advance_milliseconds(2000);
+    assert_eq!(Vec::from_iter(harness.connections.keys().copied()), [2, 3]);
+    assert_eq!(harness.channels[&2].0, 2);
+}

@@ -12,8 +12,8 @@ const UNLOADED_TIME: Duration = Duration::from_secs(10);
 const RATE_GAIN: f64 = 1.1;
 /// Otherwise it grows by this factor, to find out whether the rate can rise again.
 const PROBE_FACTOR: f64 = 1.1;
-/// A limit for which many clients wait gets a larger share of what it has in common with others.
-const CLIENTS_PER_INCREMENT: usize = 16;
+/// A limit for which many requests wait gets a larger share of what it has in common with others.
+const WAITING_COUNT_PER_INCREMENT: usize = 16;
 
 pub(super) struct AdaptiveLimit {
     value: usize,
@@ -31,7 +31,7 @@ pub(super) struct AdaptiveLimit {
     window_start: MonotonicTime,
     latencies: Vec<Duration>,
     peak_usage: usize,
-    waiting_client_count: usize,
+    waiting_count: usize,
 }
 
 impl AdaptiveLimit {
@@ -49,7 +49,7 @@ impl AdaptiveLimit {
             window_start: MonotonicTime::default(),
             latencies: Vec::new(),
             peak_usage: 0,
-            waiting_client_count: 0,
+            waiting_count: 0,
         }
     }
 
@@ -67,8 +67,8 @@ impl AdaptiveLimit {
         self.min_target_latency.max(self.unloaded_latency.unwrap_or_default() * 2)
     }
 
-    pub(super) fn set_waiting_client_count(&mut self, client_count: usize) {
-        self.waiting_client_count = client_count;
+    pub(super) fn set_waiting_count(&mut self, client_count: usize) {
+        self.waiting_count = client_count;
     }
 
     #[inline]
@@ -99,7 +99,7 @@ impl AdaptiveLimit {
         // Limits share links and followers. The increment lets a low limit tolerate more latency
         // than a high one, so the one with the longest path does not starve.
         let increment =
-            self.minimum.div_ceil(2).max(self.waiting_client_count / CLIENTS_PER_INCREMENT);
+            self.minimum.div_ceil(2).max(self.waiting_count / WAITING_COUNT_PER_INCREMENT);
         let value = (self.value as f64 * factor) as usize + increment;
         if value < self.value {
             (self.value, self.decrease_time) = (value.max(self.minimum), now);

@@ -5,17 +5,18 @@
 
 use std::time::Duration;
 
-use varve_namespace::{Action, Inode, Stripe, get_entry_lock, get_inode_lock};
+use varve_namespace::{Action, Inode, ReadError, Stripe, get_entry_lock, get_inode_lock};
 use varve_proto::{
     ClientId, Credentials, DirectoryHandle, FileHandle, FileKind, Grant, GrantId, InodeId,
-    LeaseKey, LeaseScope, LeaseUpdate, LeasedFile, Name, Node, Query, ShardMessage, Sharing,
+    LeaseKey, LeaseScope, LeaseTarget, LeaseUpdate, LeasedFile, Name, Node, Query, ShardId,
+    ShardMessage, Sharing,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{LockKey, LockMode, LockSet, SendPolicy};
 
-use super::HolderIndex;
+use super::{EncodedLeaseUpdate, HolderIndex};
 use crate::context::Context;
-use crate::{ConnectionId, TransactionRecord};
+use crate::{ConnectionId, PeerMessage, TransactionRecord};
 
 /// Collects the grants of one `LeaseUpdate`. A key that is not in the namespace's cache is skipped.
 pub(crate) struct GrantBuilder<'a> {
@@ -104,6 +105,26 @@ impl<'a> GrantBuilder<'a> {
             | Query::OpenListing { directory } => self.add_current_stripe(directory),
             _ => {}
         }
+    }
+
+    pub(super) fn add_target(&mut self, target: &LeaseTarget) -> Result<(), ReadError> {
+        let mut get_handle = |inode| self.context.database.namespace.get_handle(inode);
+        match *target {
+            LeaseTarget::Entry { directory, ref name } => {
+                let parent = get_handle(directory)?;
+                self.add_current_entry(&parent, name);
+            }
+            LeaseTarget::File(file) => self.add_current_file(file),
+            LeaseTarget::Directory(inode) => {
+                let directory = get_handle(inode)?;
+                self.add_directory(&directory);
+            }
+            LeaseTarget::Stripe(inode) => {
+                let directory = get_handle(inode)?;
+                self.add_current_stripe(&directory);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn add_current_stripe(&mut self, directory: &DirectoryHandle) {
@@ -210,7 +231,25 @@ impl<'a> GrantBuilder<'a> {
         policy
     }
 
-    /// Sends the grants for a read that another shard answers. They cost a packet, so they are left
+    /// Sends the grants through `peer`, whose reply to the client carries them. The caller then sends
+    /// the response to `tag` with `reply_policy`. An update that has to wait longer goes directly.
+    pub(crate) fn send_through_peer(mut self, peer: ShardId, tag: u64, reply_policy: SendPolicy) {
+        if self.grants.is_empty() {
+            return;
+        }
+        let (update, policy) = self.create_update(self.context.settings.lease_term);
+        if policy == SendPolicy::Immediate {
+            record_mark("attributes_grant_relayed");
+            let message =
+                PeerMessage::AttributesGrant { tag, update: EncodedLeaseUpdate::new(&update) };
+            self.context.outbox.send_to_peers(peer, &message, reply_policy);
+        } else {
+            let message = ShardMessage::Leased { tag: None, update };
+            self.context.outbox.send_to_client(self.connection, &message, policy);
+        }
+    }
+
+    /// Sends grants that accompany no reply of this shard. They cost a packet, so they are left
     /// out while a congested link has shortened the leader lease.
     pub(crate) fn send_without_reply(mut self) {
         let Context { leases, now, settings, .. } = &self.context;

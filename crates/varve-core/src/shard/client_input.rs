@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::coordinator::ChangeRequest;
 use crate::fair_queue::REQUEST_OVERHEAD_BYTES;
 use crate::latency::RequestTimer;
+use crate::lease::RestoreTask;
 use crate::query::Origin;
 use crate::query_queue::{ClientQuery, QueryQueue};
 use crate::session::check_request_id;
@@ -94,6 +95,12 @@ impl ClientInput {
                     context.leases.release_attachment(previous, &mut context.tasks.woken);
                 }
                 context.leases.attach_client(connection, client, generation, &mut context.outbox)?
+            }
+            ClientMessage::RestoreLeases { targets } => {
+                let task = RestoreTask::new(context, connection, targets)?;
+                if self.is_starting_queries(context, executor) {
+                    task.send_grants(context);
+                }
             }
             ClientMessage::ConfirmRevocation { sequence } => {
                 context.leases.confirm_revocation(connection, sequence, &mut context.tasks.woken)

@@ -49,6 +49,7 @@ impl Executor {
             Task::Query(task) => reads.run_query(context, *task),
             Task::PermissionFetch(fetch) => fetch.answer_lookup(context),
             Task::PermissionGrant(grant) => grant.send_grant(context),
+            Task::Restore(task) => task.send_grants(context),
             Task::RemoteStat(task) => reads.finish_remote_stat(context, *task, None),
             Task::RankUpdate(task) => task.cancel_update(context, coordinator),
             Task::RankCall(call) => call.run_call(context),
@@ -76,7 +77,7 @@ impl Executor {
             Some(Task::Stripe(task)) => {
                 send_stripe_response(context, &task, StripeResponse::Failed(Errno::EIO));
             }
-            // The caller of a rank request times out. No other task reads the store.
+            // The caller of a rank request times out. Grants are optional.
             _ => {}
         }
     }

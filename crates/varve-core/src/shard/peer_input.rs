@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::coordinator::{handle_lease_update, handle_refusal};
 use crate::participant::{ForwardedLeaseRequests, PrepareTask};
 use crate::permission_fetch::{PermissionGrant, handle_permission_response};
-use crate::query::{Origin, Reads};
+use crate::query::{Origin, Reads, relay_attributes_grant};
 use crate::rank_update::RankCall;
 use crate::stripe_read::grant_stripe;
 use crate::task::Task;
@@ -82,6 +82,9 @@ impl PeerInput {
                 let origin = Origin::Peer { shard: peer, tag, lease_client };
                 let query = Query::GetAttributes { node };
                 executor.reads.start_query(context, origin, Credentials::default(), query);
+            }
+            PeerMessage::AttributesGrant { tag, update } => {
+                relay_attributes_grant(context, WaiterId(tag), &update)
             }
             PeerMessage::AttributesResponse { tag, result } => {
                 executor.reads.handle_attributes_response(context, WaiterId(tag), result)

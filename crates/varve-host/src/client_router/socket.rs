@@ -11,6 +11,7 @@ use varve_proto::{
 
 use crate::context::Context;
 use crate::led_shards::LedShards;
+use crate::shard_logs::to_shard;
 use crate::{Endpoint, SocketId};
 
 /// Replies of the host that may wait for one socket. No shard's window covers them.
@@ -107,9 +108,14 @@ impl ClientSocket {
         if self.map_version.replace(version) == Some(version) {
             return;
         }
+        let next_leaders = map.iterate_groups().filter_map(|(group, entry)| {
+            let server = *entry.targets.first()?;
+            (server != entry.leader && entry.has_member(server)).then(|| (to_shard(group), server))
+        });
         let summary = MapSummary {
             server_count: context.config.server_count,
             leaders: map.list_leader_hints(),
+            next_leaders: next_leaders.collect(),
         };
         self.send_value(ChannelHeader::from_kind(SectionKind::MapSummary), &summary, context);
     }

@@ -15,6 +15,7 @@ const MIN_PEAK_LOAD: f64 = 5.0 / 3.0;
 const FAULTY_SERVER: MetadataServerId = MetadataServerId(2);
 const MAX_REQUESTS_PER_OPERATION: f64 = 2.2;
 const MAX_FAILOVER_CALL_DURATION: Duration = Duration::from_secs(2);
+const MAX_HANDOVER_CALL_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -35,6 +36,10 @@ pub enum Scenario {
     HungDisk,
     /// A server runs for 10 ms in every 20 ms.
     SlowServer,
+    /// A server hands over its shards, restarts, and receives them back.
+    RestartedServer,
+    /// All servers lose power for 2 s, and one stays down.
+    PowerLoss,
 }
 
 /// The expectations that a run has not met.
@@ -111,6 +116,8 @@ impl Scenario {
             Self::HungDisk => check
                 .check_failover([Fault::SetDiskLatency(FAULTY_SERVER, Duration::from_secs(1000))]),
             Self::SlowServer => check.check_slow_server(),
+            Self::RestartedServer => check.check_restart(),
+            Self::PowerLoss => check.check_power_loss(),
         }
         check.violations.0
     }
@@ -173,8 +180,8 @@ impl Check<'_> {
         );
         let window = run.run_window("without the server", OVERLOAD, 3);
         expect!(violations, window, window.errors.is_empty(), window.leader_change_count == 0);
-        // A successor has five shards instead of four, so at best 80% remain.
-        expect!(violations, window, window.rate >= peak.rate * 0.7);
+        // A successor has five shards instead of four, so about 80% remain.
+        expect!(violations, window, window.rate >= peak.rate * 0.75);
         self.end_overload();
     }
 
@@ -237,6 +244,49 @@ impl Check<'_> {
         let window = run.run_window("usual load", 1.0, 2);
         violations.expect_usual_service(&window, usual);
         expect!(violations, window, window.longest_call <= MAX_FAILOVER_CALL_DURATION);
+    }
+
+    fn check_restart(&mut self) {
+        let Self { run, usual, violations } = self;
+        run.cluster.begin_shutdown(FAULTY_SERVER);
+        let handover = run.run_window_until("handover", 1.0, |run, elapsed_time| {
+            let host = run.cluster.get_host(FAULTY_SERVER).expect("the server runs");
+            host.get_replicator().is_ready_to_stop() || elapsed_time.as_secs() >= 10
+        });
+        expect!(violations, handover, handover.duration.as_secs() < 10);
+        run.cluster.apply_fault(Fault::KillServer(FAULTY_SERVER));
+        let absence = run.run_window("without the server", 1.0, 1);
+        run.cluster.apply_fault(Fault::StartServer(FAULTY_SERVER));
+        let recovery = run.run_window("return of the shards", 1.0, 12);
+        let shard_count = u64::from(run.shape.shards_per_server);
+        for (window, leader_change_count) in
+            [(handover, shard_count), (absence, 0), (recovery, shard_count)]
+        {
+            expect!(
+                violations,
+                window,
+                window.errors.is_empty(),
+                window.leader_change_count == leader_change_count,
+                window.longest_call <= MAX_HANDOVER_CALL_DURATION
+            );
+        }
+        violations.expect_usual_service(&run.run_window("usual load", 1.0, 2), usual);
+    }
+
+    fn check_power_loss(&mut self) {
+        let Self { run, violations, .. } = self;
+        let servers = run.cluster.get_all_servers();
+        servers.iter().for_each(|server| run.cluster.apply_fault(Fault::CutPower(server)));
+        run.cluster.run_for(Duration::from_secs(2));
+        for server in (servers - FAULTY_SERVER.into()).iter() {
+            run.cluster.apply_fault(Fault::StartServer(server));
+        }
+        let windows = [(); 5].map(|()| run.run_window("after the start", 1.0, 1));
+        for window in &windows {
+            expect!(violations, window, window.errors.is_empty());
+        }
+        let [.., window] = windows;
+        expect!(violations, window, window.rate >= window.offered_rate * 0.9);
     }
 
     fn check_slow_server(&mut self) {

@@ -10,6 +10,7 @@ mod files;
 mod full_data_disks;
 mod fuzzing;
 mod isolation;
+mod leader_changes;
 mod leases;
 mod links;
 mod lost_disk;

@@ -43,3 +43,18 @@ fn paused_server_fails_over_within_two_seconds_under_load() {
 fn isolated_server_fails_over_within_two_seconds_under_load() {
     check_scenario(Scenario::IsolatedServer);
 }
+
+#[test]
+fn killed_server_fails_over_within_two_seconds_under_load() {
+    check_scenario(Scenario::KilledServer);
+}
+
+#[test]
+fn server_with_a_hung_disk_fails_over_within_two_seconds_under_load() {
+    check_scenario(Scenario::HungDisk);
+}
+
+#[test]
+fn rate_returns_within_five_seconds_after_a_power_loss() {
+    check_scenario(Scenario::PowerLoss);
+}

@@ -9,6 +9,7 @@ const SEED_COUNT: u64 = 2000;
 /// Branches of recovery and of the other rare paths that the set must reach.
 const EXPECTED_MARKS: &[&str] = &[
     "aborted_on_query",
+    "attributes_grant_relayed",
     "ballot_rejected",
     "ballot_succeeded",
     "cached_result_audited",
@@ -23,6 +24,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "covered_query",
     "duplicate_got_stored_reply",
     "duplicate_joined_running_request",
+    "duplicate_replaced_aborted_attempt",
     "freeze_avoided_for_slow_stripe",
     "freeze_failed",
     "fsck_saw_half_applied_transaction",
@@ -30,6 +32,7 @@ const EXPECTED_MARKS: &[&str] = &[
     "late_prepare_ignored",
     "lease_update_relayed",
     "leases_evicted",
+    "leases_restored",
     "listing_evicted",
     "listing_reopened",
     "old_disk_refused",
