@@ -21,11 +21,15 @@ fn count_entries(cluster: &TestCluster, path: &str) -> usize {
 
 /// Runs a command that starts its own cluster.
 fn run_with_own_cluster(arguments: &str) -> Value {
-    let (directory, ports) = (TempDir::new().unwrap(), PortRange::reserve(TEST_PORTS, 20).unwrap());
+    let (mut directory, ports) =
+        (TempDir::new().unwrap(), PortRange::reserve(TEST_PORTS, 20).unwrap());
     let mut command = Command::new(PROGRAM);
     command.current_dir(&directory).args(arguments.split(' '));
     command.args(["--json", "--base-port", &ports.base_port.to_string()]);
-    let report = CommandOutput::capture(&mut command).expect_json();
+    let output = CommandOutput::capture(&mut command);
+    // The error message names the logs in this directory.
+    directory.disable_cleanup(output.exit_code != Some(0));
+    let report = output.expect_json();
     assert_eq!(directory.path().read_dir().unwrap().count(), 0, "the cluster is removed");
     report
 }

@@ -121,12 +121,19 @@ impl<'a> ClimateLoad<'a> {
         let initial_count = count_changes();
         wait_until("the workload makes progress", || {
             let has_progressed = count_changes() > initial_count + 1000;
-            let has_exited = self.bench.get_child().try_wait().unwrap().is_some();
-            if has_exited {
+            let has_ended = self.has_run_ended();
+            if has_ended {
                 std::mem::replace(self, Self::start(cluster)).check_report();
             }
-            has_progressed && !has_exited
+            has_progressed && !has_ended
         });
+    }
+
+    /// A report that exceeds the capacity of the pipe blocks the exit until it is read.
+    fn has_run_ended(&mut self) -> bool {
+        let child = self.bench.get_child();
+        rustix::io::ioctl_fionread(child.stdout.as_ref().unwrap()).unwrap() > 0
+            || child.try_wait().unwrap().is_some()
     }
 
     /// Waits for the end of the run, and asserts that every answer was right.
