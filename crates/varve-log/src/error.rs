@@ -2,6 +2,8 @@
 
 use std::io;
 
+use rustix::io::Errno;
+
 use crate::LOG_VERSION;
 
 /// Why the log cannot be read or written. Only [`LogError::Full`] permits a retry.
@@ -39,6 +41,12 @@ pub enum LogError {
 }
 
 impl LogError {
+    /// Returns whether a read has failed with `EIO`.
+    pub fn is_unreadable_block(&self) -> bool {
+        matches!(self, Self::Io { action: "read", cause, .. }
+            if Errno::from_io_error(cause) == Some(Errno::IO))
+    }
+
     pub(crate) fn is_out_of_space(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))

@@ -76,6 +76,18 @@ impl LogHeader {
         Ok(header)
     }
 
+    /// Returns whether `bytes` are neither an intact header nor that of a later version.
+    pub(crate) fn is_damaged(bytes: &[u8]) -> bool {
+        match Self::decode_bytes(bytes) {
+            // The checksum covers the version, so it shows whether only that field has changed.
+            Err(LogError::UnknownVersion(_)) => {
+                let restored = [&bytes[..8], &LOG_VERSION.to_le_bytes(), &bytes[12..]].concat();
+                Self::decode_bytes(&restored).is_ok()
+            }
+            result => result.is_err(),
+        }
+    }
+
     /// Returns the bytes that a fragment with `payload_bytes` occupies in its segment.
     pub(crate) fn get_padded_size(&self, payload_bytes: usize) -> usize {
         (FRAGMENT_HEADER_BYTES + payload_bytes).next_multiple_of(self.block_bytes as usize)

@@ -25,6 +25,7 @@
 mod error;
 mod format;
 mod reader;
+mod repair;
 mod segment;
 pub mod server_directory;
 #[cfg(feature = "test-support")]
@@ -36,6 +37,7 @@ mod writer;
 pub use error::LogError;
 pub use format::{LOG_VERSION, LogHeader};
 pub use reader::{Batch, LogReader};
+pub use repair::{erase_unreadable_blocks, restore_log_header};
 pub use segment::{Segment, SegmentPlan, format_log, read_log_header, write_log_header};
 #[cfg(feature = "test-support")]
 pub use simulated::SimulatedStorage;

@@ -203,7 +203,7 @@ impl<S: Storage> LogReader<S> {
     }
 }
 
-fn read_first_header<S: Storage>(
+pub(crate) fn read_first_header<S: Storage>(
     header: &LogHeader,
     segment: &Segment<S>,
 ) -> Result<Option<FragmentHeader>, LogError> {

@@ -119,6 +119,10 @@ pub fn write_log_header<S: Storage>(storage: &S, header: &LogHeader) -> Result<(
 
 /// Reads and validates the header file of the log in `storage`.
 pub fn read_log_header<S: Storage>(storage: &S) -> Result<LogHeader, LogError> {
+    LogHeader::decode_bytes(&read_header_bytes(storage)?)
+}
+
+pub(crate) fn read_header_bytes<S: Storage>(storage: &S) -> Result<Vec<u8>, LogError> {
     let name = HEADER_FILE_NAME;
     let file = match storage.open_file(name, false) {
         Err(cause) if cause.kind() == std::io::ErrorKind::NotFound => {
@@ -129,5 +133,5 @@ pub fn read_log_header<S: Storage>(storage: &S) -> Result<LogHeader, LogError> {
     let size = storage.get_size(&file).add_context("stat", name)?;
     let mut bytes = vec![0; size.min(MAX_HEADER_FILE_BYTES) as usize];
     storage.read_at(&file, 0, &mut bytes).add_context("read", name)?;
-    LogHeader::decode_bytes(&bytes)
+    Ok(bytes)
 }

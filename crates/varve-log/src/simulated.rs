@@ -18,6 +18,7 @@ struct SimulatedFile {
     durable: Vec<u8>,
     dirty_ranges: Vec<Range<usize>>,
     is_name_durable: bool,
+    unreadable_offsets: Vec<usize>,
 }
 
 impl SimulatedFile {
@@ -107,6 +108,11 @@ impl SimulatedStorage {
         }
     }
 
+    /// Fails each read of the byte at `offset` with `EIO`, until it is overwritten.
+    pub fn set_unreadable(&self, name: &str, offset: usize) -> io::Result<()> {
+        self.disk.lock().get_file(name).map(|file| file.unreadable_offsets.push(offset))
+    }
+
     /// Applies `damage` to the durable contents of the file `name`.
     pub fn damage_file(&self, name: &str, damage: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let mut disk = self.disk.lock();
@@ -159,7 +165,11 @@ impl Storage for SimulatedStorage {
     fn read_at(&self, file: &String, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut disk = self.disk.lock();
         let range = offset as usize..offset as usize + buffer.len();
-        let bytes = disk.get_file(file)?.cached.get(range);
+        let file = disk.get_file(file)?;
+        if file.unreadable_offsets.iter().any(|offset| range.contains(offset)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        let bytes = file.cached.get(range);
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
@@ -177,6 +187,7 @@ impl Storage for SimulatedStorage {
             file.cached.resize(range.end, 0);
         }
         file.cached[range.clone()].copy_from_slice(bytes);
+        file.unreadable_offsets.retain(|offset| !range.contains(offset));
         file.dirty_ranges.push(range);
         Ok(())
     }

@@ -6,7 +6,7 @@ use crate::error::IoContext;
 use crate::format::compute_checksum;
 use crate::{LogError, LogHeader, LogWriter, Storage, read_log_header};
 
-const FILE_NAME: &str = "start";
+pub(crate) const FILE_NAME: &str = "start";
 const SLOT_BYTES: usize = 16;
 
 /// Two blocks that are overwritten in turn. An update therefore needs no free space, and a torn

@@ -85,7 +85,10 @@ impl<S: Storage> LogWriter<S> {
         let next_segment_number = segments.last().map_or(0, |segment| segment.number + 1);
         let mut segments: Vec<_> = segments.into_iter().map(Some).collect();
         let mut used_segments = VecDeque::new();
-        for run in replayed.chunk_by(|left, right| left.segment_index == right.segment_index) {
+        // After damage to the start file, replay may also visit the stale fragments of a reused
+        // segment. Only a segment's last run determines its order and its end.
+        for run in replayed.chunk_by(|left, right| left.segment_index == right.segment_index).rev()
+        {
             let last = run[run.len() - 1];
             used_segments.extend(segments[last.segment_index].take().map(|segment| UsedSegment {
                 segment,
@@ -94,6 +97,7 @@ impl<S: Storage> LogWriter<S> {
                 end_position: last.header.get_end(),
             }));
         }
+        used_segments.make_contiguous().reverse();
         let mut free_segments = VecDeque::new();
         for segment in segments.into_iter().flatten() {
             if segment.get_size()? == u64::from(header.segment_bytes) {

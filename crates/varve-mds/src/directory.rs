@@ -14,7 +14,9 @@ use varve_host::StoreId;
 use varve_log::server_directory::{
     create_empty_directory, create_file, lock_directory, sync_directory,
 };
-use varve_log::{DirectoryStorage, LogHeader, LogStart, format_log, read_log_header};
+use varve_log::{
+    DirectoryStorage, LogHeader, LogStart, format_log, read_log_header, restore_log_header,
+};
 use varve_net::{ClusterConfig, ClusterId};
 use varve_proto::{
     DISK_VERSION, LogPosition, MetadataServerId, ShardId, ShardSet, StoreGeneration,
@@ -112,9 +114,8 @@ fn format_directories(
         None => create_empty_directory(&log_path)?,
     }
     let log_id = generate_random_number()?;
-    let header = LogHeader { log_id, segment_bytes: SEGMENT_BYTES, block_bytes: BLOCK_BYTES };
     let storage = DirectoryStorage::new(log_path);
-    format_log(&storage, &header, INITIAL_SEGMENT_COUNT)?;
+    format_log(&storage, &create_log_header(log_id), INITIAL_SEGMENT_COUNT)?;
     LogStart::create_file(&storage, LogPosition(0))?;
 
     let ClusterConfig { cluster_id, initial_server_count, .. } = *config;
@@ -142,6 +143,10 @@ fn format_directories(
         log_id: log_id.cast_signed(),
     };
     Ok(create_file(directory, IDENTITY_FILE_NAME, toml::to_string(&identity)?.as_bytes())?)
+}
+
+fn create_log_header(log_id: u64) -> LogHeader {
+    LogHeader { log_id, segment_bytes: SEGMENT_BYTES, block_bytes: BLOCK_BYTES }
 }
 
 pub(crate) fn get_server_address(config: &ClusterConfig, server: MetadataServerId) -> Result<&str> {
@@ -213,7 +218,7 @@ pub(crate) struct ServerDirectory {
 }
 
 impl ServerDirectory {
-    /// Changes nothing on the disk.
+    /// Changes nothing on the disk, except that it restores a damaged header of the server's own log.
     pub(crate) fn open(
         config: &ClusterConfig,
         server: MetadataServerId,
@@ -239,10 +244,15 @@ impl ServerDirectory {
         );
         let log_directory = get_log_directory(directory);
         let locks = [lock_directory(directory)?, lock_directory(&log_directory)?];
-        let header = read_log_header(&DirectoryStorage::new(&log_directory))
-            .with_context(|| format!("cannot use {log_directory:?}"))?;
+        let storage = DirectoryStorage::new(&log_directory);
+        let expected_header = create_log_header(identity.log_id.cast_unsigned());
+        let describe_failure = || format!("cannot use {log_directory:?}");
+        if restore_log_header(&storage, &expected_header).with_context(describe_failure)? {
+            tracing::error!("the header file in {log_directory:?} was damaged, and is restored");
+        }
+        let header = read_log_header(&storage).with_context(describe_failure)?;
         ensure!(
-            header.log_id == identity.log_id.cast_unsigned(),
+            header.log_id == expected_header.log_id,
             "{log_directory:?} holds the update log of another server"
         );
         Ok(Self {

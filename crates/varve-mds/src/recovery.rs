@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use varve_core::{Replay, ShardState, StartError};
 use varve_host::{LogReplay, LogRestorer, RestoredLog, StoreSummary};
-use varve_log::{DirectoryStorage, LogStart, LogWriter};
+use varve_log::{DirectoryStorage, LogError, LogStart, LogWriter, erase_unreadable_blocks};
 use varve_namespace::{LoadedValue, StoreKey};
 use varve_proto::{MetadataServerId, ShardId};
 
@@ -26,14 +26,36 @@ const PREFETCH_THREAD_COUNT: usize = 16;
 /// Log batches are joined into chunks of at least this size.
 const CHUNK_BYTES: usize = 128 << 10;
 
-/// Returns the contents of the log in `log_directory`, its writer and its start file.
+/// The contents of a log, its writer and its start file.
+type OpenedLog = (RestoredLog, LogWriter<DirectoryStorage>, LogStart<DirectoryStorage>);
+
+/// With replicas, an unreadable block costs only the copies that had records in it.
 pub(crate) fn open_log(
     server: MetadataServerId,
     replica_count: usize,
     log_directory: &Path,
     database: &Arc<Database>,
-) -> Result<(RestoredLog, LogWriter<DirectoryStorage>, LogStart<DirectoryStorage>)> {
+) -> Result<OpenedLog> {
     let storage = DirectoryStorage::new(log_directory);
+    match read_log(server, replica_count, storage.clone(), database) {
+        Err(error)
+            if replica_count > 1
+                && error.downcast_ref().is_some_and(LogError::is_unreadable_block) =>
+        {
+            let block_count = erase_unreadable_blocks(&storage)?;
+            tracing::error!(%error, "erased {block_count} unreadable blocks of the update log");
+            read_log(server, replica_count, storage, database)
+        }
+        result => result,
+    }
+}
+
+fn read_log(
+    server: MetadataServerId,
+    replica_count: usize,
+    storage: DirectoryStorage,
+    database: &Arc<Database>,
+) -> Result<OpenedLog> {
     let start = LogStart::open(storage.clone())?;
     let mut restorer = LogRestorer::new(server, start.get_position(), BLOCK_BYTES as usize)
         .with_replica_count(replica_count);

@@ -3,9 +3,9 @@
 use std::fs;
 
 use varve_mds::{ServerHandle, ServerOptions, format_server, get_log_directory};
-use varve_proto::{DISK_VERSION, MetadataServerId};
+use varve_proto::{DISK_VERSION, Errno, MetadataServerId};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, create_file_change};
 
 #[track_caller]
 fn assert_error<T>(result: anyhow::Result<T>, expected_text: &str) {
@@ -87,6 +87,23 @@ fn separate_log_volume_must_be_present_and_belong_to_the_server() {
     cluster.format_server(1);
     fs::rename(get_log_directory(&cluster.get_directory(1)), &volume).unwrap();
     assert_error(ServerHandle::start(cluster.get_options(0)), "update log of another server");
+}
+
+#[tokio::test]
+async fn damaged_log_header_is_restored_and_no_file_is_lost() {
+    let mut cluster = Cluster::create(1);
+    cluster.format_server(0);
+    cluster.start_server(0);
+    let change = create_file_change(cluster.config.get_root(), "file");
+    cluster.connect_client(0).await.run_change(change.clone()).await.unwrap();
+    cluster.take_server(0).stop().unwrap();
+    let path = get_log_directory(&cluster.get_directory(0)).join("header");
+    let expected_header = fs::read(&path).unwrap();
+    fs::write(&path, vec![0; expected_header.len()]).unwrap();
+
+    cluster.start_server(0);
+    assert_eq!(fs::read(&path).unwrap(), expected_header);
+    assert_eq!(cluster.connect_client(0).await.run_change(change).await, Err(Errno::EEXIST));
 }
 
 #[test]
