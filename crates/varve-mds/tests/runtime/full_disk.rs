@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use varve_mds::{ServerHandle, format_server};
+use varve_mds::{ServerHandle, ServerOptions, format_server};
 use varve_net::AdminRequest;
 use varve_proto::{Change, ChangeOutput, Errno, MetadataServerId, XattrChange};
 
@@ -47,14 +47,20 @@ impl Drop for Volume {
     }
 }
 
-#[tokio::test]
-async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
-    let cluster = Cluster::create(1);
+/// Formats server 0 on a new volume, and returns the options that start it there.
+fn format_volume(cluster: &Cluster) -> (Volume, ServerOptions) {
     let volume = Volume::mount(&cluster.directory.path().join("volume"));
     let mut options = cluster.get_options(0);
     options.directory = volume.path.join("mds");
-    options.settings.reserve_bytes = 16 << 20;
     format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
+    (volume, options)
+}
+
+#[tokio::test]
+async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
+    let cluster = Cluster::create(1);
+    let (volume, mut options) = format_volume(&cluster);
+    options.settings.reserve_bytes = 16 << 20;
     let parent = cluster.config.get_root();
     let server = ServerHandle::start(options.clone()).unwrap();
     cluster.connect_client(0).await.run_change(create_file_change(parent, "old")).await.unwrap();
@@ -83,10 +89,7 @@ async fn server_restarts_on_a_full_disk_permits_removal_and_recovers() {
 #[tokio::test]
 async fn server_restarts_with_any_small_amount_of_free_space() {
     let cluster = Cluster::create(1);
-    let volume = Volume::mount(&cluster.directory.path().join("volume"));
-    let mut options = cluster.get_options(0);
-    options.directory = volume.path.join("mds");
-    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
+    let (volume, options) = format_volume(&cluster);
     let filler = File::create(volume.path.join("filler")).unwrap();
     for free_bytes in (0..256 << 10).step_by(8 << 10) {
         filler.set_len(0).unwrap();
@@ -103,10 +106,7 @@ async fn server_restarts_with_any_small_amount_of_free_space() {
 async fn running_server_restores_its_reserve_file_when_space_is_freed() {
     const EXPECTED_BYTES: u64 = 4 << 20;
     let cluster = Cluster::create(1);
-    let volume = Volume::mount(&cluster.directory.path().join("volume"));
-    let mut options = cluster.get_options(0);
-    options.directory = volume.path.join("mds");
-    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
+    let (volume, options) = format_volume(&cluster);
     let reserve_path = options.directory.join("store/reserved-space");
     let get_reserve_bytes = || reserve_path.metadata().unwrap().blocks() * 512;
     std::fs::write(&reserve_path, vec![0; 1 << 20]).unwrap();
@@ -122,13 +122,10 @@ async fn running_server_restores_its_reserve_file_when_space_is_freed() {
 #[tokio::test]
 async fn removals_return_their_space_on_a_disk_that_the_namespace_has_filled() {
     let cluster = Cluster::create(1);
-    let volume = Volume::mount(&cluster.directory.path().join("volume"));
-    let mut options = cluster.get_options(0);
-    options.directory = volume.path.join("mds");
+    let (volume, mut options) = format_volume(&cluster);
     options.settings.reserve_bytes = 30 << 20;
     options.settings.checkpoint_interval = crate::harness::TIMEOUT;
 
-    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
     let server = ServerHandle::start(options).unwrap();
     let (mut client, parent) = (cluster.connect_client(0).await, cluster.config.get_root());
     let names = Vec::from_iter((0..150).map(|index| index.to_string()));
@@ -156,11 +153,8 @@ async fn log_on_a_full_disk_takes_more_batches_than_its_segments_have_blocks() {
     // Three segments have 6,144 blocks.
     const BATCH_COUNT: usize = 7000;
     let cluster = Cluster::create(1);
-    let volume = Volume::mount(&cluster.directory.path().join("volume"));
-    let mut options = cluster.get_options(0);
-    options.directory = volume.path.join("mds");
+    let (volume, mut options) = format_volume(&cluster);
     options.settings.reserve_bytes = 16 << 20;
-    format_server(&cluster.config, MetadataServerId(0), &options.directory, None).unwrap();
     let server = ServerHandle::start(options).unwrap();
     let (mut client, parent) = (cluster.connect_client(0).await, cluster.config.get_root());
     let mut admin = cluster.connect_admin(0).await;
