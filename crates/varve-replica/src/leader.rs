@@ -252,12 +252,16 @@ impl Leader {
         log: &ReplicaLog,
         environment: &Environment,
     ) -> Option<GroupEntry> {
+        // A second member establishes the group, which from then on needs a listed disk to restart.
+        if !entry.is_established && !is_listed {
+            return None;
+        }
         // When all servers stop, each keeps the full set, so that any two can restart the group.
         let may_remove = is_listed && !environment.health.is_stopping();
         let proposal = self.in_sync_set.create_proposal(entry, may_remove, environment);
         // A group that has served without replicas continues while its second copy is made.
         let serves_alone = environment.map.replica_count == 1 || log.has_unreplicated_records();
-        if !entry.is_established && is_listed && serves_alone {
+        if !entry.is_established && serves_alone {
             let proposal = proposal.unwrap_or_else(|| entry.create_successor());
             return Some(GroupEntry { is_established: true, ..proposal });
         }

@@ -98,6 +98,26 @@ fn added_group_serves_only_with_two_members() {
 }
 
 #[test]
+fn added_group_is_not_established_before_a_disk_records_its_membership() {
+    let mut cluster = start_cluster(4);
+    let (group, leader) = (GroupId(4), MetadataServerId(4));
+    cluster.world.copy_time = Duration::from_millis(1);
+    cluster.add_server();
+    cluster.start_all();
+    cluster.get_server(leader).disk_latency = Duration::from_millis(200);
+    for _ in 0..10_000 {
+        if cluster.get_map().get_entry(group).is_some_and(|entry| entry.is_established) {
+            break;
+        }
+        cluster.run_for(Duration::from_millis(1));
+    }
+    assert!(cluster.get_map().groups[4].is_established, "{}", cluster.format_state());
+    cluster.crash_all();
+    cluster.start_all();
+    cluster.run_until("the added group is served", |it| it.is_served(group));
+}
+
+#[test]
 fn one_end_of_a_broken_link_yields_and_the_map_stays_stable() {
     // Each link is blocked from its first server to its second.
     let cases: [(_, &[_], _); 8] = [
