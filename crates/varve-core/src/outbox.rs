@@ -17,6 +17,8 @@ use crate::{LogRecord, PeerMessage, Settings, TransactionRecord};
 
 /// Queries are refused while their connection has this many bytes that the driver has not taken.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
+/// A completed write counts for this long, because an idle shard has no later one to replace it.
+const LOG_LATENCY_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A client's connection. The number is not reused while the shard runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -136,6 +138,7 @@ pub(crate) struct Outbox {
     /// Since when the log has been writing without a completion, or `NEVER`.
     write_start_time: MonotonicTime,
     last_write_duration: Duration,
+    last_write_end_time: MonotonicTime,
     /// In the order of their positions.
     held: VecDeque<HeldMessage>,
     held_bytes: Vec<u8>,
@@ -159,6 +162,7 @@ impl Outbox {
             batch: Vec::new(),
             write_start_time: MonotonicTime::NEVER,
             last_write_duration: Duration::ZERO,
+            last_write_end_time: MonotonicTime::default(),
             taken: position,
             durable: position,
             awaited: position,
@@ -350,6 +354,7 @@ impl Outbox {
         assert!(position <= self.taken, "position {position:?} was never handed to the log");
         self.durable = self.durable.max(position);
         self.last_write_duration = self.now - self.write_start_time;
+        self.last_write_end_time = self.now;
         self.write_start_time =
             if self.durable < self.taken { self.now } else { MonotonicTime::NEVER };
         let mut start = 0;
@@ -367,7 +372,9 @@ impl Outbox {
     }
 
     pub(crate) fn get_log_latency(&self) -> Duration {
-        self.last_write_duration.max(self.now - self.write_start_time)
+        let is_recent = self.now - self.last_write_end_time < LOG_LATENCY_LIFETIME;
+        let recent_duration = if is_recent { self.last_write_duration } else { Duration::ZERO };
+        recent_duration.max(self.now - self.write_start_time)
     }
 
     /// Returns when the pending records must be written.

@@ -137,7 +137,7 @@ fn register_gauges(registry: &mut Registry, report: &Report, database: Option<&A
     for (name, help, microseconds) in [
         (
             "log_latency_seconds",
-            "Duration of the latest log write, or the age of the current one if that is longer",
+            "Duration of the latest log write within 10 s, or the age of the current one if longer",
             status.log_latency_microseconds,
         ),
         ("queue_delay_seconds", "Wait of a request for admission", status.queue_delay_microseconds),

@@ -53,7 +53,7 @@ pub struct ShardStatus {
     pub total_bytes: u64,
     /// Free space is below the reserve, so growth is refused.
     pub is_full: bool,
-    /// Duration of the latest write of the update log, or of the current one if that is longer.
+    /// Duration of the latest log write within 10 s, or of the current one if that is longer.
     pub log_latency_microseconds: u64,
     /// Client requests per second, over the last second.
     pub request_rate: u64,

@@ -1,5 +1,7 @@
 //! Full, failing, damaged, old and empty disks.
 
+use std::time::Duration;
+
 use varve_client::Error;
 use varve_log::Storage;
 use varve_proto::{Change, Errno, MetadataServerId, ShardId};
@@ -164,4 +166,17 @@ fn server_that_started_alone_on_an_old_disk_stops_when_a_peer_returns() {
     assert!(cluster.run_until(SECOND, |cluster| cluster.get_state_machine(ShardId(2)).is_none()));
     assert!(matches!(cluster.get_exit_cause(MetadataServerId(2)), Some(ExitCause::Refused(_))));
     assert_eq!(cluster.get_exit_cause(MetadataServerId(0)), None);
+}
+
+#[test]
+fn idle_shard_stops_reporting_the_latency_of_its_last_write() {
+    let mut cluster = start_cluster(2);
+    let slow_latency = Duration::from_millis(200);
+    cluster.create_directory("/job", &[0]);
+    cluster.apply_fault(Fault::SetDiskLatency(MetadataServerId(0), slow_latency));
+    cluster.create_file("/job/file");
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_status(ShardId(0)).log_latency_microseconds >= 200_000);
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.get_status(ShardId(0)).log_latency_microseconds, 0);
 }
