@@ -75,7 +75,7 @@ impl Cluster {
         let host =
             host.unwrap_or_else(|| panic!("server {id} stopped: {:?}", self.get_exit_cause(id)));
         let status = host.get_replicator().get_status();
-        if status.is_planning || status.is_yielding {
+        if status.is_planning || status.is_yielding || status.is_disk_slow {
             return Err(format!("server {id} may still move replicas"));
         }
         for (group, entry) in status.map.iterate_groups() {

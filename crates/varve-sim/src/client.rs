@@ -189,9 +189,16 @@ impl ClientMachine {
     }
 
     fn handle_driver_events(&mut self, environment: &mut Environment) {
-        let Environment { scheduler, network, .. } = environment;
+        let Environment { scheduler, network, config, .. } = environment;
         while let Some(event) = self.engine.pop_event() {
             match event {
+                // A client expects an added shard on an added server, which may not exist.
+                DriverEvent::Connect(connection)
+                    if connection.server.to_index() >= config.server_count =>
+                {
+                    let cause = Disconnection::Failed("the server has no address".into());
+                    self.engine.handle_disconnected(connection, cause);
+                }
                 DriverEvent::Connect(connection) => {
                     let destination = Machine::Server(connection.server);
                     let socket =
