@@ -122,7 +122,7 @@ async fn running_server_restores_its_reserve_file_when_space_is_freed() {
 #[tokio::test]
 async fn removals_return_their_space_on_a_disk_that_the_namespace_has_filled() {
     let cluster = Cluster::create(1);
-    let (volume, mut options) = format_volume(&cluster);
+    let (_volume, mut options) = format_volume(&cluster);
     options.settings.reserve_bytes = 30 << 20;
     options.settings.checkpoint_interval = crate::harness::TIMEOUT;
 
