@@ -12,7 +12,7 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 | Simulator, `KilledServer` and `HungDisk` | They keep their limit of 2 s per call, but no test runs them | They fail: 2,025 and 2,022 ms (`varve-sim overload --servers 6 --scale 30`) |
 | Simulator, `OverloadWithLostServer` | The minimum rate fell from 75% to 70% of the peak; the ceiling is 80% | Seed 2 fails with 74.8%. Seeds 1, 3 and 4 pass |
 | Client engine, `one_slow_round_trip_*` | A retry may wait 10 ms; before, it could not wait | It fails. No rule requires a delay after one slow round trip |
-| Simulator, `draw_bounds`* | Half of the seeds now start with an admission limit of 1, which leaves fewer concurrent changes per shard. The seed count is the same | Not measured. All earlier marks are still reached. A full run of the seeded bugs would show any loss |
+| Simulator, `draw_bounds`* | Half of the seeds started with an admission limit of 1, which leaves fewer concurrent changes per shard | Restored: one seed in 8 now has that limit |
 
 ## Weaker without need, and restored
 

@@ -54,5 +54,20 @@ intact, but the leader had restarted and so no longer had the log between their 
 
 Four servers with four shards were killed under load, and two random bits were flipped in each server's tables. 15 of 16 such clusters repaired
 themselves, with a clean fsck. In the other, each copy of one shard had its bit in a small table of level 0, whose range spans the store, so the gaps overlapped.
-That shard served its files but stayed damaged, and fsck failed. Fetching those tables from a peer, where they are usually equal, would repair it. That needs
-a way to verify and identify one table file, which the RocksDB binding lacks.
+That shard served its files but stayed damaged, and fsck failed.
+
+| Option for overlapping gaps | Result |
+|---|---|
+| Point reads inside the gap | They pass a bad block through its Bloom filter, but nothing enumerates the keys |
+| A digest of each table, recorded at its ingestion | Work in every checkpoint, and nothing for existing tables |
+| **Fetch the file with the same session ID from a peer** | Each `SstFileWriter` stores a unique one in its table's properties. The binding can neither read them nor verify one file, so the ID is found by its name, and a temporary database reads the file |
+
+The copy by key range still follows, because only it clears the store's condition. This does not help with a truncated file, with one that
+the peers have compacted, or with one that a follower has written by its own replay.
+
+## The log's header and read errors
+
+The header holds only constants and the log ID, which `identity.toml` has too. It is rewritten if a fragment of some segment confirms that ID, so a foreign
+or unmounted volume is still refused. A block that gives `EIO` is overwritten instead of skipped: if it became readable later, two fragments could claim one
+position. Without replicas it is left alone, because it may hold the last batch, whose loss shows no gap. Replay from the older block of `start` visits stale
+fragments in reused segments, and the writer then took a live segment for an old one.

@@ -88,3 +88,10 @@ CI runs only the first seeds of each range, and reaches none of these.
   client's lease. Of the transitions that end a lease, only one could omit the flag: a truncation after the home has refused an abort. The client now aborts first.
 - **15260:** a reader used the inode from before a recall timeout.
 - **7760, 10213 and 15504:** a wait for a layout did not notice free space.
+
+The administration seeds had three causes:
+
+- **571 was a bug of the product.** A new shard became established with its second member, before either disk had recorded its membership. After a power loss both counted as
+  empty, and neither could take over. The leader now proposes nothing for a new shard until its own record is durable.
+- In 273, 1136 and 2851, a client expected a shard of `set-shards` on an added server. The simulated network now fails that connection.
+- In 4541, a server had reported a hung disk 0.8 s before, and its handover was pending. Such a cluster no longer counts as settled.

@@ -7,11 +7,14 @@ use serde::{Deserialize, Serialize};
 use varve_core::{
     Checkpoint, Config, Now, Replay, StartError, StoreReader, StoreRequest, StoreResult,
 };
-use varve_proto::{ShardId, StoreGeneration};
+use varve_proto::{MetadataServerId, ShardId, StoreGeneration};
 use varve_replica::LogPoint;
 
 use crate::gaps::{GapSkippingReader, is_damage};
-use crate::{ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, RejectedCopy, ScrubRead, Shard};
+use crate::{
+    ChunkLocation, ChunkRead, CopyId, CopyWrites, KeyChunk, Leadership, RejectedCopy, ScrubRead,
+    Shard, TableFileJob,
+};
 
 /// The store of one replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,6 +72,8 @@ pub enum Job {
     DeleteStore(StoreId),
     /// Save the copy durably, unless that has been done, and report [`JobResult::RejectedCopySaved`].
     SaveRejectedCopy(RejectedCopy),
+    /// A driver whose stores have no table files may ignore it.
+    TableFile(StoreId, TableFileJob),
 }
 
 pub enum CheckpointSource {
@@ -129,6 +134,17 @@ pub enum JobResult {
     Scrubbed {
         store: StoreId,
         result: Result<Option<Bytes>, String>,
+    },
+    TableFilesChecked {
+        store: StoreId,
+        damaged_file_ids: Vec<Bytes>,
+    },
+    /// `chunk` is as in `TransferMessage::TableChunk`.
+    TableFileRead {
+        peer: MetadataServerId,
+        shard: ShardId,
+        location: ChunkLocation,
+        chunk: Option<(Bytes, bool)>,
     },
     /// A scan for fsck has failed.
     ScanFailed {

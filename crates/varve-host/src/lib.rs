@@ -45,4 +45,4 @@ pub use pacing::Pacer;
 pub use peer_message::{HostMessage, TransferMessage};
 pub use scrub::ScrubRead;
 pub use shard::{Leadership, ServerCall, Shard, ShardInput, ShardOutput};
-pub use store::TableId;
+pub use store::{ChunkLocation, TableFileJob, TableId};

@@ -8,7 +8,7 @@ use varve_replica::StorageReport;
 
 use crate::frame_queue::FrameQueues;
 use crate::monitor::ShardProgress;
-use crate::{CopyRequest, CopyResponse, Endpoint, RelayMessage, StoreId, TableId};
+use crate::{ChunkLocation, CopyRequest, CopyResponse, Endpoint, RelayMessage, StoreId, TableId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum HostMessage<'a> {
@@ -75,6 +75,17 @@ pub enum TransferMessage {
     },
     /// Sent when it changes, and on each new connection.
     Storage(StorageReport),
+    /// Asks for a table file of a store, to restore a damaged one. Answered by `TableFileChunk`.
+    TableFileRequest {
+        shard: ShardId,
+        location: ChunkLocation,
+    },
+    /// `chunk` is as in `TableChunk`.
+    TableFileChunk {
+        shard: ShardId,
+        location: ChunkLocation,
+        chunk: Option<(Bytes, bool)>,
+    },
 }
 
 impl HostMessage<'_> {

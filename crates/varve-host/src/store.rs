@@ -5,6 +5,7 @@
 //! that the next table fits again.
 
 mod health;
+mod table_repair;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,6 +18,8 @@ use varve_replica::{LogPoint, StoreCondition};
 use varve_txn::coverage::record_mark;
 
 use self::health::StoreHealth;
+use self::table_repair::TableRepair;
+pub use self::table_repair::{ChunkLocation, TableFileJob};
 use crate::context::Context;
 use crate::copy::CopyDemands;
 use crate::{
@@ -82,6 +85,7 @@ pub(crate) struct Store {
     /// The durable position when the next checkpoint first failed for lack of space.
     full_position: Option<LogPosition>,
     pub(crate) health: StoreHealth,
+    pub(crate) table_repair: TableRepair,
 }
 
 impl Store {
@@ -96,6 +100,7 @@ impl Store {
             retry_time: MonotonicTime::default(),
             full_position: None,
             health: StoreHealth { has_lost_ranges, ..StoreHealth::default() },
+            table_repair: TableRepair::default(),
         }
     }
 
@@ -221,6 +226,9 @@ impl Store {
         demands: CopyDemands,
         context: &mut Context,
     ) {
+        if self.health.damage_time.is_some() {
+            self.table_repair.start_due_check(self.get_id(), context);
+        }
         if !self.is_idle() {
             return;
         }
@@ -374,6 +382,7 @@ impl Store {
     }
 
     pub(crate) fn handle_disconnection(&mut self, peer: MetadataServerId) {
+        self.table_repair.handle_disconnection(peer);
         for table in self.remote_tables.iter_mut().filter(|table| table.source == peer) {
             table.download = Download::Failed;
         }

@@ -16,7 +16,7 @@ use crate::shard_logs::{to_group, to_shard};
 use crate::store::Store;
 use crate::{
     CopyId, CopyRequest, CopyResponse, Job, LogEntry, Notice, ReplicaBase, RestoreError, StoreId,
-    TransferMessage,
+    TableFileJob, TransferMessage,
 };
 
 pub(crate) struct StoreSet {
@@ -270,6 +270,25 @@ impl StoreSet {
             TransferMessage::TableChunk { shard, id, offset, chunk } => {
                 if let Some(store) = self.stores.get_mut(&shard) {
                     store.handle_table_chunk(peer, id, offset, chunk, context);
+                }
+            }
+            TransferMessage::TableFileRequest { shard, location } => {
+                match self.stores.get(&shard) {
+                    Some(store) => {
+                        let max_bytes = context.config.settings.chunk_bytes;
+                        let job = TableFileJob::Read { peer, location, max_bytes };
+                        context.jobs.push_back(Job::TableFile(store.get_id(), job));
+                    }
+                    None => {
+                        let response =
+                            TransferMessage::TableFileChunk { shard, location, chunk: None };
+                        context.send_message(peer, response);
+                    }
+                }
+            }
+            TransferMessage::TableFileChunk { shard, location, chunk } => {
+                if let Some(store) = self.stores.get_mut(&shard) {
+                    store.table_repair.handle_chunk(store.get_id(), peer, location, chunk, context);
                 }
             }
             // The old store will never reach the point.

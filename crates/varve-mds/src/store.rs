@@ -10,6 +10,7 @@ mod memory;
 mod options;
 mod recovery;
 mod snapshot;
+mod table_files;
 mod workers;
 mod writer;
 

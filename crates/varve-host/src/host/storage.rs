@@ -9,7 +9,7 @@ use varve_txn::coverage::record_mark;
 use super::{Host, HostError};
 use crate::shard::Input;
 use crate::shard_logs::to_group;
-use crate::{Job, JobResult, Leadership, Notice, StoreId, WriteFailure};
+use crate::{Job, JobResult, Leadership, Notice, StoreId, TransferMessage, WriteFailure};
 
 /// How often per `HostSettings::pinned_log_bytes` the log is searched for segments to release.
 const TRIM_CHECK_COUNT: u64 = 8;
@@ -164,6 +164,15 @@ impl Host {
                     stores.record_damage(store, cause, context);
                 }
                 storage_monitor.scrubber.finish_read(result.ok().flatten(), context);
+            }
+            JobResult::TableFilesChecked { store: id, damaged_file_ids } => {
+                if let Some(store) = stores.find_store(id) {
+                    store.table_repair.finish_check(id, &damaged_file_ids, context);
+                }
+            }
+            JobResult::TableFileRead { peer, shard, location, chunk } => {
+                context
+                    .send_message(peer, TransferMessage::TableFileChunk { shard, location, chunk });
             }
             JobResult::ScanFailed { store, cause } => stores.record_damage(store, &cause, context),
             JobResult::RejectedCopySaved(shard, result) => self.finish_rejected_copy(shard, result),

@@ -7,7 +7,7 @@ use anyhow::Result;
 use varve_core::{KeyRead, PageRead};
 use varve_host::{
     CheckpointSource, ChunkRead, CopyId, CopyWrites, JobResult, Leadership, LogReplay,
-    RejectedCopy, RetainedTable, ScrubRead, Shard, StoreId, WriteFailure,
+    RejectedCopy, RetainedTable, ScrubRead, Shard, StoreId, TableFileJob, WriteFailure,
 };
 
 use super::writer::StoreWriter;
@@ -170,6 +170,31 @@ impl Worker {
         let snapshot = Snapshot::new(store).without_caching();
         let result = read.execute(&snapshot.get_raw_reader()).map_err(|error| error.to_string());
         self.report_result(JobResult::Scrubbed { store: snapshot.get_store().id, result });
+    }
+
+    pub(super) fn run_table_file_job(&self, store: &Store, job: TableFileJob) {
+        match job {
+            TableFileJob::Check => {
+                let damaged_file_ids = store.find_damaged_tables().unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot verify the tables of {}", store.id);
+                    Vec::new()
+                });
+                self.report_result(JobResult::TableFilesChecked {
+                    store: store.id,
+                    damaged_file_ids,
+                });
+            }
+            TableFileJob::Read { peer, location, max_bytes } => {
+                let chunk = store.read_table_chunk(&location.file_id, location.offset, max_bytes);
+                let shard = store.id.shard;
+                self.report_result(JobResult::TableFileRead { peer, shard, location, chunk });
+            }
+            TableFileJob::Restore(contents) => match store.restore_table(&contents) {
+                Ok(Some(path)) => tracing::info!("restored {path:?} from another replica"),
+                Ok(None) => {}
+                Err(error) => tracing::warn!(%error, "cannot restore a table of {}", store.id),
+            },
+        }
     }
 
     pub(super) fn compact_store(&self, store: &Store) {

@@ -75,6 +75,8 @@ pub(crate) struct StoreWorkers {
     copy_reads: ThreadPool,
     copy_writes: ThreadPool,
     scrubs: ThreadPool,
+    /// One thread, because its jobs share a temporary directory.
+    table_repairs: ThreadPool,
     compactions: ThreadPool,
     deletions: ThreadPool,
     releases: ThreadPool,
@@ -99,6 +101,7 @@ impl StoreWorkers {
             copy_reads: start_background_pool("copy-read", COPY_THREAD_COUNT)?,
             copy_writes: start_background_pool("copy-write", COPY_THREAD_COUNT)?,
             scrubs: start_background_pool("scrub", 1)?,
+            table_repairs: start_background_pool("table-repair", 1)?,
             compactions: start_background_pool("compact", 1)?,
             deletions: start_background_pool("delete", 1)?,
             releases: start_background_pool("release", 1)?,
@@ -163,6 +166,11 @@ impl StoreWorkers {
             Job::Scrub { store, read } => {
                 let store = self.open_store(store);
                 self.scrubs.submit_task(move |worker| worker.scrub_store(store, &read));
+            }
+            Job::TableFile(store, job) => {
+                let store = self.open_store(store);
+                self.table_repairs
+                    .submit_task(move |worker| worker.run_table_file_job(&store, job));
             }
             Job::CompactStore(store) => {
                 let store = self.open_store(store);

@@ -72,7 +72,7 @@ impl JobRunner {
                 host.disk.delete_store(store);
                 return None;
             }
-            Job::StopCompaction(_) => return None,
+            Job::StopCompaction(_) | Job::TableFile(..) => return None,
             _ => {}
         }
         Some(PendingJob { job, snapshot })
