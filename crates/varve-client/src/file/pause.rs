@@ -6,33 +6,39 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::join_all;
 use varve_proto::{MonotonicTime, Query};
 
 use super::service::DataService;
-use super::state::MAX_TICK_INTERVAL;
 
-/// Has the latest time up to which every pause has been reported, or 0 before the first tick.
-#[derive(Default)]
-pub(crate) struct PauseDetector(AtomicU64);
+pub(crate) struct PauseDetector {
+    /// The latest time up to which every pause has been reported, or 0 before the first tick.
+    tick_time: AtomicU64,
+    lease_term: Duration,
+}
 
 impl PauseDetector {
+    pub(super) fn new(lease_term: Duration) -> Self {
+        Self { tick_time: AtomicU64::new(0), lease_term }
+    }
+
     #[inline]
     pub(crate) fn has_unreported_pause(&self, get_time: impl FnOnce() -> MonotonicTime) -> bool {
-        let tick_time = self.0.load(Relaxed);
-        tick_time != 0 && get_time() - MonotonicTime(tick_time) > MAX_TICK_INTERVAL
+        let tick_time = self.tick_time.load(Relaxed);
+        tick_time != 0 && get_time() - MonotonicTime(tick_time) > self.lease_term
     }
 
     pub(super) fn record_tick(&self, time: MonotonicTime) {
-        self.0.fetch_max(time.0, Relaxed);
+        self.tick_time.fetch_max(time.0, Relaxed);
     }
 }
 
 /// Contacts the homes of the files that have buffered writes. An unreachable home delays that by
-/// `MAX_TICK_INTERVAL`, once per pause, and keeps this client as silent.
+/// one lease term, once per pause, and keeps this client as silent.
 pub(crate) async fn report_pause(service: Arc<DataService>) {
-    let deadline = service.engine.get_time() + MAX_TICK_INTERVAL;
+    let deadline = service.engine.get_time() + service.lease_term;
     let files = service.list_files().into_iter();
     let dirty_files = files.filter(|file| file.state.lock().get_buffered_bytes() > 0);
     let homes =

@@ -17,7 +17,7 @@ use super::hold::renew_open_leases;
 use super::open_file::OpenFile;
 use super::pause::{PauseDetector, report_pause};
 use super::recall::PendingCreates;
-use super::state::{MAX_TICK_INTERVAL, QueryStart, State};
+use super::state::{QueryStart, State};
 use crate::data_engine::DataEngine;
 use crate::{Client, Error};
 
@@ -25,9 +25,6 @@ use crate::{Client, Error};
 const MAX_READ_AHEAD_UNIT_COUNT: usize = 256;
 /// Age at which writes are flushed without a sync.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
-/// An idle holder of an exclusive lease checks its home this often. It would otherwise miss that a
-/// silent home has a successor, which could then neither recall the lease nor ask for the size.
-const HOME_CHECK_PERIOD: Duration = Duration::from_millis(750);
 /// Such a holder renews this often per hold term, so that its lease survives nearly a term of silence.
 const HOLDER_RENEWALS_PER_TERM: u32 = 20;
 
@@ -35,6 +32,7 @@ pub(crate) struct DataService {
     pub(crate) engine: Arc<DataEngine>,
     pub(super) holder: ClientId,
     pub(super) hold_term: Duration,
+    pub(super) lease_term: Duration,
     pub(super) buffer_usage: Arc<BufferUsage>,
     pub(super) read_ahead_units: Arc<Semaphore>,
     pub(super) pending_creates: PendingCreates,
@@ -53,11 +51,12 @@ impl DataService {
         let service = Arc::new(DataService {
             holder: engine.get_config().holder,
             hold_term: engine.get_config().hold_term,
+            lease_term: client.get_config().lease_term,
             engine,
             buffer_usage: Arc::default(),
             read_ahead_units: Arc::new(Semaphore::new(MAX_READ_AHEAD_UNIT_COUNT)),
             pending_creates: PendingCreates::default(),
-            pause_detector: PauseDetector::default(),
+            pause_detector: PauseDetector::new(client.get_config().lease_term),
             reconnections: Mutex::default(),
             last_sequence: AtomicU64::new(0),
             files: Mutex::default(),
@@ -118,7 +117,11 @@ impl DataService {
     ) -> Arc<OpenFile> {
         self.maintenance_start.call_once(|| {
             self.pause_detector.record_tick(self.engine.get_time());
-            self.engine.spawn_task(run_maintenance(Arc::downgrade(self), self.engine.clone()));
+            self.engine.spawn_task(run_maintenance(
+                Arc::downgrade(self),
+                self.engine.clone(),
+                self.lease_term,
+            ));
         });
         // Dropping a file locks the table, so this outlives the guard.
         let known_file;
@@ -130,8 +133,13 @@ impl DataService {
             file.state.lock().merge_file_state(file_state, QueryStart::default());
             return file.clone();
         }
-        let state =
-            State::new(self.holder, file_state, self.engine.get_time(), link_time + self.hold_term);
+        let state = State::new(
+            self.holder,
+            file_state,
+            self.engine.get_time(),
+            link_time + self.hold_term,
+            self.lease_term,
+        );
         let file = Arc::new(OpenFile {
             inode,
             service: self.clone(),
@@ -187,9 +195,12 @@ impl DataService {
             }
             let mut period = self.hold_term / 3;
             if state.get_lease().is_some() {
+                // An idle holder would otherwise miss that a silent home has a successor, which could
+                // then neither recall the lease nor ask for the size.
+                let home_check_period = self.lease_term * 3 / 4;
                 period =
-                    period.min(HOME_CHECK_PERIOD.max(self.hold_term / HOLDER_RENEWALS_PER_TERM));
-                file.client.get_engine().watch_shard(file.inode.get_home(), HOME_CHECK_PERIOD);
+                    period.min(home_check_period.max(self.hold_term / HOLDER_RENEWALS_PER_TERM));
+                file.client.get_engine().watch_shard(file.inode.get_home(), home_check_period);
             }
             let remaining_term = state.open_lease.get_expiry() - now;
             if !state.open_lease.is_stale() && remaining_term < self.hold_term - period {
@@ -200,11 +211,14 @@ impl DataService {
     }
 }
 
-async fn run_maintenance(service: Weak<DataService>, engine: Arc<DataEngine>) {
+async fn run_maintenance(
+    service: Weak<DataService>,
+    engine: Arc<DataEngine>,
+    lease_term: Duration,
+) {
     // One task per shard, so that a dead one delays no other's renewals.
     let mut renewals = BTreeMap::<ShardId, RemoteHandle<()>>::new();
-    let period =
-        (WRITEBACK_DELAY.min(MAX_TICK_INTERVAL) / 2).min(engine.get_config().hold_term / 10);
+    let period = (WRITEBACK_DELAY.min(lease_term) / 2).min(engine.get_config().hold_term / 10);
     loop {
         engine.sleep(period).await;
         let Some(service) = service.upgrade() else { return };

@@ -32,9 +32,6 @@ use super::read_ahead::ReadAheadUnits;
 use crate::Error;
 use crate::data_engine::DataEngine;
 
-/// A client that has not run for longer may have been declared silent.
-pub(super) const MAX_TICK_INTERVAL: Duration = varve_proto::limits::LEASE_TERM;
-
 /// How a client accesses a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum AccessMode {
@@ -65,6 +62,8 @@ pub(super) struct State {
     has_seen_other_writer: bool,
     /// The latest call of [`Self::record_tick`].
     tick_time: MonotonicTime,
+    /// A client that has not run for longer may have been declared silent.
+    lease_term: Duration,
 }
 
 impl State {
@@ -73,6 +72,7 @@ impl State {
         file_state: FileState,
         now: MonotonicTime,
         open_lease_expiry: MonotonicTime,
+        lease_term: Duration,
     ) -> Self {
         let mut cache = InodeCache::default();
         cache.merge_file_state(file_state, QueryStart::default());
@@ -88,6 +88,7 @@ impl State {
             writer_count: 0,
             has_seen_other_writer: false,
             tick_time: now,
+            lease_term,
         }
     }
 
@@ -166,7 +167,7 @@ impl State {
     }
 
     fn was_paused(&self, now: MonotonicTime) -> bool {
-        now - self.tick_time > MAX_TICK_INTERVAL
+        now - self.tick_time > self.lease_term
     }
 
     /// Records that this client is running. After a pause, it contacts the home before it buffers

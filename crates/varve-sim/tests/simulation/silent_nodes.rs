@@ -3,12 +3,14 @@
 use std::rc::Rc;
 
 use varve_client::{Client, File, OpenOptions};
+use varve_core::Settings;
+use varve_host::HostSettings;
 use varve_proto::{
     DataServerId, DirectoryHandle, Errno, LayoutRequest, Name, NewFile, ShardId, ShardSet,
 };
 use varve_sim::{Cluster, DataFault, Fault, Machine};
 
-use crate::file_support::{HOLD_TERM, open_shared_file, read_bytes};
+use crate::file_support::{HOLD_TERM, create_config, open_shared_file, read_bytes};
 use crate::support::{MILLISECOND, SECOND};
 
 /// Returns a file with the committed bytes `first`, and client 0's buffered append `+1`.
@@ -58,6 +60,29 @@ fn first_write_after_a_pause_is_visible_when_it_returns() {
     let file = files[0].clone();
     cluster.run_task(0, async move |_| file.append(b"+2").await.unwrap());
     assert_eq!(get_size(&mut cluster), 9);
+}
+
+#[test]
+fn first_write_after_a_pause_of_one_short_lease_term_is_visible_when_it_returns() {
+    let mut config = create_config(1, 1, 1);
+    config.settings = Settings::from_lease_term(SECOND / 2);
+    config.host_settings = HostSettings::from_lease_term(SECOND / 2);
+    let mut cluster = Cluster::start_cluster(config);
+    let file = cluster.run_task(0, async |client| {
+        let file = client.create_and_open("/file", 0o666).await.unwrap();
+        file.append(b"first").await.unwrap();
+        file.sync().await.unwrap();
+        Rc::new(file)
+    });
+    let home = cluster.find_leader(file.get_handle().inode.get_home()).unwrap();
+    cluster.apply_fault(Fault::PauseClient(0));
+    assert_eq!(get_size(&mut cluster), 5);
+    let (source, destination) = (Machine::Client(0), Machine::Server(home));
+    cluster.apply_fault(Fault::SetAddedLatency { source, destination, latency: SECOND / 5 });
+    cluster.apply_fault(Fault::ResumeClient(0));
+    let writer = file.clone();
+    cluster.run_task(0, async move |_| writer.append(b"+1").await.unwrap());
+    assert_eq!(get_size(&mut cluster), 7);
 }
 
 #[test]
