@@ -26,4 +26,16 @@ Twelve directed programs for lost stores, outages and capabilities passed too.
 | `msync` gave `EIO` after an outage had ended, in 4 of 4 runs | The page was written back during the outage, which timed out | [The mount keeps such pages](mapped-pages.md#write-back) |
 | A test's process sometimes died of a signal | It stored to a mapping while the servers were paused. A sleep of 1.2 s before the pause gives `SIGBUS` on 7.3 too: the refresh has dropped the page, and its read times out | The test stores first |
 
+## Second run
+
+It also used software emulation, at a load average of 150 to 230 on 32 cores: eight guests with one CPU each, for 14 minutes. Guests with
+three CPUs could not even start a cluster, because each CPU waited for the host 83% of the time.
+
+| Of 128 mount tests | Count | Notes |
+|---|---|---|
+| Passed | 61 | With the two that needed a newer kernel. They now assert `ESTALE` and `ENODEV` on an older one |
+| Passed after a correction of the test | 1 | `sendfile` waited for a paused data server, since it sends a GETATTR on this kernel |
+| Failed, twice | 1 | 3,000 creates through the socket did not end before other calls timed out. Emulation is the likely cause |
+| Not run to their end | 65 | With the byte model, the races between mounts, MPI-IO and the real programs, again |
+
 A guest with KVM should run the remaining tests. Linux 5.14 was not run.
