@@ -25,6 +25,22 @@ That "a busy disk completes some write in far less than 10 s" applied to the jou
 to 10 MiB/s and 16 mounts writing 48 MiB each, that server was `stalled` after 14 s, and all 16 files lost a copy. The journal's timeout
 now counts only if no probe has seen the disk busy.
 
+## On separate machines
+
+4 metadata servers, 8 data servers and 16 mounts ran `scripts/check-file-load` for 128 s. Each fault hit another data server, after the
+repair of the previous one. The hung disk was a frozen ext4, for 14 s; the other faults lasted 6 s. The first run preceded the client's
+0.3 s and the fix above. The second also sent shared writes' payloads to all copies at once.
+
+| Longest call, s | Kill | Pause | Partition | Hung disk | Power loss | Calls |
+|---|---|---|---|---|---|---|
+| First run | 2.16 | 2.13 | 2.11 | 2.18 | 2.14 | 381,972 |
+| Second run | 2.19 | 2.22 | 2.16 | 2.38 | 2.17 | 350,743 |
+
+All 64 processes reported, and no call failed. Afterwards each mount verified every byte of another's files, and
+`varve fsck --scrub --compare-contents` was clean.
+
+In the second cluster, the disk that was limited to 10 MiB/s delayed the writers for 19 s and lost no copy. Nor did it at 30 operations per second.
+
 ## Limits
 
 A hung file system on a device that other programs keep busy looks busy, for up to 60 s. A disk that serves writes but hangs on one

@@ -150,6 +150,17 @@ mod tests {
     }
 
     #[test]
+    fn stalled_journal_counts_only_if_the_disk_was_not_busy() {
+        let watchdog = DiskWatchdog::default();
+        assert!(!watchdog.is_disk_stalled(false));
+        assert!(watchdog.is_disk_stalled(true));
+        *watchdog.last_busy_time.lock() = Some(Instant::now());
+        assert!(!watchdog.is_disk_stalled(true));
+        watchdog.set_hung(true);
+        assert!(watchdog.is_disk_stalled(false));
+    }
+
+    #[test]
     fn timeout_counts_from_the_last_completed_io() {
         assert_eq!(measure_detection_time(|_| false), Duration::from_millis(1800));
         assert_eq!(measure_detection_time(|tick| tick <= 50), Duration::from_millis(6800));

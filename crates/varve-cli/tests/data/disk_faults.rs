@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use varve_client::OpenOptions;
+use varve_client::{Client, OpenOptions};
 use varve_net::ServerAddress;
 use varve_proto::{Errno, STRIPE_UNIT_BYTES};
 
@@ -179,4 +179,50 @@ async fn writes_continue_without_a_disk_that_hangs_under_a_live_server() {
     assert_eq!(get_stripe_servers(&client, &new_file).await, [get_data_server(1)]);
     // This client is connected to both servers.
     write_file(&connect_client(&cluster).await, "/other", &expected).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_removes_no_copy_while_the_disks_of_all_copies_hang() {
+    if !has_loop_devices() {
+        return;
+    }
+    let cluster = create_cluster(2);
+    let mut config = cluster.load_config().unwrap();
+    config.data_replica_count = 2;
+    config.save_file(&cluster.get_config_path()).unwrap();
+    let disks = [0, 1].map(|index| {
+        let directory = cluster.get_server_directory(get_data_server(index));
+        let image = cluster.get_scratch_path(format!("{index}.img"));
+        LoopDisk::replace_directory(&directory, image, 256 * MIB)
+    });
+    cluster.start_all().unwrap();
+    let client = connect_client(&cluster).await;
+    let other_client = connect_client(&cluster).await;
+    for path in ["/file", "/other"] {
+        write_file(&client, path, &generate_bytes(1, 2 * MIB)).await.unwrap();
+    }
+    let expected_layout = cluster.run_successfully(["layout", "/file"]);
+    let expected = generate_bytes(2, 2 * MIB);
+    let overwrite_file = async |client: &Client, path| {
+        let file = client.open(path, OpenOptions::WRITE).await.unwrap();
+        file.write_at(0, &expected).await.unwrap();
+        file.close().await.unwrap();
+    };
+    let are_all_stalled = async || {
+        let statuses = client.get_data_server_statuses().await;
+        statuses.iter().all(|status| status.as_ref().is_ok_and(|it| it.is_stalled))
+    };
+
+    let freezes = disks.each_ref().map(LoopDisk::freeze_disk);
+    let check_layout = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_eq!(cluster.run_successfully(["layout", "/file"]), expected_layout);
+        drop(freezes);
+    };
+    // A server probes its disk only while a request waits.
+    tokio::join!(overwrite_file(&other_client, "/other"), async {
+        wait_until("both servers report a stall", are_all_stalled).await;
+        tokio::join!(overwrite_file(&client, "/file"), check_layout);
+    });
+    assert_same_bytes(&read_file(&other_client, "/file").await.unwrap(), &expected, 0);
 }
