@@ -35,6 +35,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [data-index-damage](data-index-damage.md) | How does a data server survive damage to its own files? |
 | | [mirror-repair](mirror-repair.md) | Who records, finds and repairs the copies of a file? |
 | | [hung-data-disks](hung-data-disks.md) | How does a data server tell a hung disk from a busy one? |
+| | [shared-write-latency](shared-write-latency.md) | What limits 16 writers of one file? |
 | | [parallel-copy-writes](parallel-copy-writes.md) | What does the second copy cost a shared write? |
 | | [space-grants](space-grants.md) | How does a buffered write get its space? |
 | | [mount-permissions](mount-permissions.md) | Who checks permissions on a mount? |

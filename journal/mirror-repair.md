@@ -91,7 +91,7 @@ unit, so a copy is promoted once per comparison, and then removed. The model doe
 
 ## On separate machines
 
-Two clusters used 45 core-hours. [The documentation](../docs/mirroring.md#measurements) has the second one's figures.
+Two clusters used 45 core-hours. These are the second one's results. [Later runs](shared-write-latency.md) repeated those of writes.
 
 | Target | Result |
 |---|---|

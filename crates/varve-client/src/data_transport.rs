@@ -23,6 +23,8 @@ use crate::{BootClock, ClientOptions, Connector};
 
 /// Age at which the list of data servers is read again, so that new files use added servers.
 const SERVER_LIST_LIFETIME: Duration = Duration::from_secs(10);
+/// The transfer of a smaller payload takes too little time to repay another message.
+const MIN_STAGED_BYTES: usize = 32 << 10;
 
 /// Starts no task and no connection, so a client that opens no file pays nothing.
 pub(crate) fn create_data_engine(
@@ -41,7 +43,9 @@ pub(crate) fn create_data_engine(
         timer_task: OnceLock::new(),
     });
     let hold_term = connector.get_cluster_config().get_hold_term();
-    let engine = DataEngine::new(DataEngineConfig { holder, hold_term, options }, driver.clone());
+    let config =
+        DataEngineConfig { holder, hold_term, min_staged_bytes: MIN_STAGED_BYTES, options };
+    let engine = DataEngine::new(config, driver.clone());
     driver.engine.get_or_init(|| Arc::downgrade(&engine));
     engine
 }

@@ -121,6 +121,7 @@ impl Service {
         let buffers = Arc::new(Semaphore::new(CONNECTION_BUFFER_BYTES));
         loop {
             let (tag, request, payload) = read_request(&mut reader).await?;
+            let Some(payload) = session.resolve_payload(tag, &request, payload) else { continue };
             let byte_count = match request {
                 // It must not queue behind requests that wait for the disk.
                 DataRequest::GetStatus => {

@@ -24,6 +24,7 @@ mod scrub;
 mod session;
 #[cfg(feature = "test-support")]
 mod simulated;
+mod staging;
 mod stall;
 mod stamp_waiters;
 mod store;

@@ -1,11 +1,15 @@
 //! Orders the connections of one client, so that a write from a broken connection cannot overwrite
 //! what the client sends on the next one.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rustc_hash::FxHashMap;
-use varve_proto::ClientId;
+use varve_proto::{ClientId, DataRequest};
+
+use crate::staging::StagedPayloads;
 
 /// One connection of a client.
 pub struct Session {
@@ -13,9 +17,21 @@ pub struct Session {
     generation: u64,
     /// Running requests hold it shared.
     newest_generation: Arc<RwLock<u64>>,
+    staged_payloads: Mutex<StagedPayloads>,
 }
 
 impl Session {
+    /// Returns the payload to execute `request` with, or `None` if it needs no execution. The driver
+    /// calls this for all requests, in the order of their arrival.
+    pub fn resolve_payload(
+        &self,
+        tag: u64,
+        request: &DataRequest,
+        payload: Bytes,
+    ) -> Option<Bytes> {
+        self.staged_payloads.lock().resolve_payload(tag, request, payload)
+    }
+
     /// Returns a guard that delays newer connections, or `None` if one has attached.
     pub(crate) fn begin_request(&self) -> Option<RwLockReadGuard<'_, u64>> {
         Some(self.newest_generation.read()).filter(|newest| **newest == self.generation)
@@ -23,12 +39,15 @@ impl Session {
 }
 
 #[derive(Default)]
-pub(crate) struct Sessions(Mutex<FxHashMap<ClientId, Weak<RwLock<u64>>>>);
+pub(crate) struct Sessions {
+    newest_generations: Mutex<FxHashMap<ClientId, Weak<RwLock<u64>>>>,
+    staged_bytes: Arc<AtomicUsize>,
+}
 
 impl Sessions {
     /// Waits for the running requests of the other connections of `holder`.
     pub(crate) fn attach_client(&self, holder: ClientId, generation: u64) -> Session {
-        let mut clients = self.0.lock();
+        let mut clients = self.newest_generations.lock();
         let newest_generation = clients.get(&holder).and_then(Weak::upgrade).unwrap_or_else(|| {
             clients.retain(|_, generation| generation.strong_count() > 0);
             let generation = Arc::default();
@@ -39,6 +58,7 @@ impl Sessions {
         let mut newest = newest_generation.write();
         *newest = generation.max(*newest);
         drop(newest);
-        Session { holder, generation, newest_generation }
+        let staged_payloads = Mutex::new(StagedPayloads::new(self.staged_bytes.clone()));
+        Session { holder, generation, newest_generation, staged_payloads }
     }
 }

@@ -141,6 +141,7 @@ impl<D: Disk> Store<D> {
             | DataRequest::GetStatus
             | DataRequest::Allocate { .. }
             | DataRequest::ExchangeSettings(_)
+            | DataRequest::StagePayload
             | DataRequest::StartScrub => 0,
         };
         Some(Response { reply, payload, position })
@@ -275,6 +276,7 @@ impl<D: Disk> Store<D> {
                 DataOutput::Status(self.get_status(uptime))
             }
             DataRequest::ExchangeSettings(_) => unreachable!("the driver keeps the settings"),
+            DataRequest::StagePayload => unreachable!("`Session::resolve_payload` consumes it"),
             DataRequest::StartScrub => {
                 database.scrub.lock().request_count += 1;
                 DataOutput::Status(self.get_status(uptime))
@@ -310,6 +312,7 @@ impl<D: Disk> Store<D> {
                 id,
                 ref stamps,
                 modify_time,
+                ..
             } => {
                 WriteRequest { database, holder, reference, header, payload, id, send_stamps: None }
                     .apply_as_mirror(stamps, modify_time)?

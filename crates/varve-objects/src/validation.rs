@@ -27,6 +27,9 @@ pub(crate) fn validate_request(
         DataRequest::Write { header, shared, .. } => {
             check_write(&header.ranges, payload_bytes, shared.is_some())
         }
+        DataRequest::MirrorWrite { payload_tag: Some(_), .. } if payload_bytes == 0 => {
+            Err(DataError::PayloadNotStaged)
+        }
         DataRequest::MirrorWrite { header, id, stamps, .. } => {
             check_write(&header.ranges, payload_bytes, id.is_some())?;
             check_stamp_changes(&header.ranges, stamps)

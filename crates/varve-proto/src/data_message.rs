@@ -132,7 +132,12 @@ pub enum DataRequest {
         id: Option<WriteId>,
         stamps: Vec<StampChange>,
         modify_time: Timestamp,
+        /// The tag of the `StagePayload` that carried the payload, if this request does not.
+        payload_tag: Option<u64>,
     },
+    /// Keeps the payload for a later `MirrorWrite` on this connection, if there is memory for it.
+    /// An empty payload discards the one with the same tag. There is no reply.
+    StagePayload,
     /// Returns `Done` if a shared write with `header` would have space now.
     CheckSpace { object: ObjectReference, header: WriteHeader },
     /// Returns `Unit` with a payload.
@@ -228,6 +233,8 @@ pub enum DataError {
     /// Clients hold much more than idle grants, and return that soon unless they use it.
     #[error("the disk's free space is granted to other clients")]
     SpaceGranted,
+    #[error("the connection has no payload with the request's payload_tag")]
+    PayloadNotStaged,
     #[error("{0}")]
     Failed(String),
 }

@@ -118,6 +118,8 @@ impl DataClient {
         let config = DataEngineConfig {
             holder: client.get_client_id(),
             hold_term: config.settings.hold_term,
+            // Most simulated writes are small. The clients cover both ways to send a payload.
+            min_staged_bytes: if index.is_multiple_of(2) { 1 } else { usize::MAX },
             options: config.client_options[index].clone(),
         };
         let engine = DataEngine::new(config, Arc::new(driver));

@@ -291,6 +291,18 @@ impl DataServerMachine {
                         self.send_status(socket, tag, environment);
                     } else {
                         let session = process.sessions[&socket].clone();
+                        let (tag, request, payload) = frame;
+                        let Some(payload) = session.resolve_payload(tag, &request, payload) else {
+                            continue;
+                        };
+                        if let DataRequest::MirrorWrite { payload_tag: Some(_), .. } = request {
+                            record_mark(if payload.is_empty() {
+                                "staged_payload_missing"
+                            } else {
+                                "staged_payload_used"
+                            });
+                        }
+                        let frame = (tag, request, payload);
                         self.schedule_disk_event(
                             DataServerEvent::Execute { socket, session, frame: frame.into() },
                             environment,

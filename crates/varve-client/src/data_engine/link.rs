@@ -62,6 +62,8 @@ pub(super) struct Link {
     /// Since when the server has reported a stall. It outlasts a disconnection, because a new
     /// connection waits for the old one's hung requests.
     pub(super) stall_time: Option<MonotonicTime>,
+    /// No payload is staged before this time.
+    pub(super) staging_resume_time: MonotonicTime,
 
     /// Locked after the link.
     pub(super) ledger: Arc<Mutex<Ledger>>,
@@ -89,6 +91,7 @@ impl Link {
             reply_senders: BTreeMap::new(),
             silence: None,
             stall_time: None,
+            staging_resume_time: MonotonicTime::default(),
             ledger: Arc::default(),
             hold_term: config.hold_term,
             renewal_tag: None,
@@ -230,8 +233,13 @@ impl Link {
 
     /// Returns a new tag, whose reply goes to `sender` unless a connection ends first.
     pub(super) fn register_tag(&mut self, sender: ReplySender) -> u64 {
+        let tag = self.allocate_tag();
+        self.reply_senders.insert(tag, sender);
+        tag
+    }
+
+    pub(super) fn allocate_tag(&mut self) -> u64 {
         self.last_tag += 1;
-        self.reply_senders.insert(self.last_tag, sender);
         self.last_tag
     }
 

@@ -13,6 +13,7 @@ mod link;
 mod object_write;
 mod silence;
 mod space;
+mod staging;
 mod stripe;
 mod stripe_copies;
 mod timer;
@@ -76,6 +77,8 @@ pub struct DataEngineConfig {
     pub holder: ClientId,
     /// The cluster's `hold_term_seconds`.
     pub hold_term: Duration,
+    /// A shared write of this size or more sends its payload to all copies at once.
+    pub min_staged_bytes: usize,
     pub options: ClientOptions,
 }
 

@@ -138,6 +138,12 @@ impl<'a> StripeAccess<'a> {
             (WriteHeader { ranges: write.ranges.clone(), checksum, reserved }, own_reservation)
         };
         let unit_indexes = list_unit_indexes(&write.ranges);
+        let other_indexes = PRIMARY + 1..self.0.list_copies().len();
+        // The concurrent requests of a batch already keep the network busy.
+        let stage_payload = |index| {
+            shared.and_then(|_| engine.stage_payload(self.0.get_id(index).server, &write.payload))
+        };
+        let staged_payloads = Vec::from_iter(other_indexes.clone().map(stage_payload));
 
         let write_primary = async |stamps_tag| {
             let (header, _own_reservation) = create_header(PRIMARY);
@@ -150,8 +156,10 @@ impl<'a> StripeAccess<'a> {
         let write_copy = async |index, stamps, modify_time| {
             let (header, _own_reservation) = create_header(index);
             let (object, id) = (self.0.locate_copy(index), shared.map(|(id, _)| id));
-            let request = DataRequest::MirrorWrite { object, header, id, stamps, modify_time };
-            match self.0.send_request(index, &request, &write.payload).await? {
+            let payload_tag = staged_payloads[index - 1].as_ref().map(|it| it.take_tag());
+            let request =
+                DataRequest::MirrorWrite { object, header, id, stamps, modify_time, payload_tag };
+            match self.0.send_mirror_write(index, request, &write.payload).await? {
                 Err(DataError::DamagedObject { .. }) => Ok(None),
                 reply => {
                     let (output, _) = self.0.check_reply(index, reply)?;
@@ -161,7 +169,6 @@ impl<'a> StripeAccess<'a> {
                 }
             }
         };
-        let other_indexes = PRIMARY + 1..self.0.list_copies().len();
         let write_copies = |stamps: &Vec<StampChange>, time| {
             join_all(Vec::from_iter(
                 other_indexes.clone().map(|it| write_copy(it, stamps.clone(), time)),

@@ -109,6 +109,26 @@ impl StripeCopies<'_> {
         Err(CopyError { copy, failure: CopyFailure::Silent(error) })
     }
 
+    /// Like [`Self::send_request`], but omits a `payload` that the server has staged.
+    pub(super) async fn send_mirror_write(
+        &self,
+        index: usize,
+        mut request: DataRequest,
+        payload: &[Bytes],
+    ) -> Result<CopyReply, CopyError> {
+        if let DataRequest::MirrorWrite { payload_tag: Some(_), .. } = request {
+            match (self.send_request(index, &request, &[]).await?, &mut request) {
+                (
+                    Err(DataError::PayloadNotStaged),
+                    DataRequest::MirrorWrite { payload_tag, .. },
+                ) => *payload_tag = None,
+                (reply, _) => return Ok(reply),
+            }
+            self.engine.suspend_staging(self.get_id(index).server);
+        }
+        self.send_request(index, &request, payload).await
+    }
+
     /// Like [`Self::send_request`], for a caller that handles no refusal.
     pub(super) async fn execute_request(
         &self,

@@ -40,7 +40,14 @@ fn write_primary(primary: &Server, write: DataRequest, data: &[u8]) -> DataReque
     let stamps = get_stamps(primary.execute_request(write.clone(), data));
     let DataRequest::Write { object, header, shared, .. } = write else { unreachable!() };
     let id = shared.map(|(id, _)| id);
-    DataRequest::MirrorWrite { object, header, id, stamps, modify_time: Timestamp(1) }
+    DataRequest::MirrorWrite {
+        object,
+        header,
+        id,
+        stamps,
+        modify_time: Timestamp(1),
+        payload_tag: None,
+    }
 }
 
 fn write_both(

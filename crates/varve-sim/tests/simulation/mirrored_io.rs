@@ -424,3 +424,31 @@ fn unfinished_write_is_reverted_if_a_copy_has_no_space_for_it() {
         assert_eq!(scenario.read_hole(), [0; 4]);
     }
 }
+
+#[test]
+fn shared_write_resends_a_staged_payload_that_a_restart_has_dropped() {
+    let mut scenario = Scenario::new(&[0, 1, 0]);
+    let (primary, secondary) = (scenario.primary, scenario.secondary);
+    scenario.block_writer(Machine::DataServer(primary), true);
+    let task = scenario.start_write(0, 0, b"later");
+    let crash = DataFault::Crash { loses_power: false, downtime: 10 * MILLISECOND };
+    scenario.cluster.apply_fault(Fault::DataServer(secondary, crash));
+    scenario.cluster.run_for(200 * MILLISECOND);
+    assert!(!task.is_finished());
+
+    scenario.block_writer(Machine::DataServer(primary), false);
+    scenario.cluster.finish_task(&task);
+    scenario.stop_server(primary);
+    assert_eq!(scenario.read_bytes(), b"later");
+}
+
+#[test]
+fn concurrent_shared_writes_use_their_own_staged_payloads() {
+    let mut scenario = Scenario::new(&[0, 1, 0]);
+    let file = scenario.files[0].clone();
+    scenario.cluster.run_task(0, async move |_| {
+        futures::try_join!(file.write_at(0, b"abc"), file.write_at(3, b"def")).unwrap();
+    });
+    scenario.stop_server(scenario.primary);
+    assert_eq!(scenario.read_bytes(), b"abcdef");
+}

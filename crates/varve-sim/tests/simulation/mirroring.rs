@@ -25,6 +25,8 @@ const EXPECTED_MARKS: &[&str] = &[
     "data_server_crashed_after_a_repair_request",
     "data_server_returned_with_an_old_disk",
     "second_copy_added_to_existing_files",
+    "staged_payload_missing",
+    "staged_payload_used",
 ];
 
 #[test]
