@@ -104,14 +104,16 @@ fn added_group_is_not_established_before_a_disk_records_its_membership() {
     cluster.world.copy_time = Duration::from_millis(1);
     cluster.add_server();
     cluster.start_all();
-    cluster.get_server(leader).disk_latency = Duration::from_millis(200);
-    for _ in 0..10_000 {
-        if cluster.get_map().get_entry(group).is_some_and(|entry| entry.is_established) {
-            break;
-        }
+    cluster.get_server(leader).disk_latency = Duration::from_millis(20);
+    let deadline = cluster.world.now + 10 * SECOND;
+    while cluster.get_map().get_entry(group).is_none_or(|entry| entry.epoch.0 == 0) {
+        assert!(cluster.world.now < deadline, "{}", cluster.format_state());
         cluster.run_for(Duration::from_millis(1));
     }
-    assert!(cluster.get_map().groups[4].is_established, "{}", cluster.format_state());
+    cluster.get_server(leader).is_disk_hung = true;
+    cluster.run_for(SECOND);
+    assert!(!cluster.get_map().groups[4].is_established, "{}", cluster.format_state());
+    cluster.get_server(leader).is_disk_hung = false;
     cluster.crash_all();
     cluster.start_all();
     cluster.run_until("the added group is served", |it| it.is_served(group));

@@ -130,3 +130,20 @@ fn concurrent_changes_of_one_link_count_commit_in_batches() {
     }
     cluster.finish_scenario();
 }
+
+#[test]
+fn undecided_link_locks_its_source_entry() {
+    let mut cluster = start_cluster(3);
+    let source = cluster.create_directory("/source", &[1]);
+    let target = cluster.create_directory("/target", &[2]);
+    cluster.create_file("/source/file");
+    cluster.set_blocked(get_machine(1), get_machine(2), true);
+    let link = cluster.spawn_change(build_entry_link((source, "file"), (target, "link")));
+    cluster.run_for(MILLISECOND * 5);
+    let rename = cluster.spawn_change(build_rename((source, "file"), (source, "renamed")));
+    cluster.run_for(MILLISECOND * 50);
+    assert!(!rename.is_finished(), "the rename has overtaken the link");
+    cluster.set_blocked(get_machine(1), get_machine(2), false);
+    assert_eq!([link, rename].map(|task| cluster.finish_task(&task)), [Ok(()), Ok(())]);
+    assert_eq!(cluster.read_tree()["/source/renamed"].1, 2);
+}
