@@ -52,6 +52,10 @@ fn unknown_disk_versions_are_refused_with_nothing_changed() {
         assert!(original_bytes.starts_with(version_prefix));
         let mut bytes = original_bytes.clone();
         bytes[version_prefix.len()] = b'9';
+        if file_name == "log/header" {
+            // With the old checksum, the header would be a damaged one, which the server repairs.
+            *bytes.last_mut().unwrap() ^= 1;
+        }
         fs::write(directory.join(file_name), bytes).unwrap();
 
         let files = read_all_files(&directory);
