@@ -36,10 +36,6 @@ pub enum Fault {
     LostDisk,
     /// The server is killed, and gets the disk that [`LocalCluster::save_disk`] kept.
     OldDisk,
-    /// The server is killed, and bits of its tables are inverted at offsets that `seed` selects.
-    BadBlocks {
-        seed: u64,
-    },
     Disconnect(MetadataServerSet),
     CutIncoming(MetadataServerSet),
     CutOutgoing(MetadataServerSet),
@@ -61,7 +57,6 @@ impl Fault {
             Self::Pause => return cluster.signal_server(server, Signal::STOP),
             Self::LostDisk => return cluster.erase_disk(server),
             Self::OldDisk => return cluster.restore_disk(server),
-            Self::BadBlocks { seed } => return cluster.damage_tables(server, seed),
             Self::FailedFsync => {
                 // The server may stop before it answers.
                 cluster.set_faults(server, Faults { is_fsync_failing: true, ..faults }).ok();
@@ -85,7 +80,7 @@ impl Fault {
     /// Returns whether [`Self::remove_from`] starts a new process.
     pub fn ends_with_restart(self) -> bool {
         use Fault::*;
-        matches!(self, Kill | HungDisk | FailedFsync | LostDisk | OldDisk | BadBlocks { .. })
+        matches!(self, Kill | HungDisk | FailedFsync | LostDisk | OldDisk)
     }
 
     pub fn remove_from(

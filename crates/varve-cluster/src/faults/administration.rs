@@ -128,6 +128,18 @@ pub(super) fn wait_for_copies(
     Ok(())
 }
 
+/// Waits until the servers have repaired all damage that they have found.
+pub(super) fn wait_for_intact_stores(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let is_repaired = wait_until(|| {
+        Ok(cluster.fetch_redundancy()?.is_none_or(|redundancy| {
+            redundancy.is_settled()
+                && redundancy.statuses.iter().flatten().all(|it| it.storage.conditions.is_empty())
+        }))
+    })?;
+    ensure!(is_repaired, "a damaged store was not repaired within {PROGRESS_TIMEOUT:?}");
+    Ok(())
+}
+
 /// Returns whether `condition` held within the timeout.
 fn wait_until(mut condition: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<bool> {
     let deadline = Instant::now() + PROGRESS_TIMEOUT;

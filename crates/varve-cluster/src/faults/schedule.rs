@@ -12,6 +12,7 @@ use varve_net::AdminRequest;
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
 use super::administration::{self, Administration};
+use super::disks::TableBit;
 use super::{Fault, Machines};
 use crate::LocalCluster;
 
@@ -96,6 +97,8 @@ pub struct FaultSchedule<'a> {
     pending_kinds: Vec<FaultKind>,
     /// The server whose disk was replaced, until the cluster has repaired that.
     unrepaired_server: Option<MetadataServerId>,
+    /// The damage that the servers may not have read yet.
+    inverted_bits: Vec<TableBit>,
     pub fault_counts: BTreeMap<FaultKind, u64>,
     /// Transactions without an outcome in the logs of restarted servers.
     pub in_doubt_count: u64,
@@ -109,6 +112,7 @@ impl<'a> FaultSchedule<'a> {
             random: Rng::with_seed(seed),
             pending_kinds: Vec::new(),
             unrepaired_server: None,
+            inverted_bits: Vec::new(),
             fault_counts: BTreeMap::new(),
             in_doubt_count: 0,
         }
@@ -169,6 +173,7 @@ impl<'a> FaultSchedule<'a> {
         let server = servers[0];
         match kind {
             FaultKind::SetReplicas => {
+                self.remove_damage()?;
                 let other_count = self.random.usize(1..replica_count);
                 self.run_beside_faults(Administration::SetReplicas(other_count))?;
                 self.run_beside_faults(Administration::SetReplicas(replica_count))
@@ -178,6 +183,7 @@ impl<'a> FaultSchedule<'a> {
                 self.run_beside_faults(Administration::CancelDrain(server))
             }
             FaultKind::Recover => {
+                self.remove_damage()?;
                 self.record_fault(kind, ())?;
                 administration::recover_after_power_loss(cluster, &mut self.random)?;
                 self.run_usual_faults()
@@ -196,7 +202,7 @@ impl<'a> FaultSchedule<'a> {
                 self.record_fault(kind, servers)?;
                 cluster.send_admin_request(servers, &AdminRequest::WriteCheckpoint)?;
                 for server in servers.iter() {
-                    Fault::BadBlocks { seed: self.random.u64(..) }.inject_into(cluster, server)?;
+                    self.inverted_bits.extend(cluster.damage_tables(server, self.random.u64(..))?);
                 }
                 self.restart_servers(servers)?;
                 self.run_usual_faults()
@@ -210,6 +216,12 @@ impl<'a> FaultSchedule<'a> {
             }
             _ => anyhow::bail!("{kind:?} is not a kind of administration"),
         }
+    }
+
+    /// Must precede a round that reduces a shard to one copy, which could be a damaged one.
+    fn remove_damage(&mut self) -> anyhow::Result<()> {
+        self.inverted_bits.drain(..).try_for_each(|bit| bit.invert_bit())?;
+        administration::wait_for_intact_stores(self.cluster)
     }
 
     /// The faults may make the command fail. Repeating it afterwards must succeed.
