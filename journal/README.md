@@ -34,6 +34,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [data-server-index](data-server-index.md) | How does a data server notice damage? |
 | | [data-index-damage](data-index-damage.md) | How does a data server survive damage to its own files? |
 | | [mirror-repair](mirror-repair.md) | Who records, finds and repairs the copies of a file? |
+| | [verification-before-removal](verification-before-removal.md) | When may a shard or a file give up an intact copy? |
 | | [hung-data-disks](hung-data-disks.md) | How does a data server tell a hung disk from a busy one? |
 | | [shared-write-latency](shared-write-latency.md) | What limits 16 writers of one file? |
 | | [parallel-copy-writes](parallel-copy-writes.md) | What does the second copy cost a shared write? |

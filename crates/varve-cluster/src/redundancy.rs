@@ -161,6 +161,7 @@ impl Redundancy {
                 entry.targets.first() == Some(&entry.leader)
                     && entry.members.iter().all(|member| entry.targets.contains(&member.server))
                     && entry.members.len() == self.map.replica_count
+                    && entry.targets.len() == self.map.replica_count
             })
     }
 }

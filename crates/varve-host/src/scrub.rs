@@ -22,6 +22,8 @@ const READS_PER_SECOND: u32 = 10;
 pub struct ScrubRead {
     start_key: Bytes,
     max_bytes: u64,
+    /// The driver must read the files, even if it has their blocks in memory.
+    pub bypasses_cache: bool,
 }
 
 impl ScrubRead {
@@ -41,7 +43,17 @@ impl ScrubRead {
     }
 }
 
+/// A read of a whole store, for the `GroupEntry::pending_verification` with `version`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Verification {
+    pub(crate) store: StoreId,
+    pub(crate) version: u64,
+}
+
 pub(crate) struct Scrubber {
+    /// With its next key. It suspends the pass, and runs at the rate of a copy.
+    verification: Option<(Verification, Bytes)>,
+    next_verification_time: MonotonicTime,
     /// The stores that the current pass has not finished, each with its next key.
     queue: VecDeque<(StoreId, Bytes)>,
     pass_start_time: MonotonicTime,
@@ -54,6 +66,8 @@ pub(crate) struct Scrubber {
 impl Scrubber {
     pub(crate) fn new(first_pass_time: MonotonicTime) -> Self {
         Self {
+            verification: None,
+            next_verification_time: MonotonicTime::default(),
             queue: VecDeque::new(),
             pass_start_time: first_pass_time,
             next_read_time: first_pass_time,
@@ -76,9 +90,23 @@ impl Scrubber {
     pub(crate) fn start_due_read(
         &mut self,
         stores: impl Iterator<Item = StoreId> + Clone,
+        due_verifications: &[Verification],
         context: &mut Context,
     ) {
-        if self.is_reading || context.now < self.next_read_time {
+        if self.is_reading {
+            return;
+        }
+        self.verification = (self.verification.take())
+            .filter(|(verification, _)| due_verifications.contains(verification))
+            .or_else(|| Some((*due_verifications.first()?, Bytes::new())));
+        if let Some((Verification { store, .. }, start_key)) = self.verification.clone() {
+            if context.now >= self.next_verification_time {
+                let rate = context.config.settings.copy_bytes_per_second;
+                self.next_verification_time = self.start_read(store, start_key, rate, context);
+            }
+            return;
+        }
+        if context.now < self.next_read_time {
             return;
         }
         if self.queue.is_empty() {
@@ -94,21 +122,46 @@ impl Scrubber {
             true => settings.copy_bytes_per_second,
             false => settings.scrub_bytes_per_second,
         };
-        let read = ScrubRead { start_key, max_bytes: rate.div_ceil(READS_PER_SECOND.into()) };
-        self.is_reading = true;
-        self.next_read_time = context.now + Duration::from_secs(1) / READS_PER_SECOND;
-        context.jobs.push_back(Job::Scrub { store, read });
+        self.next_read_time = self.start_read(store, start_key, rate, context);
     }
 
-    /// `next_key` is `None` at the end of the store, and after an error.
-    pub(crate) fn finish_read(&mut self, next_key: Option<Bytes>, context: &Context) {
+    /// Returns when the next read is due at `rate` bytes per second.
+    fn start_read(
+        &mut self,
+        store: StoreId,
+        start_key: Bytes,
+        rate: u64,
+        context: &mut Context,
+    ) -> MonotonicTime {
+        let read = ScrubRead {
+            start_key,
+            max_bytes: rate.div_ceil(READS_PER_SECOND.into()),
+            bypasses_cache: self.verification.is_some(),
+        };
+        self.is_reading = true;
+        context.jobs.push_back(Job::Scrub { store, read });
+        context.now + Duration::from_secs(1) / READS_PER_SECOND
+    }
+
+    /// `next_key` is `None` at the end of the store, and after an error. Returns the verification
+    /// that this read has ended.
+    pub(crate) fn finish_read(
+        &mut self,
+        next_key: Option<Bytes>,
+        context: &Context,
+    ) -> Option<Verification> {
         self.is_reading = false;
+        if let Some((verification, _)) = self.verification.take() {
+            self.verification = next_key.map(|key| (verification, key));
+            return self.verification.is_none().then_some(verification);
+        }
         let (store, _) = self.queue.pop_front().expect("the queue outlasts a read");
         match next_key {
             Some(key) => self.queue.push_front((store, key)),
             None if self.queue.is_empty() => self.finish_pass(context),
             None => {}
         }
+        None
     }
 
     fn finish_pass(&mut self, context: &Context) {

@@ -10,7 +10,7 @@ use varve_replica::{StorageReport, StoreCondition};
 
 use crate::context::Context;
 use crate::led_shards::LedShards;
-use crate::scrub::Scrubber;
+use crate::scrub::{Scrubber, Verification};
 use crate::shard::Input;
 use crate::shard_logs::to_group;
 use crate::space::{SpaceReclaimer, measure_shard_space};
@@ -80,7 +80,14 @@ impl StorageMonitor {
         stores.start_due_repairs(|shard| shards.0.contains_key(&shard), context);
         let readable_stores = (stores.iterate_stores())
             .filter(|store| store.health.get_condition() != StoreCondition::Damaged);
-        self.scrubber.start_due_read(readable_stores.clone().map(Store::get_id), context);
+        let verifications = Vec::from_iter(
+            readable_stores.clone().filter_map(|store| find_due_verification(store, context)),
+        );
+        self.scrubber.start_due_read(
+            readable_stores.clone().map(Store::get_id),
+            &verifications,
+            context,
+        );
         self.reclaimer.start_due_compaction(readable_stores.map(Store::get_checkpoint), context);
     }
 
@@ -96,6 +103,11 @@ impl StorageMonitor {
             let (group, condition) = (to_group(store.get_id().shard), store.health.get_condition());
             if condition != StoreCondition::Intact {
                 report.conditions.insert(group, condition);
+            }
+            if let Some(version) = store.health.verified_version
+                && condition != StoreCondition::Damaged
+            {
+                report.verified_versions.insert(group, version);
             }
             if store.is_stalled(context) {
                 report.stalled_groups.insert(group);
@@ -151,4 +163,12 @@ impl StorageMonitor {
             }
         }
     }
+}
+
+fn find_due_verification(store: &Store, context: &Context) -> Option<Verification> {
+    let entry = context.find_entry(store.get_id().shard)?;
+    let version = entry.pending_verification?;
+    let is_due = entry.targets.contains(&context.config.server)
+        && store.health.verified_version != Some(version);
+    is_due.then_some(Verification { store: store.get_id(), version })
 }

@@ -11,6 +11,7 @@ mod options;
 mod recovery;
 mod snapshot;
 mod table_files;
+mod uncached;
 mod workers;
 mod writer;
 

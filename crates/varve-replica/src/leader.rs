@@ -324,6 +324,9 @@ impl Leader {
             Some("its store is damaged or its disk is full")
         } else if is_return_due && penalty == own_penalty {
             Some("it is not the preferred leader")
+        } else if penalty > own_penalty && entry.pending_verification.is_some() {
+            // Only a follower can repair its store.
+            None
         } else if entry.targets.contains(&successor) && !entry.targets.contains(&environment.server)
         {
             Some("it is no longer a target")

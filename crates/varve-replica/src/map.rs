@@ -44,6 +44,9 @@ pub struct GroupEntry {
     pub is_established: bool,
     /// The epoch of the latest forced recovery, which may have lost durable records, or 0.
     pub recovery_epoch: LeaderEpoch,
+    /// The version in which the group was asked to give up a copy. It keeps its surplus targets,
+    /// members and stores until the targets have read their whole stores since that version.
+    pub pending_verification: Option<u64>,
 }
 
 impl GroupEntry {
@@ -56,6 +59,7 @@ impl GroupEntry {
             targets: vec![first_leader],
             is_established: false,
             recovery_epoch: LeaderEpoch(0),
+            pending_verification: None,
         }
     }
 
@@ -332,6 +336,12 @@ impl ClusterMap {
             }
             MapChange::ReplicaCount { version, replica_count } => {
                 self.policy_version = version;
+                if replica_count < self.replica_count {
+                    for entry in &mut self.groups {
+                        entry.version += 1;
+                        entry.pending_verification = Some(entry.version);
+                    }
+                }
                 self.replica_count = replica_count;
             }
             MapChange::ServerState { version, server, state } => {

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use varve_proto::MetadataServerId;
 use varve_proto::codec::{DecodeError, decode_value, encode_value};
+use varve_proto::{LeaderEpoch, MetadataServerId};
 
 use crate::effect::StateKey;
 use crate::register::Ballot;
-use crate::{ClusterMap, GroupEntry, ServerState};
+use crate::{ClusterMap, GroupEntry, Member, ServerState};
 
 const FORMAT_2_ACCEPTOR_KEY: u32 = 0;
 const FORMAT_2_MAP_KEY: u32 = 1;
@@ -27,15 +27,38 @@ struct Format2Map {
     replica_count: usize,
     servers: Vec<ServerState>,
     policy_version: u64,
-    groups: Vec<GroupEntry>,
+    groups: Vec<Format2Entry>,
+}
+
+#[derive(Deserialize)]
+struct Format2Entry {
+    version: u64,
+    epoch: LeaderEpoch,
+    leader: MetadataServerId,
+    members: Vec<Member>,
+    targets: Vec<MetadataServerId>,
+    is_established: bool,
+    recovery_epoch: LeaderEpoch,
 }
 
 /// The promise and the last vote.
 type Format2Acceptor = (Ballot, Option<(Ballot, Format2Map)>);
 
-fn convert_map(mut map: Format2Map) -> ClusterMap {
-    // In format 2, a group served as soon as it had a leader.
-    map.groups.iter_mut().for_each(|entry| entry.is_established |= entry.epoch.0 > 0);
+fn convert_entry(entry: Format2Entry) -> GroupEntry {
+    GroupEntry {
+        version: entry.version,
+        epoch: entry.epoch,
+        leader: entry.leader,
+        members: entry.members,
+        targets: entry.targets,
+        // In format 2, a group served as soon as it had a leader.
+        is_established: entry.is_established || entry.epoch.0 > 0,
+        recovery_epoch: entry.recovery_epoch,
+        pending_verification: None,
+    }
+}
+
+fn convert_map(map: Format2Map) -> ClusterMap {
     ClusterMap {
         sequence: map.sequence,
         voters: map.voters,
@@ -45,7 +68,7 @@ fn convert_map(mut map: Format2Map) -> ClusterMap {
         failure_domains: vec![None; map.servers.len()],
         servers: map.servers,
         policy_version: map.policy_version,
-        groups: map.groups,
+        groups: map.groups.into_iter().map(convert_entry).collect(),
     }
 }
 

@@ -3,6 +3,7 @@
 //! It changes only targets. Each group's leader then moves the in-sync set towards them.
 
 mod distribution;
+mod verification;
 mod voters;
 
 use std::cmp::Reverse;
@@ -10,9 +11,10 @@ use std::cmp::Reverse;
 use varve_proto::MetadataServerId;
 
 use self::distribution::Distribution;
+use self::verification::{is_verification_complete, plan_verification};
 use crate::environment::Environment;
 use crate::map::MapChange;
-use crate::{ClusterMap, GroupEntry, ServerState};
+use crate::{ClusterMap, GroupEntry, GroupId, ServerState};
 
 #[derive(Default)]
 pub(crate) struct Placement {
@@ -53,8 +55,10 @@ impl Placement {
         }
         self.changes.extend(voters::plan_voters(map, environment));
         for ((group, entry), targets) in map.iterate_groups().zip(plan.targets) {
-            if targets != entry.targets {
-                let entry = GroupEntry { targets, ..entry.create_successor() };
+            let pending_verification = plan_verification(group, entry, &targets, environment);
+            if targets != entry.targets || pending_verification != entry.pending_verification {
+                let entry =
+                    GroupEntry { targets, pending_verification, ..entry.create_successor() };
                 self.changes.push(MapChange::Entry { group, entry });
             }
         }
@@ -160,7 +164,12 @@ impl<'a> Plan<'a> {
             let rank = entry.targets.iter().position(|other| *other == server);
             rank.filter(|_| self.may_keep(entry, server)).unwrap_or(usize::MAX)
         });
-        if targets.iter().filter(|server| entry.has_member(**server)).count() >= replica_count {
+        // A surplus target may be the only intact one, so it must be able to rejoin after a failure.
+        let is_verified = entry.pending_verification.is_none()
+            || is_verification_complete(GroupId(index as u16), entry, self.environment);
+        if is_verified
+            && targets.iter().filter(|server| entry.has_member(**server)).count() >= replica_count
+        {
             targets.retain(|server| entry.has_member(*server));
             while targets.len() > replica_count {
                 let subsets = (1..targets.len()).rev();
@@ -217,7 +226,9 @@ impl<'a> Plan<'a> {
                     && self.may_keep(entry, server)
                     && self.environment.health.is_usable(server)
             };
-            entry.members.len() == targets.len() && targets.iter().all(is_ready)
+            entry.members.len() == targets.len()
+                && targets.len() <= self.map.replica_count
+                && targets.iter().all(is_ready)
         })
     }
 

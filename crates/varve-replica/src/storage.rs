@@ -1,6 +1,6 @@
 //! What each server reports about its free space and its stores.
 //!
-//! The drivers exchange the reports. They select leaders and targets, and never affect correctness.
+//! The drivers exchange the reports. They select leaders and targets, and never affect the logs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,6 +31,8 @@ pub struct StorageReport {
     pub is_exhausted: bool,
     /// The stores that are not intact.
     pub conditions: BTreeMap<GroupId, StoreCondition>,
+    /// For each store, the latest [`crate::GroupEntry::pending_verification`] that it has passed.
+    pub verified_versions: BTreeMap<GroupId, u64>,
     /// These replicas accept no further log until they have written a checkpoint.
     pub stalled_groups: BTreeSet<GroupId>,
     /// The server does not lead these for now, because their state machines have failed on it.
@@ -61,6 +63,16 @@ impl StorageReports {
     pub fn get_condition(&self, server: MetadataServerId, group: GroupId) -> StoreCondition {
         let condition = self.find_report(server).and_then(|report| report.conditions.get(&group));
         condition.copied().unwrap_or_default()
+    }
+
+    pub(crate) fn is_verified(
+        &self,
+        server: MetadataServerId,
+        group: GroupId,
+        version: u64,
+    ) -> bool {
+        self.find_report(server)
+            .is_some_and(|it| it.verified_versions.get(&group) == Some(&version))
     }
 
     pub fn is_stalled(&self, server: MetadataServerId, group: GroupId) -> bool {

@@ -35,6 +35,7 @@ impl SurplusCheck {
         let Environment { health, storage, settings, .. } = &*environment;
         let targets = || entry.targets.iter().copied();
         let is_replaced = entry.epoch > LeaderEpoch(0)
+            && entry.pending_verification.is_none()
             && targets().all(|server| entry.has_member(server) && health.is_reachable(server))
             && targets()
                 .any(|server| storage.get_condition(server, group) == StoreCondition::Intact)

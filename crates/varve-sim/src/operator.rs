@@ -24,7 +24,7 @@ impl Cluster {
     }
 
     /// Returns the latest map of a running server.
-    pub(crate) fn get_map(&self) -> Arc<ClusterMap> {
+    pub fn get_map(&self) -> Arc<ClusterMap> {
         let maps = self.iterate_hosts().map(|host| host.get_replicator().get_map());
         maps.max_by_key(|map| map.sequence).expect("a server is running").clone()
     }
@@ -48,7 +48,7 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn submit_request(
+    pub fn submit_request(
         &mut self,
         server: MetadataServerId,
         request: ReplicationRequest,

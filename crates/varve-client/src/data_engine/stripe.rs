@@ -371,12 +371,19 @@ impl<'a> StripeAccess<'a> {
         }
     }
 
-    /// Makes the server of copy `index` read a unit, and rewrites the bad blocks that it finds.
-    pub(crate) async fn verify_unit(&self, unit_index: u64, index: usize) -> Result<(), CopyError> {
+    /// Makes the server of copy `index` read a unit, and rewrites the bad blocks that it finds. The
+    /// inner error reports blocks that are bad on all in-sync copies.
+    pub(crate) async fn verify_unit(
+        &self,
+        unit_index: u64,
+        index: usize,
+    ) -> Result<Result<(), CopyError>, CopyError> {
         let request = DataRequest::VerifyUnit { object: self.0.locate_copy(index), unit_index };
         match self.0.send_request(index, &request, &[]).await? {
-            Err(DataError::DamagedObject { .. }) => self.restore_unit(unit_index, index).await,
-            reply => self.0.check_reply(index, reply).map(drop),
+            Err(DataError::DamagedObject { .. }) => {
+                self.rewrite_bad_blocks(unit_index, index).await
+            }
+            reply => self.0.check_reply(index, reply).map(|_| Ok(())),
         }
     }
 
@@ -387,6 +394,15 @@ impl<'a> StripeAccess<'a> {
         unit_index: u64,
         index: usize,
     ) -> Result<(), CopyError> {
+        self.rewrite_bad_blocks(unit_index, index).await?
+    }
+
+    /// The inner error reports blocks that are bad on all in-sync copies.
+    async fn rewrite_bad_blocks(
+        &self,
+        unit_index: u64,
+        index: usize,
+    ) -> Result<Result<(), CopyError>, CopyError> {
         let mut sources = self.0.list_readable_indexes();
         sources.retain(|source| *source != index);
         let mut error = DataError::DamagedObject { offset: unit_index * STRIPE_UNIT_BYTES };
@@ -411,7 +427,7 @@ impl<'a> StripeAccess<'a> {
                 let request = DataRequest::RestoreUnit { object, unit };
                 match self.0.send_request(index, &request, &[payload]).await? {
                     Err(damage @ DataError::DamagedObject { .. }) => error = damage,
-                    reply => return self.0.check_reply(index, reply).map(drop),
+                    reply => return self.0.check_reply(index, reply).map(|_| Ok(())),
                 }
             }
             if !has_intact_source {
@@ -421,10 +437,10 @@ impl<'a> StripeAccess<'a> {
         let error = CopyError::from_refusal(self.0.get_id(index), error);
         match has_intact_source {
             true => Err(error),
-            false => Err(CopyError {
+            false => Ok(Err(CopyError {
                 copy: error.copy,
                 failure: CopyFailure::Failed(error.into_error()),
-            }),
+            })),
         }
     }
 

@@ -11,6 +11,7 @@ mod queue;
 mod rebalance;
 mod scan;
 mod servers;
+mod verify;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

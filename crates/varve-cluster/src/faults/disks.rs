@@ -18,14 +18,13 @@ const MAX_DAMAGED_TABLE_COUNT: usize = 4;
 pub(super) struct TableBit {
     table: File,
     offset: u64,
-    mask: u8,
+    original_byte: u8,
 }
 
 impl TableBit {
-    pub(super) fn invert_bit(&self) -> std::io::Result<()> {
-        let mut byte = [0];
-        self.table.read_exact_at(&mut byte, self.offset)?;
-        self.table.write_all_at(&[byte[0] ^ self.mask], self.offset)
+    /// Changes nothing if the server has already restored the table.
+    pub(super) fn restore_byte(&self) -> std::io::Result<()> {
+        self.table.write_all_at(&[self.original_byte], self.offset)
     }
 }
 
@@ -88,14 +87,12 @@ impl LocalCluster {
         for path in random.choose_multiple(paths, MAX_DAMAGED_TABLE_COUNT) {
             let table = File::options().read(true).write(true).open(path)?;
             if let size @ 1.. = table.metadata()?.len() {
-                bits.push(TableBit {
-                    table,
-                    offset: random.u64(..size),
-                    mask: 1 << random.u8(..8),
-                });
+                let (offset, mut byte) = (random.u64(..size), [0]);
+                table.read_exact_at(&mut byte, offset)?;
+                table.write_all_at(&[byte[0] ^ 1 << random.u8(..8)], offset)?;
+                bits.push(TableBit { table, offset, original_byte: byte[0] });
             }
         }
-        bits.iter().try_for_each(TableBit::invert_bit)?;
         Ok(bits)
     }
 }

@@ -173,7 +173,6 @@ impl<'a> FaultSchedule<'a> {
         let server = servers[0];
         match kind {
             FaultKind::SetReplicas => {
-                self.remove_damage()?;
                 let other_count = self.random.usize(1..replica_count);
                 self.run_beside_faults(Administration::SetReplicas(other_count))?;
                 self.run_beside_faults(Administration::SetReplicas(replica_count))
@@ -218,9 +217,9 @@ impl<'a> FaultSchedule<'a> {
         }
     }
 
-    /// Must precede a round that reduces a shard to one copy, which could be a damaged one.
+    /// Must precede a round in which all copies of a shard but one are down.
     fn remove_damage(&mut self) -> anyhow::Result<()> {
-        self.inverted_bits.drain(..).try_for_each(|bit| bit.invert_bit())?;
+        self.inverted_bits.drain(..).try_for_each(|bit| bit.restore_byte())?;
         administration::wait_for_intact_stores(self.cluster)
     }
 

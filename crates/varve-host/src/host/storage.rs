@@ -163,7 +163,14 @@ impl Host {
                     }
                     stores.record_damage(store, cause, context);
                 }
-                storage_monitor.scrubber.finish_read(result.ok().flatten(), context);
+                let is_readable = result.is_ok();
+                if let Some(verification) =
+                    storage_monitor.scrubber.finish_read(result.ok().flatten(), context)
+                    && let Some(store) =
+                        stores.find_store(verification.store).filter(|_| is_readable)
+                {
+                    store.health.verified_version = Some(verification.version);
+                }
             }
             JobResult::TableFilesChecked { store: id, damaged_file_ids } => {
                 if let Some(store) = stores.find_store(id) {

@@ -9,6 +9,8 @@ pub(crate) struct StoreHealth {
     /// When a read of the store first failed.
     pub(crate) damage_time: Option<MonotonicTime>,
     pub(crate) has_lost_ranges: bool,
+    /// The latest `GroupEntry::pending_verification` since which the whole store has been read.
+    pub(crate) verified_version: Option<u64>,
     /// The latest repair found keys that no member can read.
     pub(crate) is_beyond_repair: bool,
     /// The replica counts as empty until a copy replaces it. The store gets no further checkpoint.

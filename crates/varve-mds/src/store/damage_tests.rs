@@ -115,3 +115,28 @@ fn damage_anywhere_in_a_table_permits_writes_and_shows_no_older_value() {
         assert_eq!(store.get_value(b"z").unwrap().unwrap(), b"state");
     }
 }
+
+#[test]
+fn uncached_read_finds_damage_in_blocks_that_are_cached() {
+    let count_keys = |reader: &dyn StoreReader| {
+        let mut key_count = 0;
+        let result = reader.scan_range(b"", b"z", &mut |_, _| {
+            key_count += 1;
+            ControlFlow::Continue(())
+        });
+        result.map(|()| key_count)
+    };
+    for damages_footer in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (pairs, path) = create_two_tables(directory.path());
+        let store = open_store(directory.path(), 64 << 20).unwrap();
+        assert_eq!(count_keys(&store).unwrap(), pairs.len());
+        assert_eq!(store.read_uncached(count_keys).unwrap(), pairs.len());
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = if damages_footer { bytes.len() - 1 } else { 100 };
+        bytes[offset] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(count_keys(&store).unwrap(), pairs.len());
+        assert!(store.read_uncached(count_keys).is_err(), "offset {offset}");
+    }
+}

@@ -167,9 +167,12 @@ impl Worker {
     }
 
     pub(super) fn scrub_store(&self, store: Arc<Store>, read: &ScrubRead) {
-        let snapshot = Snapshot::new(store).without_caching();
-        let result = read.execute(&snapshot.get_raw_reader()).map_err(|error| error.to_string());
-        self.report_result(JobResult::Scrubbed { store: snapshot.get_store().id, result });
+        let result = match read.bypasses_cache {
+            true => store.read_uncached(|reader| read.execute(reader)),
+            false => read.execute(&Snapshot::new(store.clone()).without_caching().get_raw_reader()),
+        };
+        let result = result.map_err(|error| error.to_string());
+        self.report_result(JobResult::Scrubbed { store: store.id, result });
     }
 
     pub(super) fn run_table_file_job(&self, store: &Store, job: TableFileJob) {

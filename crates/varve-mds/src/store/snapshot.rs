@@ -1,9 +1,10 @@
 //! Snapshots of a store, and reads that ignore its lost ranges.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
-use rocksdb::{ReadOptions, SnapshotWithThreadMode};
+use rocksdb::{AsColumnFamilyRef, ReadOptions, SnapshotWithThreadMode};
 use varve_core::{ScanVisitor, StoreReader};
 
 use super::database::RocksDb;
@@ -39,16 +40,26 @@ impl StoreReader for RawReader<'_> {
     }
 
     fn scan_range(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor) -> io::Result<()> {
-        let (family, mut options) = (self.store.get_family()?, self.create_read_options());
-        // The bound keeps the iterator out of the tombstones that follow the range.
-        options.set_iterate_upper_bound(end);
-        let mut iterator = self.store.database.rocksdb.raw_iterator_cf_opt(&family, options);
-        iterator.seek(start);
-        while iterator.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-            iterator.next();
-        }
-        iterator.status().map_err(convert_error)
+        let (family, options) = (self.store.get_family()?, self.create_read_options());
+        scan_family(&self.store.database.rocksdb, &family, options, start..end, visit)
     }
+}
+
+pub(super) fn scan_family(
+    rocksdb: &RocksDb,
+    family: &impl AsColumnFamilyRef,
+    mut options: ReadOptions,
+    Range { start, end }: Range<&[u8]>,
+    visit: &mut ScanVisitor,
+) -> io::Result<()> {
+    // The bound keeps the iterator out of the tombstones that follow the range.
+    options.set_iterate_upper_bound(end);
+    let mut iterator = rocksdb.raw_iterator_cf_opt(family, options);
+    iterator.seek(start);
+    while iterator.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+        iterator.next();
+    }
+    iterator.status().map_err(convert_error)
 }
 
 self_cell::self_cell!(

@@ -232,7 +232,9 @@ impl InSyncSet {
         // The targets that were ready first have won, so the other copies can be cancelled.
         let is_member = |server: &MetadataServerId| proposal.has_member(*server);
         let ready_targets = Vec::from_iter(proposal.targets.iter().copied().filter(is_member));
-        if ready_targets.len() == environment.map.replica_count {
+        if ready_targets.len() == environment.map.replica_count
+            && entry.pending_verification.is_none()
+        {
             proposal.targets = ready_targets;
         }
         (has_join || proposal.members != entry.members).then_some(proposal)
@@ -249,7 +251,9 @@ impl InSyncSet {
                 _ if !follower.is_listed() => false,
                 Condition::Failed(_) => true,
                 Condition::Healthy => {
-                    has_all_targets && !proposal.targets.contains(&follower.member.server)
+                    has_all_targets
+                        && proposal.pending_verification.is_none()
+                        && !proposal.targets.contains(&follower.member.server)
                 }
                 _ => self.followers.iter().any(|other| {
                     other.member != follower.member

@@ -6,7 +6,7 @@ use std::time::Duration;
 use varve_proto::MetadataServerId;
 use varve_replica::{
     Batch, ClusterMap, Config, GroupId, Member, RecoverySource, ReplicaRole, ReplicaStatus,
-    ReplicationRequest, Replicator, Settings,
+    ReplicationRequest, Replicator, Settings, StorageReport,
 };
 
 use crate::disk::{Disk, State, Store};
@@ -211,6 +211,21 @@ impl Cluster {
         for index in 0..server_count {
             self.servers[index].run_step(server_count, &mut self.world);
             self.read_copy_sources(index);
+            self.report_verifications(index);
+        }
+    }
+
+    /// These stores have no bad blocks, so each verification succeeds at once.
+    fn report_verifications(&mut self, index: usize) {
+        let Some(process) = &mut self.servers[index].process else { return };
+        let map = process.replicator.get_map().clone();
+        let versions =
+            map.iterate_groups().filter_map(|(group, it)| Some(group).zip(it.pending_verification));
+        let report = StorageReport { verified_versions: versions.collect(), ..Default::default() };
+        if !report.verified_versions.is_empty() {
+            for (server, _) in map.iterate_servers() {
+                process.replicator.set_storage_report(server, report.clone());
+            }
         }
     }
 

@@ -26,3 +26,4 @@ mod seeds;
 mod silent_nodes;
 mod storage;
 mod support;
+mod verification;

@@ -452,3 +452,41 @@ fn concurrent_shared_writes_use_their_own_staged_payloads() {
     scenario.stop_server(scenario.primary);
     assert_eq!(scenario.read_bytes(), b"abcdef");
 }
+
+#[test]
+fn lower_copy_count_rewrites_the_bad_blocks_of_the_remaining_copy() {
+    for intact_copy_downtime in [None, Some(5 * SECOND)] {
+        let mut scenario = Scenario::new(&[1]);
+        let (primary, secondary) = (scenario.primary, scenario.secondary);
+        scenario.cluster.apply_fault(Fault::DataServer(primary, DataFault::CorruptBlock));
+        if let Some(downtime) = intact_copy_downtime {
+            let crash = DataFault::Crash { loses_power: false, downtime };
+            scenario.cluster.apply_fault(Fault::DataServer(secondary, crash));
+        }
+        scenario.change_data(|_| DataChange::SetCopyCount { copy_count: 1, is_default: false });
+        scenario.start_repair_worker();
+        scenario.cluster.run_for(20 * SECOND);
+        assert_eq!(scenario.list_in_sync_servers(), [primary]);
+        assert_eq!(read_bytes(&mut scenario.cluster, &scenario.files, 0), b"first");
+    }
+}
+
+/// A drain or a rebalancing is in this state once its new copy is in sync.
+#[test]
+fn move_rewrites_the_bad_blocks_of_the_remaining_copies() {
+    for intact_index in 0..3 {
+        let mut scenario = Scenario::new(&[]);
+        scenario.add_empty_copy(scenario.get_third_server());
+        scenario.write_bytes(1, b"first");
+        for server in (0..3).filter(|index| *index != intact_index).map(DataServerId) {
+            scenario.cluster.apply_fault(Fault::DataServer(server, DataFault::CorruptBlock));
+        }
+        scenario.start_repair_worker();
+        // No scrub runs in the first second.
+        scenario.cluster.run_for(200 * MILLISECOND);
+        let servers = scenario.list_in_sync_servers();
+        assert_eq!(servers.len(), 2);
+        scenario.stop_server(servers[0]);
+        assert_eq!(read_bytes(&mut scenario.cluster, &scenario.files, 0), b"first");
+    }
+}

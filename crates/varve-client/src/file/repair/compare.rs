@@ -16,7 +16,7 @@ use super::Worker;
 use crate::data_engine::{CopyError, DataEngine, StripeAccess};
 
 /// Units in flight from one data server, and from all, for one worker.
-const SERVER_WINDOW_UNIT_COUNT: usize = 4;
+pub(super) const SERVER_WINDOW_UNIT_COUNT: usize = 4;
 const TOTAL_WINDOW_UNIT_COUNT: usize = 24;
 /// What a transfer counts as at least.
 const MIN_TRANSFER_BYTES: u32 = 128 << 10;
@@ -44,7 +44,7 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    async fn run_transfer(
+    pub(super) async fn run_transfer(
         &self,
         engine: &DataEngine,
         (source, byte_count): (DataServerId, u32),
@@ -63,18 +63,29 @@ impl Throttle {
     }
 }
 
-/// The units of joining copies that were found intact, for each file whose repair is
-/// unfinished. A comparison that a new epoch restarts does not read them again.
+/// The units that were verified, for each file whose repair is unfinished. A step that a new epoch
+/// restarts does not read them again, unless the file's copy count has changed.
 #[derive(Default)]
-pub(super) struct VerifiedUnits(Mutex<BTreeMap<InodeId, BTreeSet<(CopyId, u64)>>>);
+pub(super) struct VerifiedUnits(Mutex<BTreeMap<InodeId, BTreeSet<VerifiedUnit>>>);
+
+/// The file's copy count at the time, and the copy with the unit's index.
+type VerifiedUnit = (u8, (CopyId, u64));
 
 impl VerifiedUnits {
-    fn contains_unit(&self, inode: InodeId, unit: (CopyId, u64)) -> bool {
-        self.0.lock().get(&inode).is_some_and(|units| units.contains(&unit))
+    pub(super) fn contains_unit(
+        &self,
+        inode: InodeId,
+        data: &DataState,
+        unit: (CopyId, u64),
+    ) -> bool {
+        self.0
+            .lock()
+            .get(&inode)
+            .is_some_and(|units| units.contains(&(data.layout.get_copy_count(), unit)))
     }
 
-    fn insert_unit(&self, inode: InodeId, unit: (CopyId, u64)) {
-        self.0.lock().entry(inode).or_default().insert(unit);
+    pub(super) fn insert_unit(&self, inode: InodeId, data: &DataState, unit: (CopyId, u64)) {
+        self.0.lock().entry(inode).or_default().insert((data.layout.get_copy_count(), unit));
     }
 
     pub(super) fn remove_file(&self, inode: InodeId) {
@@ -129,14 +140,14 @@ pub(super) async fn synchronize_stripe(
             let unit = (copy.get_id(), unit_index);
             if copy.is_joining
                 && let Some(UnitSummary { stamp, .. }) = units[1]
-                && !worker.verified_units.contains_unit(inode, unit)
+                && !worker.verified_units.contains_unit(inode, data, unit)
             {
-                let verification = stripe.verify_unit(unit_index, copy_index);
+                let verification = async { stripe.verify_unit(unit_index, copy_index).await? };
                 worker
                     .throttle
                     .run_transfer(engine, (copy.server, stamp.length), verification)
                     .await?;
-                worker.verified_units.insert_unit(inode, unit);
+                worker.verified_units.insert_unit(inode, data, unit);
             }
             Ok(())
         };

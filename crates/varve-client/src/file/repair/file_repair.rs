@@ -1,5 +1,6 @@
 //! The steps that give one file its required copies.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -12,6 +13,7 @@ use super::Worker;
 use super::compare::synchronize_stripe;
 use super::plan::{Findings, Planner};
 use super::servers::ServerView;
+use super::verify::verify_copy;
 use crate::data_engine::{CopyError, CopyFailure};
 use crate::file::copies::{confirm_copy, list_incarnation_changes};
 use crate::file::home::{FileHome, get_data};
@@ -125,14 +127,23 @@ impl<'a> FileRepair<'a> {
         let planner = Planner { data, file_size: state.size, servers, findings, moved_copies };
         let random = &mut fastrand::Rng::with_seed(self.home.get_engine().generate_random());
         let mut changes = planner.plan_changes(random);
+        let extra_copies = match self.scope {
+            Scope::Reconfigure => Vec::new(),
+            Scope::Synchronize | Scope::RestoreBlocks => planner.list_extra_copies(),
+        };
         let stripe_indexes = self.list_compared_stripes(data);
         // A writer could otherwise commit a disk version that a restarted server has lost.
         let has_writer = data.sharing != Sharing::None && data.layout.is_mirrored();
-        if has_writer || !changes.is_empty() || stripe_indexes.is_some() {
+        if has_writer || !extra_copies.is_empty() || !changes.is_empty() || stripe_indexes.is_some()
+        {
             changes.extend(list_incarnation_changes(self.home, data));
         }
         if !changes.is_empty() {
             self.change_copies(data, changes).await?;
+        } else if !extra_copies.is_empty() {
+            self.verify_remaining_copies(data, findings, &extra_copies).await?;
+            let removals = extra_copies.into_iter().map(|(_, id)| CopyChange::Remove(id));
+            self.change_copies(data, removals.collect()).await?;
         } else if let Some(stripe_indexes) = stripe_indexes {
             self.synchronize_copies(data, stripe_indexes).await?;
         } else if self.scope == Scope::Reconfigure || !self.delete_copies(data, servers).await? {
@@ -229,6 +240,31 @@ impl<'a> FileRepair<'a> {
         }
         self.worker.counts.lock().repaired_file_count += u64::from(is_joining);
         Ok(())
+    }
+
+    /// Verifies the other confirmed copies in the stripes of `extra_copies`. Gives `ESTALE` if the
+    /// step must be planned again.
+    async fn verify_remaining_copies(
+        &mut self,
+        data: &DataState,
+        findings: &Findings,
+        extra_copies: &[(usize, CopyId)],
+    ) -> Result<(), Error> {
+        let mut indexes = BTreeSet::new();
+        for &(stripe_index, extra_id) in extra_copies {
+            for (copy_index, copy) in data.layout.stripes[stripe_index].copies.iter().enumerate() {
+                if copy.get_id() != extra_id && findings.confirmed_copies.contains(&copy.get_id()) {
+                    indexes.insert((stripe_index, copy_index));
+                }
+            }
+        }
+        let verify = |indexes| verify_copy(self.worker, self.home, data, indexes);
+        let Err(error) = try_join_all(indexes.into_iter().map(verify)).await else { return Ok(()) };
+        match error.failure {
+            // The removal of this copy would leave one that is not verified either.
+            CopyFailure::NoSpace | CopyFailure::Failed(_) => Err(error.into_error()),
+            _ => self.handle_failure(error).and(Err(Errno::ESTALE.into())),
+        }
     }
 
     fn handle_failure(&mut self, error: CopyError) -> Result<(), Error> {

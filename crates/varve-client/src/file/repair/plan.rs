@@ -57,6 +57,21 @@ impl Planner<'_> {
         changes
     }
 
+    /// Returns one copy of each stripe that has too many, with the stripe's index. Valid only if
+    /// [`Self::plan_changes`] returns nothing.
+    pub(super) fn list_extra_copies(&self) -> Vec<(usize, CopyId)> {
+        let copy_count = usize::from(self.data.layout.get_copy_count());
+        let find_extra_copy = |stripe_index: usize| {
+            let copies = &self.data.layout.stripes[stripe_index].copies;
+            let has_extra_copy = copies.len() > copy_count
+                && copies.iter().all(|copy| !copy.is_joining)
+                && self.count_confirmed_copies(stripe_index) >= copy_count;
+            let candidates = copies.iter().filter(|_| has_extra_copy);
+            Some((stripe_index, candidates.min_by_key(|it| self.rate_copy(it, copies))?.get_id()))
+        };
+        (0..self.data.layout.stripes.len()).filter_map(find_extra_copy).collect()
+    }
+
     fn is_confirmed(&self, copy: &DataCopy) -> bool {
         !copy.is_joining && self.findings.confirmed_copies.contains(&copy.get_id())
     }
@@ -105,10 +120,6 @@ impl Planner<'_> {
             changes.push(CopyChange::Add { stripe_index: stripe_index as u8, server, incarnation });
             staying_servers.push(server);
             is_joining = true;
-        }
-        if !is_joining && copies.len() > copy_count && confirmed_count >= copy_count {
-            let extra_copy = copies.iter().min_by_key(|copy| self.rate_copy(copy, &copies));
-            changes.extend(extra_copy.map(|copy| CopyChange::Remove(copy.get_id())));
         }
         is_joining
     }

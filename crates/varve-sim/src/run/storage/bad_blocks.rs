@@ -26,6 +26,22 @@ fn list_member_stores(cluster: &Cluster, shard: ShardId) -> Vec<Option<&MemorySt
     members.iter().map(|member| find_store(cluster, member.server, shard)).collect()
 }
 
+impl Cluster {
+    /// Makes `keys` unreadable in the store of `shard` on the running `server`.
+    pub fn add_bad_block(
+        &mut self,
+        server: MetadataServerId,
+        shard: ShardId,
+        keys: Range<Vec<u8>>,
+    ) {
+        let host = self.get_host(server).expect("it is running");
+        let (id, _) =
+            host.iterate_stores().find(|(id, _)| id.shard == shard).expect("it is a member");
+        let disk = &mut self.servers[server.to_index()].host.disk;
+        disk.find_store_mut(id).expect("the store is current").add_bad_block(keys);
+    }
+}
+
 impl Run {
     /// The blocks hold new files that the workload does not use. Returns their inodes.
     pub(super) fn add_cold_bad_blocks(&mut self, shard: ShardId) -> Vec<InodeId> {
@@ -113,11 +129,7 @@ impl Run {
         self.random.shuffle(&mut servers);
         self.cluster.environment.replica_audit.single_copy_shards = ShardSet::EMPTY;
         for (&server, keys) in servers.iter().cycle().zip(blocks) {
-            let host = self.cluster.get_host(server).expect("it is running");
-            let (id, _) =
-                host.iterate_stores().find(|(id, _)| id.shard == shard).expect("it is a member");
-            let disk = &mut self.cluster.servers[server.to_index()].host.disk;
-            disk.find_store_mut(id).expect("the store is current").add_bad_block(keys);
+            self.cluster.add_bad_block(server, shard, keys);
         }
     }
 
