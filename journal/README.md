@@ -72,6 +72,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [scale](scale.md) | What changed on separate machines? |
 | | [state-machine-speed](state-machine-speed.md) | What does a change cost in the state machines? |
 | | [lab-run](lab-run.md) | Do 3,000 clients get 60,000 operations per second? |
+| | [leader-change](leader-change.md) | Where does the time go when a shard changes its leader under load? |
 | | [admission](admission.md) | What keeps overload from becoming a collapse? |
 | | [comparison-with-0.1](comparison-with-0.1.md) | What became faster or slower since 0.1, and what do three replicas cost? |
 | | [comparison-with-format-2](comparison-with-format-2.md) | What do the defaults of format 3 cost on one machine? |
