@@ -18,9 +18,6 @@ const ROUND_TRIP_STEP: Duration = Duration::from_millis(10);
 const MAX_UNPACED_QUEUE: Duration = Duration::from_millis(20);
 /// Packets are spaced by this multiple of the excess, up to one lease term.
 const SPACING_FACTOR: u32 = 6;
-/// The spacing grows by at most the elapsed time divided by this. Otherwise the burst after a change
-/// of leader would cause pauses that outlast it.
-const SPACING_GROWTH_DIVISOR: u32 = 4;
 /// Older measurements are not used.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(8);
 
@@ -34,7 +31,6 @@ pub(super) struct Latency {
     /// The lower of the last two samples, and the last one.
     sustained_sample: Duration,
     last_sample: Duration,
-    packet_spacing: Duration,
     queue_delay: Duration,
     pub(super) update_time: MonotonicTime,
 }
@@ -47,7 +43,6 @@ impl Latency {
             min_sample: None,
             sustained_sample: Duration::ZERO,
             last_sample: Duration::ZERO,
-            packet_spacing: Duration::ZERO,
             queue_delay: Duration::ZERO,
             update_time: MonotonicTime::default(),
         }
@@ -67,12 +62,8 @@ impl Latency {
             last_sample: sample,
             queue_delay: Duration::from_millis(renewal.queue_delay_milliseconds.into()),
             min_sample: Some(self.min_sample.unwrap_or(sample).min(sample)),
-            packet_spacing: self.packet_spacing + (now - self.update_time) / SPACING_GROWTH_DIVISOR,
             update_time: now,
         };
-        let threshold = self.min_sample.unwrap_or_default() + MAX_UNPACED_QUEUE;
-        let target_spacing = self.round_trip.saturating_sub(threshold) * SPACING_FACTOR;
-        self.packet_spacing = self.packet_spacing.min(target_spacing).min(self.lease_term);
     }
 
     #[inline]
@@ -122,7 +113,8 @@ impl Latency {
     /// packet in flight, so without it thousands of clients can keep a server's link saturated.
     #[inline]
     pub(super) fn get_packet_spacing(self) -> Duration {
-        self.packet_spacing
+        let threshold = self.min_sample.unwrap_or_default() + MAX_UNPACED_QUEUE;
+        self.lease_term.min(self.round_trip.saturating_sub(threshold) * SPACING_FACTOR)
     }
 
     /// Returns the time to add to the backoff of a refused request.
@@ -143,37 +135,5 @@ impl Latency {
             margin if margin > self.lease_term / 4 => Duration::ZERO,
             margin => margin.max(MIN_RENEWAL_MARGIN),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use varve_proto::RenewalRequest;
-
-    use super::*;
-
-    #[test]
-    fn packet_spacing_grows_with_the_duration_of_congestion_and_ends_with_it() {
-        let mut latency = Latency::new(Duration::from_secs(1));
-        let mut now = MonotonicTime(1 << 40);
-        let mut record_sample = |milliseconds: u64| {
-            now = now + Duration::from_millis(100);
-            let request = RenewalRequest {
-                send_nanoseconds: now.0 - milliseconds * 1_000_000,
-                is_probe: false,
-            };
-            let renewal = Renewal {
-                request,
-                socket: 0,
-                hold_microseconds: 0,
-                queue_delay_milliseconds: 0,
-                shards: Vec::new(),
-            };
-            latency.record_renewal(&renewal, now);
-            latency.get_packet_spacing().as_millis()
-        };
-        assert_eq!([0, 500, 500, 500, 500].map(&mut record_sample), [0, 0, 25, 50, 75]);
-        assert_eq!([500; 40].map(&mut record_sample)[39], 1000);
-        assert_eq!(record_sample(10), 0);
     }
 }
