@@ -33,7 +33,35 @@ timer fires below a commit latency of 1 s. Without the limit that latency reache
 | The limit on running changes, once one server's link had collapsed | 47,000 | 66,000 | Run 2 |
 | A larger limit when many clients wait | p99 680 ms | 386 ms | Simulator |
 
-The detector, the recovery timeouts, the settlement rate limit, batched reclaim and staggered checkpoints were not measured apart.
+### Simulated
+
+`varve-sim overload --servers 6 --scale 30` with the code of a8a8060, seed 1, one run each, and one rule off. `slow-link` gives the rate of seconds
+5 to 10, which varies by about 1,500 with any change of timing. [The clients' rules](client-overload.md#each-rules-own-gain), the recovery timeout
+among them, and [leader changes](leader-change.md) have their own tables.
+
+| Rule | Scenario | Without | With |
+|---|---|---|---|
+| Peers' frames first, and a share for each class | `slow-link`; `overload` | 14,500; 62,200 | 17,100; 63,500 |
+| The limit on running changes | `slow-link` | 12,900 | 17,100 |
+| A separate limit for a slow participant | `slow-link` | 17,800: no gain | 17,100 |
+| Turns by client | `flood` | p99 105 ms: no gain | 105 ms |
+| Replies carry the queueing delay | `slow-link` | 0.05 probes per operation: no gain | 0.06 |
+| A valid leader lease confirms a shard | `slow-link` | 0.11 probes per operation | 0.06 |
+| Early renewal | `slow-link` | 15,400, and 0.15 probes per operation | 17,100, and 0.06 |
+| Only a full queue refuses; without it, a queue of 1% of the size | `slow-link` | 128 refusals, longest call 7.6 s | None, 6.1 s |
+| Staggered checkpoints | `overload`, the usual load after it | p99 135 ms | 96 ms |
+| A connection of its own for heartbeats | `slow-link`; `overload` | 17,200; 63,300: no gain, because all connections of a simulated link share one queue | 17,100; 63,500 |
+| A hung disk is detected and reported | `hung-disk`, after 7 s | 480 | 22,400 |
+| A lagging leader's heartbeats keep it from being deposed | `slow-link` at an eighth of the capacity | No change of leader: no gain | None |
+| One of two servers that lose each other yields | One broken link, after 7 s | 20,400, at 3.8 requests per operation | 22,400, at 1.7 |
+| Four shards per server, with different successors; without it, one shard | `overload-with-lost-server`, before and after | 60,500 and 53,800 | 62,800 and 56,600 |
+| Failure domains | Three servers of one domain are killed, of nine; after 7 s | Two shards stay down; 27,200 and falling | 34,100, all that is offered |
+
+Batched reclaim, the bounded shares of copies and scrubs, and the settlement rate limit were **not measured apart**: these runs have no reclaim,
+no cost for reading a store, and too few transactions in recovery.
+
+Two harsher runs break P8 in the simulator. With one link at an eighth of its capacity, the rate falls to 900 and followers leave their sets;
+service is normal once the link is. One client that floods with 300,000 processes causes eight changes of leader. Neither was investigated.
 
 ## What was wrong at first
 

@@ -5,15 +5,6 @@ covers tests, checkers and fault injectors from d7b9d99 to 952fe70, and new test
 Where the first version of a new test was never committed, the verdict rests on its description. An asterisk marks a change that
 only the diff showed. Rules are those of the design. The seeded bugs were read, but not run.
 
-## Weaker without need, and still so
-
-| Test | Change | Result with the earlier limit |
-|---|---|---|
-| Simulator, `KilledServer` and `HungDisk` | They keep their limit of 2 s per call, but no test runs them | They fail: 2,025 and 2,022 ms (`varve-sim overload --servers 6 --scale 30`) |
-| Simulator, `OverloadWithLostServer` | The minimum rate fell from 75% to 70% of the peak; the ceiling is 80% | Seed 2 fails with 74.8%. Seeds 1, 3 and 4 pass |
-| Client engine, `one_slow_round_trip_*` | A retry may wait 10 ms; before, it could not wait | It fails. No rule requires a delay after one slow round trip |
-| Simulator, `draw_bounds`* | Half of the seeds started with an admission limit of 1, which leaves fewer concurrent changes per shard | Restored: one seed in 8 now has that limit |
-
 ## Weaker without need, and restored
 
 Each restored test passes.
@@ -27,6 +18,10 @@ Each restored test passes.
 | `data/full_disk.rs` | The largest record fell from 5 to 4 MiB, so no split write met a full disk | A second test writes 5 and 9 MiB. It allows a prefix of the failed record, which the first version forbade |
 | `quick_file_seeds_pass`* | One seed in eight now has a sole writer | 1,150 seeds instead of 1,000 |
 | Simulator, `PausedServer` and `IsolatedServer` | No test ran them | Tests run them |
+| Simulator, `KilledServer` and `HungDisk` | No test ran them, and they missed their limit of 2 s with 2,025 and 2,022 ms | Tests run them. The system was [fixed](leader-change.md): 1,479 and 1,611 ms |
+| Simulator, `OverloadWithLostServer` | The minimum rate fell from 75% to 70% of the peak | 75%. Seeds 1 to 4 keep 90% to 93% |
+| Client engine, `one_slow_round_trip_*` | A retry could wait 10 ms | It cannot wait. Only two slow round trips in succession delay a retry |
+| Simulator, `draw_bounds`* | Half of the seeds started with an admission limit of 1, which leaves fewer concurrent changes per shard | Restored: one seed in 8 now has that limit |
 
 ## Weaker, but forced
 
