@@ -36,6 +36,7 @@ killed servers. The overloads ran in the table's order, as the store grew. The s
 | Half the CPU time; a flood | Met once each | Not run |
 
 The runs used different machines, whose speeds vary. In run 4, faults came every 24 s, so some coincided with the last handover of the previous one.
+During one return of shards, a server without a fault left two in-sync sets for lag, and a call took 2.4 s.
 
 ## Changes of leader
 
