@@ -490,3 +490,30 @@ fn move_rewrites_the_bad_blocks_of_the_remaining_copies() {
         assert_eq!(read_bytes(&mut scenario.cluster, &scenario.files, 0), b"first");
     }
 }
+
+#[test]
+fn truncation_aborts_a_lease_that_only_the_home_lists() {
+    let mut cluster = start_with_short_hold_term(3, 2);
+    let sharing = cluster.run_task(1, async |client| {
+        let file = client.create_and_open("/file", 0o666).await.unwrap();
+        file.write_at(0, b"first").await.unwrap();
+        file.sync().await.unwrap();
+        let state = client.get_file_state(file.get_handle().inode, 0).await.unwrap();
+        file.close().await.unwrap();
+        state.data.unwrap().sharing
+    });
+    let Sharing::Exclusive(holder) = sharing else { panic!("the file has {sharing:?}") };
+    let files = open_on_both_clients(&mut cluster);
+    // A refused abort leaves the same state: the home lists a lease that its holder lacks.
+    let generation = read_data_state(&mut cluster, &files[1]).generation;
+    let change =
+        DataChange::AcquireLease { holder, generation, is_append: false, requires_sharing: false };
+    change_data(&mut cluster, &files[1], change);
+    let leased = read_data_state(&mut cluster, &files[1]);
+    assert_eq!((leased.sharing, leased.may_differ), (sharing, false));
+    let file = files[1].clone();
+    cluster.run_task(1, async move |_| file.truncate(3).await.unwrap());
+    let data = read_data_state(&mut cluster, &files[1]);
+    assert_eq!((data.aborted_generation, data.may_differ), (Some(leased.generation), true));
+    assert_eq!(read_bytes(&mut cluster, &files, 0), b"fir");
+}

@@ -1,6 +1,8 @@
 //! The commands that set the count of copies, and that move copies between data servers.
 
-use varve_client::Client;
+use varve_client::{Client, Connector, ObjectClient};
+use varve_net::Role;
+use varve_proto::{DataServerId, DataSettings};
 
 use super::*;
 
@@ -157,4 +159,62 @@ async fn rebalanced_and_new_files_survive_the_loss_of_a_failure_domain() {
     cluster.kill_servers(&[0, 1].map(get_data_server)).unwrap();
     check_files(&cluster).await;
     assert_same_bytes(&read_file(&client, "/later").await.unwrap(), &contents, "/later");
+}
+
+/// Starts a drain of data server 2, which is down with the only copies, so that the drain waits.
+async fn start_blocked_drain(cluster: &TestCluster) -> std::process::Child {
+    write_files(&connect_client(cluster).await).await;
+    cluster.kill_server(get_data_server(2)).unwrap();
+    let mut command = cluster.create_command();
+    command.args(["remove-data-server", "2"]).stderr(std::process::Stdio::piped());
+    let (drain, client) = (command.spawn().unwrap(), create_admin_client(cluster));
+    let is_draining = async || fetch_settings(&client).await.is_draining(DataServerId(2));
+    wait_until("the drain has started", is_draining).await;
+    drain
+}
+
+fn create_admin_client(cluster: &TestCluster) -> Client {
+    let connector = Connector::with_role(cluster.load_config().unwrap(), Role::Server);
+    connector.unwrap().create_client(Default::default())
+}
+
+async fn fetch_settings(client: &Client) -> DataSettings {
+    ObjectClient::new(client).exchange_settings(&DataSettings::default()).await.unwrap()
+}
+
+async fn check_failed_drain(
+    cluster: &TestCluster,
+    mut drain: std::process::Child,
+    expected_message: &str,
+) {
+    wait_until("the command has exited", async || drain.try_wait().unwrap().is_some()).await;
+    let output = drain.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(expected_message), "{output:?}");
+    assert!(!cluster.load_config().unwrap().data_servers[2].is_removed);
+    cluster.start_all().unwrap();
+    check_files(cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_fails_if_another_command_cancels_its_drain() {
+    let cluster = start_cluster(3);
+    let drain = start_blocked_drain(&cluster).await;
+    cluster.run_successfully(["drain-data-server", "2", "--cancel"]);
+    check_failed_drain(&cluster, drain, "has cancelled the drain of data server 2").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_fails_if_a_concurrent_command_needs_its_server() {
+    let cluster = start_cluster(3);
+    let drain = start_blocked_drain(&cluster).await;
+    // This is what a `set-data-replicas 3` publishes that has read the settings before the drain.
+    let mut settings = DataSettings::default();
+    settings.copy_count.set_value(Some(3), 0);
+    let client = create_admin_client(&cluster);
+    ObjectClient::new(&client).exchange_settings(&settings).await.unwrap();
+    check_failed_drain(&cluster, drain, "the settings conflict; cancel a drain").await;
+    cluster.run_successfully(["drain-data-server", "2", "--cancel"]);
+    cluster.run_successfully(["set-data-replicas", "3", "--wait"]);
+    assert_eq!(count_copies(&cluster, &generate_file(FILE_COUNT - 1).0), [3, 3, 3]);
 }
