@@ -27,6 +27,23 @@ Three processes on one mount read a file that another mount rewrote and truncate
 | Third row | 4 of 2,398 |
 | Last row | 0 of 7,456 |
 
+## Zeros in place of a write
+
+That fix lost data, which `truncations_match_the_model` showed once. When a reply lowers the size, the kernel locks the last page and
+zeroes its end. A cached write locks the page, copies its bytes, and unlocks it before the mount reads the WRITE from that page. If both
+wait for one READ, the write goes first and its bytes are zeroed. This order is inferred from the directed case below.
+
+| Lost writes | READ and write | With an `fstat` | With a `read` |
+|---|---|---|---|
+| d7b9d99 | 0 of 20 | 13 of 20 | 0 of 20 |
+| Lowering before each short reply | 11 of 20 | Not run | Not run |
+| No such lowering while a handle writes through the pages, and a `stat` reply is discarded during their READ | 0 of 170 | 0 of 170 | 4 of 470 |
+| **Also, a `read` corrects the size only after the running READs** | 0 of 170 | 0 of 170 | 0 of 470 |
+
+A node with such a handle again gets the zeros of the previous section. A window also remains, which no test has hit: a lower size that
+arrives between the copy and the WRITE of a write that waited for nothing. FUSE does not announce a write, so only lowering under the
+inode's lock, as `lseek` does, or uncached writes would close it. Neither is built.
+
 ## A part of an extending write
 
 A `read` gets its size from a GETATTR, and its pages from later READs. A write in between that covers the end of the file shows up to the

@@ -33,3 +33,30 @@ for size in [5, 4096, 200005, (1 << 20) + 5]:
     );
     assert_eq!(output, "5 4096 200005 1048581 ");
 }
+
+#[test]
+fn write_that_waits_for_the_page_of_a_short_read_keeps_its_bytes() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_python(
+        r#"
+import threading
+for index, query_size in enumerate([lambda _: None, os.fstat, lambda it: os.pread(it, 1, 0)] * 4):
+    with open(f"{SECOND}/{index}", "wb") as file:
+        file.write(b"x" * 3000)
+    local = os.open(str(index), os.O_RDWR)
+    os.truncate(f"{SECOND}/{index}", 100)
+    with pause_servers("data-0", "data-1"):
+        os.posix_fadvise(local, 0, 4096, os.POSIX_FADV_WILLNEED)
+        threads = [threading.Thread(target=os.pwrite, args=(local, b"kept", 200)),
+                   threading.Thread(target=query_size, args=(local,))]
+        for thread in threads:
+            thread.start()
+            time.sleep(0.05)
+    for thread in threads:
+        thread.join()
+    os.close(local)
+    print(open(f"{SECOND}/{index}", "rb").read()[200:])
+"#,
+    );
+    assert_eq!(output, "b'kept'\n".repeat(12));
+}

@@ -137,6 +137,9 @@ impl CachedFile {
         if self.state.lock().is_storing_placeholder {
             drop(self.size_order.read().await);
         }
+        if self.state.lock().may_have_dirty_pages() {
+            self.running_lowerings.closed().await;
+        }
         let needs_store = {
             let state = self.state.lock();
             state.may_have_dirty_pages() && file.get_size() > state.get_minimum_size()
@@ -205,6 +208,8 @@ impl CachedFile {
             kernel_size = descriptor.read_cached_size().unwrap_or(size);
         }
         if needs_refresh {
+            // A write may be waiting for the pages of a running READ. See `start_lowering`.
+            drop(self.running_reads.write().await);
             descriptor.refresh_size(size).await?;
         }
         self.state.lock().confirm_size(size);
@@ -256,6 +261,13 @@ impl CachedFile {
                 self.notifier.discard_pending_attributes(self.number);
             }
             return Some(attributes);
+        }
+        // A write may be waiting for the pages of a running READ. See `start_lowering`.
+        if state.may_have_dirty_pages()
+            && !is_own_thread(request.thread_id)
+            && self.running_reads.try_write().is_err()
+        {
+            self.notifier.discard_pending_attributes(self.number);
         }
         let may_grow = reply.size > state.get_minimum_size()
             || state.direct_extension_count > 0 && state.may_use_pages();
@@ -327,20 +339,26 @@ impl CachedFile {
         Arc::new(guard)
     }
 
-    /// Makes one attempt to give the kernel the file's size, if that is lower.
+    /// Makes one attempt to give the kernel the file's size, if that is lower. Returns `None` if a
+    /// handle writes through the pages: the kernel would zero the end of the last page after a write
+    /// that waits for that page has filled it, and before the mount has received its bytes.
     pub(super) fn start_lowering(
         self: Arc<Self>,
         descriptor: CallerDescriptor,
-    ) -> JoinHandle<std::io::Result<()>> {
+    ) -> Option<JoinHandle<std::io::Result<()>>> {
+        // A handle that is added after the check waits for this receiver in `prepare_open`.
         let receiver = self.running_lowerings.subscribe();
-        tokio::task::spawn_blocking(move || {
+        if self.state.lock().may_have_dirty_pages() {
+            return None;
+        }
+        Some(tokio::task::spawn_blocking(move || {
             let _receiver = receiver;
             run_on_own_thread(|thread_id| {
                 self.state.lock().lowering_threads.insert(thread_id, descriptor);
                 descriptor.request_size();
                 self.state.lock().lowering_threads.remove(&thread_id);
             })
-        })
+        }))
     }
 
     /// Drops the padding that `size` would show. A READ may have met a truncation since the caller

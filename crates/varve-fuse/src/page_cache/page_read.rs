@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tokio::task::JoinHandle;
 use varve_client::{Error, File};
 use varve_proto::{ContentState, Errno};
 
@@ -33,7 +34,8 @@ impl PageRead<'_> {
         let mut data = read_data().await?;
         for _ in 0..MAX_REFRESH_ATTEMPT_COUNT {
             let Some((descriptor, kernel_size)) = self.find_size_beyond(&data) else { break };
-            self.lower_size(descriptor, kernel_size).await?;
+            let Some(task) = self.cached_file.clone().start_lowering(descriptor) else { break };
+            wait_for_lowering(task, descriptor, kernel_size).await?;
             // The file may have grown again before the kernel got its size.
             data = read_data().await?;
         }
@@ -58,20 +60,19 @@ impl PageRead<'_> {
         (kernel_size.max(stored_size) > self.offset + data.len() as u64)
             .then_some((descriptor, kernel_size))
     }
+}
 
-    /// The kernel sets its size and then waits for the pages of this READ, which therefore polls.
-    async fn lower_size(
-        &self,
-        descriptor: CallerDescriptor,
-        kernel_size: u64,
-    ) -> Result<(), Errno> {
-        let mut task = self.cached_file.clone().start_lowering(descriptor);
-        let deadline = Instant::now() + LOWERING_TIMEOUT;
-        while descriptor.read_cached_size() == Some(kernel_size) && Instant::now() < deadline {
-            if let Ok(result) = tokio::time::timeout(POLL_INTERVAL, &mut task).await {
-                return result.ok().and_then(Result::ok).ok_or(Errno::EIO);
-            }
+/// The kernel sets its size and then waits for the pages of this READ, which therefore polls.
+async fn wait_for_lowering(
+    mut task: JoinHandle<std::io::Result<()>>,
+    descriptor: CallerDescriptor,
+    kernel_size: u64,
+) -> Result<(), Errno> {
+    let deadline = Instant::now() + LOWERING_TIMEOUT;
+    while descriptor.read_cached_size() == Some(kernel_size) && Instant::now() < deadline {
+        if let Ok(result) = tokio::time::timeout(POLL_INTERVAL, &mut task).await {
+            return result.ok().and_then(Result::ok).ok_or(Errno::EIO);
         }
-        Ok(())
     }
+    Ok(())
 }
