@@ -60,6 +60,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [independent-check-files](independent-check-files.md) | Do file contents, the mount and the commands keep their promises with two copies? |
 | | [independent-check-metadata](independent-check-metadata.md) | Do replicas, recovery and upgrades keep every acknowledged change? |
 | | [assumptions](assumptions.md) | Do RocksDB, FUSE, TLS and fsync behave as the code assumes? |
+| | [intermittent-failures](intermittent-failures.md) | Why did tests with real processes sometimes fail? |
 | | [changed-tests](changed-tests.md) | Did a changed test become less strict? |
 | | [bugs-found](bugs-found.md) | Which bugs were found, how, and which test covers each? |
 | Speed | [roofline](roofline.md) | What does the hardware allow? |

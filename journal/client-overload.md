@@ -92,7 +92,7 @@ the whole replacement is still lost.
 timeout and no suspect shard. All shards had been serving for its last 44 s. **The cause is unknown.** All servers restarted
 during the call, which ends every channel, so client state is a likelier cause than a server's queue. Reading the engine found no path
 that loses a call. `engine/watchdog.rs` now dispatches a stalled call again and replaces its channel. Its warning says whether
-the call was queued, sent or neither.
+the call was queued, sent or neither. A [later search](intermittent-failures.md#the-call-that-stalled-for-120-s) did not find the cause either.
 
 ## What misses its target
 

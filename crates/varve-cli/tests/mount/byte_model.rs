@@ -231,7 +231,8 @@ fn check_random_calls(kinds: &[CallKind]) {
     let third = mounts.cluster.get_scratch_path("third");
     std::fs::create_dir(&third).unwrap();
     mounts.cluster.run_successfully(["mount", "--timeout", "120", third.to_str().unwrap()]);
-    for seed in 0..FILE_COUNT {
+    let mut conclusive_count = 0;
+    for seed in 0..2 * FILE_COUNT {
         let paths = [&mounts.first, &mounts.second, &third].map(|root| root.join(seed.to_string()));
         let calls = record_history(&paths, seed, kinds);
         let report = check_file_history(&calls).unwrap_or_else(|violation| {
@@ -241,8 +242,14 @@ fn check_random_calls(kinds: &[CallKind]) {
             }
             panic!("seed {seed}: {violation}")
         });
-        assert!(report.exact_observation_count > report.observation_count / 10, "{report:?}");
+        // A history whose calls overlap too much allows almost any result, so another replaces it.
+        conclusive_count +=
+            u64::from(report.exact_observation_count > report.observation_count / 10);
+        if conclusive_count == FILE_COUNT {
+            break;
+        }
     }
+    assert_eq!(conclusive_count, FILE_COUNT, "too few histories have 10% exact observations");
     mounts.check_consistency();
 }
 
