@@ -2,14 +2,12 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use varve_proto::codec::append_encoded;
 use varve_proto::{ClientMessage, MonotonicTime, Query, RequestId, ShardId};
 
 use super::CallRequest;
 use super::call::Call;
-use super::pacing::{ReplyLatency, is_frame_due};
 use super::session::Sessions;
 use crate::cache::Cache;
 
@@ -28,13 +26,6 @@ pub(super) enum Transmission {
 /// The state that ends with a channel. It collects output before the channel is open.
 #[derive(Default)]
 pub(super) struct Channel {
-    /// The router knows that the channel has output.
-    has_output: bool,
-    /// When the last frame was taken.
-    send_time: MonotonicTime,
-    /// When queued calls that wait for a fuller frame are sent regardless.
-    flush_time: Option<MonotonicTime>,
-    pub(super) reply_latency: ReplyLatency,
     /// Calls to transmit. They are encoded at transmission, so a queued call is surely not sent.
     queue: VecDeque<usize>,
     /// Calls that wait for `SessionOpened`.
@@ -71,8 +62,13 @@ impl Channel {
     }
 
     #[inline]
-    pub(super) fn get_flush_time(&self) -> Option<MonotonicTime> {
-        self.flush_time
+    pub(super) fn get_unanswered_count(&self) -> usize {
+        self.unanswered_count
+    }
+
+    #[inline]
+    pub(super) fn has_queued_calls(&self) -> bool {
+        !self.queue.is_empty()
     }
 
     pub(super) fn push_message(&mut self, message: &ClientMessage<'_>) {
@@ -93,42 +89,10 @@ impl Channel {
         self.session_waiters.into_iter().chain(self.queue)
     }
 
-    /// Makes the queued output due. Returns false if it already was.
-    #[inline]
-    pub(super) fn mark_output_due(&mut self) -> bool {
-        self.flush_time = None;
-        !std::mem::replace(&mut self.has_output, true)
-    }
-
-    /// Returns until when the queued calls wait for a fuller frame, or `None` if they do not.
-    #[inline]
-    pub(super) fn delay_frame(
-        &mut self,
-        max_delay: Duration,
-        get_time: impl Fn() -> MonotonicTime,
-    ) -> Option<MonotonicTime> {
-        if self.has_output || is_frame_due(self.queue.len(), self.unanswered_count) {
-            return None;
-        }
-        if self.flush_time.is_none() {
-            let flush_time = self.send_time + self.reply_latency.get_frame_delay().min(max_delay);
-            self.flush_time = (get_time() < flush_time).then_some(flush_time);
-        }
-        self.flush_time
-    }
-
     /// Appends the messages that belong to no call.
     #[inline]
     pub(super) fn start_frame(&mut self, output: &mut Vec<u8>) {
         output.append(&mut self.messages);
-    }
-
-    /// Returns whether more output is due.
-    #[inline]
-    pub(super) fn finish_frame(&mut self, now: MonotonicTime) -> bool {
-        self.has_output = !self.queue.is_empty();
-        self.send_time = now;
-        self.has_output
     }
 
     #[inline]

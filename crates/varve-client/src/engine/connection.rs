@@ -10,6 +10,7 @@ use varve_proto::{ChannelHeader, MonotonicTime, Renewal, RenewalRequest, Section
 use super::ConnectionId;
 use super::driver::Driver;
 use super::latency::Latency;
+use super::pacing::Pacer;
 
 /// Requests carry a renewal request if the last one is this old.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,6 +51,9 @@ pub(super) struct Connection {
     /// Until then, requests and probes collect for one packet, because the link is congested.
     pause_end: Option<MonotonicTime>,
     pause_start: MonotonicTime,
+    pub(super) pacer: Pacer,
+    /// When the calls that `pacer` delays are sent regardless, or `NEVER`.
+    flush_time: MonotonicTime,
     /// The `Open` and `Close` sections to send.
     headers: VecDeque<ChannelHeader>,
     /// The shards whose channel has output, which take turns.
@@ -64,6 +68,7 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(
         id: ConnectionId,
+        pacer: Pacer,
         silence_timeout: Duration,
         lease_term: Duration,
         now: MonotonicTime,
@@ -76,6 +81,8 @@ impl Connection {
             is_sender_woken: false,
             pause_end: None,
             pause_start: now,
+            pacer,
+            flush_time: MonotonicTime::NEVER,
             headers: VecDeque::new(),
             ready_shards: VecDeque::new(),
             probe: Probe::Absent,
@@ -89,8 +96,18 @@ impl Connection {
         self.silence_deadline
     }
 
-    pub(super) fn get_pause_end(&self) -> MonotonicTime {
-        self.pause_end.unwrap_or(MonotonicTime::NEVER)
+    /// Returns when [`Self::release_due_output`] has work.
+    pub(super) fn get_output_deadline(&self) -> MonotonicTime {
+        self.pause_end.unwrap_or(MonotonicTime::NEVER).min(self.flush_time)
+    }
+
+    pub(super) fn release_due_output(&mut self, now: MonotonicTime, driver: &mut Driver) {
+        if self.pause_end.is_some_and(|pause_end| now >= pause_end) {
+            self.end_pause(driver);
+        }
+        if now >= self.flush_time {
+            self.wake_sender(driver);
+        }
     }
 
     #[inline]
@@ -141,7 +158,30 @@ impl Connection {
     }
 
     #[inline]
-    fn wake_sender(&mut self, driver: &mut Driver) {
+    pub(super) fn wake_sender_when_due(
+        &mut self,
+        get_time: impl Fn() -> MonotonicTime,
+        driver: &mut Driver,
+    ) {
+        // The end of a pause sends all output.
+        if self.is_sender_woken || self.ready_shards.is_empty() || self.pause_end.is_some() {
+            return;
+        }
+        if self.pacer.is_packet_due() {
+            self.wake_sender(driver);
+        } else if self.flush_time == MonotonicTime::NEVER {
+            self.flush_time = self.pacer.get_flush_time();
+            if get_time() >= self.flush_time {
+                self.wake_sender(driver);
+            } else {
+                driver.schedule_tick(self.flush_time);
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn wake_sender(&mut self, driver: &mut Driver) {
+        self.flush_time = MonotonicTime::NEVER;
         if let State::Established { send_waker } = &self.state
             && self.pause_end.is_none()
             && !std::mem::replace(&mut self.is_sender_woken, true)
@@ -166,12 +206,15 @@ impl Connection {
     }
 
     #[inline]
-    pub(super) fn add_ready_shard(&mut self, shard: ShardId, driver: &mut Driver) {
-        self.ready_shards.push_back(shard);
-        self.wake_sender(driver);
+    pub(super) fn add_ready_shard(&mut self, shard: ShardId) {
+        if !self.ready_shards.contains(&shard) {
+            self.ready_shards.push_back(shard);
+        }
     }
 
-    pub(super) fn remove_ready_shard(&mut self, shard: ShardId) {
+    /// Forgets the channel to `shard`, which has ended.
+    pub(super) fn remove_shard(&mut self, shard: ShardId) {
+        self.pacer.remove_shard(shard);
         self.ready_shards.retain(|ready| *ready != shard);
     }
 
@@ -193,11 +236,12 @@ impl Connection {
         let is_probe = self.probe == Probe::Requested;
         if !is_probe && self.ready_shards.is_empty() {
             self.is_sender_woken = false;
+            let now = get_time();
+            self.pacer.record_packet(now);
             if !self.latency.get_packet_spacing().is_zero() {
-                let now = get_time();
                 self.pause_start = now;
                 self.pause_end = Some(now + self.latency.get_current(now).get_packet_spacing());
-                driver.schedule_tick(self.get_pause_end());
+                driver.schedule_tick(self.get_output_deadline());
             }
             return None;
         }

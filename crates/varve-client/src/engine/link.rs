@@ -114,22 +114,22 @@ impl Link {
         router: &mut Router,
     ) {
         match self.state {
-            LinkState::Open if self.channel.mark_output_due() => router.wake_channel(self.shard),
+            LinkState::Open => router.wake_channel(self.shard),
             LinkState::Idle => self.open_channel(get_time(), router),
             _ => {}
         }
     }
 
-    /// Requests a frame for the queued calls, now or within `max_frame_delay`.
+    /// Requests a frame for one more queued call, now or within `max_frame_delay`.
     #[inline]
     pub(super) fn request_paced_output(
         &mut self,
         get_time: impl Fn() -> MonotonicTime,
         router: &mut Router,
     ) {
-        match self.channel.delay_frame(self.options.max_frame_delay, &get_time) {
-            Some(flush_time) => router.driver.schedule_tick(flush_time),
-            None => self.request_output(get_time, router),
+        match self.state {
+            LinkState::Open => router.add_queued_call(self.shard, get_time),
+            _ => self.request_output(get_time, router),
         }
     }
 
@@ -239,7 +239,8 @@ impl Link {
 
     #[inline]
     pub(super) fn finish_frame(&mut self, now: MonotonicTime, router: &mut Router) {
-        if self.channel.finish_frame(now) {
+        router.set_unanswered_count(self.shard, self.channel.get_unanswered_count(), now);
+        if self.channel.has_queued_calls() {
             router.wake_channel(self.shard);
         }
         if self.channel.expects_reply() {
@@ -265,15 +266,6 @@ impl Link {
         was_suspect
     }
 
-    /// Call it after the messages of a frame have been handled.
-    #[inline]
-    pub(super) fn update_pacing(&mut self, now: MonotonicTime, router: &mut Router) {
-        self.channel.reply_latency.end_frame(now);
-        if self.channel.get_flush_time().is_some() {
-            self.request_paced_output(|| now, router);
-        }
-    }
-
     #[inline]
     pub(super) fn get_next_deadline(&self) -> MonotonicTime {
         let state_time = match self.state {
@@ -281,8 +273,7 @@ impl Link {
             _ => self.timeout_time,
         };
         let check_time = self.silence.map(|silence| silence.check_time);
-        let times =
-            [state_time, self.channel.get_flush_time(), check_time, self.get_failure_time()];
+        let times = [state_time, check_time, self.get_failure_time()];
         times.into_iter().flatten().min().unwrap_or(MonotonicTime::NEVER)
     }
 
@@ -302,9 +293,6 @@ impl Link {
     /// Returns whether the channel, or the attempt at one, has timed out.
     pub(super) fn handle_tick(&mut self, now: MonotonicTime, router: &mut Router) -> bool {
         let is_due = |time: Option<MonotonicTime>| time.is_some_and(|time| now >= time);
-        if is_due(self.channel.get_flush_time()) {
-            self.request_output(|| now, router);
-        }
         self.has_failed |= is_due(self.get_failure_time());
         if let Some(silence) = self.silence.filter(|silence| now >= silence.check_time) {
             self.probe_server(silence, now, router);

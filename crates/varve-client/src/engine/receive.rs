@@ -90,7 +90,9 @@ fn handle_messages(
     if is_from_shard {
         dispatcher.confirm_shard(shard, now);
     }
-    dispatcher.links.get_or_create_link(shard).update_pacing(now, &mut dispatcher.router);
+    let unanswered_count =
+        dispatcher.links.get_or_create_link(shard).channel.get_unanswered_count();
+    dispatcher.router.set_unanswered_count(shard, unanswered_count, now);
     Ok(())
 }
 
@@ -189,7 +191,7 @@ impl Receiver<'_> {
     #[inline]
     fn record_reply_latency(&mut self, index: usize) {
         let send_time = self.dispatcher.calls[index].send_time;
-        self.get_link().channel.reply_latency.record_reply(send_time);
+        self.dispatcher.router.record_reply(self.shard, send_time);
     }
 
     #[inline]

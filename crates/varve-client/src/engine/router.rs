@@ -18,6 +18,7 @@ use super::connection::{Connection, NextSection};
 use super::driver::Driver;
 use super::latency::Latency;
 use super::leader_search::LeaderSearch;
+use super::pacing::Pacer;
 use super::{ConnectionId, Disconnection, DriverEvent, EngineConfig};
 
 /// What a shard's link has to be told.
@@ -58,6 +59,7 @@ pub(super) struct Router {
     is_replicated: bool,
     server_count: usize,
     silence_timeout: Duration,
+    max_frame_delay: Duration,
     pub(super) lease_term: Duration,
     /// Indexed by shard. It grows on demand.
     routes: Vec<Route>,
@@ -83,6 +85,7 @@ impl Router {
             is_replicated: config.is_replicated,
             server_count: config.server_count,
             silence_timeout: config.options.silence_timeout,
+            max_frame_delay: config.options.max_frame_delay,
             lease_term: config.lease_term,
             routes: Vec::new(),
             connections: Vec::new(),
@@ -159,7 +162,8 @@ impl Router {
         let connection = self.connections[server.to_index()].get_or_insert_with(|| {
             self.connection_count += 1;
             let id = ConnectionId { server, number: self.connection_count };
-            let connection = Connection::new(id, self.silence_timeout, self.lease_term, now);
+            let pacer = Pacer::new(self.max_frame_delay);
+            let connection = Connection::new(id, pacer, self.silence_timeout, self.lease_term, now);
             self.driver.push_event(DriverEvent::Connect(id));
             self.driver.schedule_tick(connection.get_silence_deadline());
             Box::new(connection)
@@ -238,19 +242,59 @@ impl Router {
             return None;
         };
         let connection = self.connections[route.leader.server.to_index()].as_deref_mut()?;
-        connection.remove_ready_shard(shard);
+        connection.remove_shard(shard);
         Some((connection, &mut self.driver))
+    }
+
+    /// Returns `None` if an event is queued that ends the link's channel.
+    #[inline]
+    fn find_channel_connection(
+        &mut self,
+        shard: ShardId,
+    ) -> Option<(&mut Connection, &mut Driver)> {
+        let route = &self.routes[shard.to_index()];
+        let ChannelState::Open = route.state else { return None };
+        Some((self.connections[route.leader.server.to_index()].as_deref_mut()?, &mut self.driver))
     }
 
     /// Makes the driver take a frame from the open channel to `shard`.
     #[inline]
     pub(super) fn wake_channel(&mut self, shard: ShardId) {
-        let route = &self.routes[shard.to_index()];
-        // Otherwise an event is queued that ends the link's channel.
-        if let ChannelState::Open = route.state
-            && let Some(connection) = &mut self.connections[route.leader.server.to_index()]
-        {
-            connection.add_ready_shard(shard, &mut self.driver);
+        if let Some((connection, driver)) = self.find_channel_connection(shard) {
+            connection.add_ready_shard(shard);
+            connection.wake_sender(driver);
+        }
+    }
+
+    /// Like [`Self::wake_channel`], but the call may wait for others to the same server.
+    #[inline]
+    pub(super) fn add_queued_call(&mut self, shard: ShardId, get_time: impl Fn() -> MonotonicTime) {
+        if let Some((connection, driver)) = self.find_channel_connection(shard) {
+            connection.add_ready_shard(shard);
+            connection.pacer.add_queued_call();
+            connection.wake_sender_when_due(get_time, driver);
+        }
+    }
+
+    /// See [`Pacer::record_reply`].
+    #[inline]
+    pub(super) fn record_reply(&mut self, shard: ShardId, send_time: MonotonicTime) {
+        if let Some((connection, _)) = self.find_channel_connection(shard) {
+            connection.pacer.record_reply(send_time);
+        }
+    }
+
+    /// Must follow each frame to or from `shard`.
+    #[inline]
+    pub(super) fn set_unanswered_count(
+        &mut self,
+        shard: ShardId,
+        count: usize,
+        now: MonotonicTime,
+    ) {
+        if let Some((connection, driver)) = self.find_channel_connection(shard) {
+            connection.pacer.set_unanswered_count(shard, count, now);
+            connection.wake_sender_when_due(|| now, driver);
         }
     }
 
@@ -507,9 +551,7 @@ impl Router {
     /// planned connections that are due.
     pub(super) fn handle_timeouts(&mut self, now: MonotonicTime) {
         for connection in self.connections.iter_mut().flatten() {
-            if now >= connection.get_pause_end() {
-                connection.end_pause(&mut self.driver);
-            }
+            connection.release_due_output(now, &mut self.driver);
         }
         for index in 0..self.connections.len() {
             if let Some(connection) = &self.connections[index]
@@ -554,7 +596,7 @@ impl Router {
             .connections
             .iter()
             .flatten()
-            .map(|it| it.get_silence_deadline().min(it.get_pause_end()));
+            .map(|it| it.get_silence_deadline().min(it.get_output_deadline()));
         let deadlines = silence_deadlines.chain(self.routes.iter().filter_map(find_deadline));
         deadlines
             .chain(self.planned_connections.values().copied())
