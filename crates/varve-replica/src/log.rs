@@ -8,6 +8,9 @@ use varve_proto::{LeaderEpoch, LogPosition};
 
 use crate::disk_monitor::{DiskMonitor, WriteNumber};
 
+/// More batches than a follower that keeps up has yet to acknowledge.
+const RECENT_BATCH_COUNT: usize = 8;
+
 /// A position, and the epoch that wrote the byte before it. Each epoch has one writer, so two logs
 /// that contain the same point are equal up to it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,11 +96,22 @@ impl ReplicaLog {
         self.synced_position
     }
 
+    /// Like `partition_point`, but it searches from the end, where nearly every result is. A binary
+    /// search of the whole log would miss the CPU's cache at each step.
+    #[inline]
+    fn count_first_batches(&self, is_counted: impl Fn(&Batch) -> bool) -> usize {
+        let mut recent_batches = self.batches.iter().rev().take(RECENT_BATCH_COUNT);
+        match recent_batches.position(&is_counted) {
+            Some(later_count) => self.batches.len() - later_count,
+            None => self.batches.partition_point(is_counted),
+        }
+    }
+
     pub(crate) fn get_point(&self, position: LogPosition) -> Option<LogPoint> {
         if position <= self.base.position {
             return (position == self.base.position).then_some(self.base);
         }
-        let index = self.batches.partition_point(|batch| batch.get_end().position < position);
+        let index = self.count_first_batches(|batch| batch.get_end().position < position);
         self.batches.get(index).map(|batch| LogPoint { epoch: batch.epoch, position })
     }
 
@@ -112,13 +126,13 @@ impl ReplicaLog {
 
     pub(crate) fn iterate_batches(&self, start: LogPosition) -> impl Iterator<Item = Batch> {
         assert!(start >= self.base.position, "start {start:?} is below the base {:?}", self.base);
-        let index = self.batches.partition_point(|batch| batch.get_end().position <= start);
+        let index = self.count_first_batches(|batch| batch.get_end().position <= start);
         self.batches.range(index..).map(move |batch| batch.slice_from(start))
     }
 
     /// Returns the last point that `epoch` or an earlier one wrote, or else the base.
     fn find_last_point(&self, epoch: LeaderEpoch) -> LogPoint {
-        let batch_count = self.batches.partition_point(|batch| batch.epoch <= epoch);
+        let batch_count = self.count_first_batches(|batch| batch.epoch <= epoch);
         batch_count.checked_sub(1).map_or(self.base, |index| self.batches[index].get_end())
     }
 
