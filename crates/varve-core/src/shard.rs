@@ -3,6 +3,7 @@
 mod administration;
 mod client_input;
 mod executor;
+mod frame_reader;
 mod peer_input;
 mod prefetch;
 
@@ -15,10 +16,11 @@ use varve_proto::{
 };
 use varve_txn::{SendPolicy, Topology};
 
-use self::client_input::{ClientInput, StatusRequest};
+use self::client_input::{ClientInput, ClientRequest, StatusRequest};
 use self::executor::Executor;
+use self::frame_reader::{Batch, FrameReader};
 use self::peer_input::PeerInput;
-use self::prefetch::{PeerBatch, Prefetcher, decode_peer_batch};
+use self::prefetch::Prefetcher;
 use crate::checkpoint::Checkpointer;
 use crate::cluster_snapshot::ClusterSnapshots;
 use crate::context::Context;
@@ -67,8 +69,6 @@ pub struct ShardStateMachine {
     clients: ClientInput,
     peers: PeerInput,
     cluster_snapshots: ClusterSnapshots,
-    /// Empty between frames. It keeps its allocation.
-    peer_batch: PeerBatch,
     start_time: MonotonicTime,
     fatal_error: Option<FatalError>,
     last_connection: u64,
@@ -101,7 +101,6 @@ impl ShardStateMachine {
             },
             clients: ClientInput::new(&context.settings),
             peers: PeerInput::default(),
-            peer_batch: PeerBatch::new(),
             context,
             cluster_snapshots: ClusterSnapshots::default(),
             start_time: now,
@@ -236,21 +235,51 @@ impl ShardStateMachine {
     pub fn handle_client_frame(
         &mut self,
         connection: ConnectionId,
-        mut frame: &[u8],
+        frame: &[u8],
+    ) -> Result<(), ProtocolError> {
+        self.handle_client_frames(&[(connection, frame)])
+            .pop()
+            .map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Handles `frames` in order, faster than one by one. Returns each connection's first error,
+    /// after which its messages are skipped.
+    #[must_use]
+    pub fn handle_client_frames(
+        &mut self,
+        frames: &[(ConnectionId, &[u8])],
+    ) -> Vec<(ConnectionId, ProtocolError)> {
+        let mut reader = FrameReader::new(frames);
+        let mut batch = Batch::new();
+        while reader.decode_batch(&mut batch, ClientRequest::decode_next) {
+            for request in batch.iter().flat_map(|message| &message.decoded) {
+                self.executor.prefetcher.add_client_request(self.context.id, request);
+            }
+            self.executor.prefetcher.prefetch_state(&self.context, &self.executor.coordinator);
+            reader.execute_batch(&mut batch, |connection, request, _| {
+                self.handle_client_request(connection, request)
+            });
+        }
+        reader.into_errors()
+    }
+
+    #[inline]
+    fn handle_client_request(
+        &mut self,
+        connection: ConnectionId,
+        request: ClientRequest<'_>,
     ) -> Result<(), ProtocolError> {
         if !self.is_serving() {
             return Err(ProtocolError::Invalid("a request arrived while the shard is not serving"));
         }
-        while !frame.is_empty() {
-            let Self { context, executor, clients, .. } = self;
-            if let Some(StatusRequest(origin)) =
-                clients.handle_message(context, executor, connection, decode_next(&mut frame)?)?
-            {
-                let output = QueryOutput::Status(Box::new(self.get_status()));
-                origin.send_response(&mut self.context, Ok(output), SendPolicy::Immediate);
-            }
-            self.run_ready_work();
+        let Self { context, executor, clients, .. } = self;
+        if let Some(StatusRequest(origin)) =
+            clients.handle_message(context, executor, connection, request)?
+        {
+            let output = QueryOutput::Status(Box::new(self.get_status()));
+            origin.send_response(&mut self.context, Ok(output), SendPolicy::Immediate);
         }
+        self.run_ready_work();
         Ok(())
     }
 
@@ -289,32 +318,34 @@ impl ShardStateMachine {
         }
     }
 
-    pub fn handle_peer_frame(
+    pub fn handle_peer_frame(&mut self, peer: ShardId, frame: &[u8]) -> Result<(), ProtocolError> {
+        self.handle_peer_frames(&[(peer, frame)]).pop().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Like [`Self::handle_client_frames`].
+    #[must_use]
+    pub fn handle_peer_frames(
         &mut self,
-        peer: ShardId,
-        mut frame: &[u8],
-    ) -> Result<(), ProtocolError> {
-        self.context.membership.record_frame(peer)?;
-        if !self.context.membership.is_reachable(peer) {
-            self.update_reachability(peer.into());
-        }
-        let mut batch = std::mem::take(&mut self.peer_batch);
-        while !frame.is_empty() {
-            let mut encoded = frame;
-            let result = decode_peer_batch(&mut frame, &mut batch);
-            for (message, _) in &batch {
+        frames: &[(ShardId, &[u8])],
+    ) -> Vec<(ShardId, ProtocolError)> {
+        let mut reader = FrameReader::new(frames);
+        let mut batch = Batch::new();
+        while reader.decode_batch(&mut batch, decode_next) {
+            for message in batch.iter().flat_map(|message| &message.decoded) {
                 self.executor.prefetcher.add_peer_message(self.context.id, message);
             }
             self.executor.prefetcher.prefetch_state(&self.context, &self.executor.coordinator);
-            for (message, byte_count) in batch.drain(..) {
-                self.handle_peer_message(peer, message, &encoded[..byte_count])?;
-                encoded = &encoded[byte_count..];
+            reader.execute_batch(&mut batch, |peer, message, encoded_message| {
+                self.context.membership.record_frame(peer)?;
+                if !self.context.membership.is_reachable(peer) {
+                    self.update_reachability(peer.into());
+                }
+                self.handle_peer_message(peer, message, encoded_message)?;
                 self.run_ready_work();
-            }
-            result?;
+                Ok(())
+            });
         }
-        self.peer_batch = batch;
-        Ok(())
+        reader.into_errors()
     }
 
     #[inline]

@@ -3,10 +3,10 @@
 
 mod message;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use varve_core::{
     ConnectionId, Destination, KeyRead, LogRecord, Now, ShardReport, ShardStateMachine,
     StoreRequest, StoreResult,
@@ -28,6 +28,9 @@ const LOG_BATCH_BYTES: usize = 2 << 20;
 /// The least time between two reports of progress with equal contents.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Frames of one iteration, each with its sender.
+type Frames<'a, S> = SmallVec<[(S, &'a [u8]); 64]>;
+
 /// One period in which this server leads a shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Leadership {
@@ -48,7 +51,7 @@ pub struct Shard {
     channels: FxHashMap<ConnectionId, Channel>,
     /// By shard index: the number of the open link.
     links: Vec<Option<u64>>,
-    waiting_events: VecDeque<(ChannelId, ClientEvent, Vec<u8>)>,
+    waiting_events: Vec<((ChannelId, ClientEvent), Vec<u8>)>,
     handled_client_bytes: usize,
     is_serving: bool,
     /// The latest `Output::Progress`, and its time.
@@ -66,7 +69,7 @@ impl Shard {
             connections: FxHashMap::default(),
             channels: FxHashMap::default(),
             links: vec![None; MAX_SHARD_COUNT],
-            waiting_events: VecDeque::new(),
+            waiting_events: Vec::new(),
             handled_client_bytes: 0,
             is_serving: false,
             report: Default::default(),
@@ -103,16 +106,8 @@ impl Shard {
         let output = &mut output.0;
         self.server.set_time(now);
         let now = now.monotonic;
-        // Peers and the log go first, because they finish work that holds locks.
-        let is_from_client = |input: &Input| matches!(input, Input::Client(..));
-        input.0.drain_in_two_passes(is_from_client, |input, payload| {
-            self.handle_input(input, payload, now, output)
-        });
-        while self.is_accepting_requests(now)
-            && let Some((channel, event, frame)) = self.waiting_events.pop_front()
-        {
-            self.handle_client_event(channel, event, &frame, output);
-        }
+        self.handle_inputs(input.0.take_messages(), now, output);
+        input.0.clear();
         if self.server.get_next_deadline() <= now {
             self.server.handle_tick();
         }
@@ -127,21 +122,61 @@ impl Shard {
         now < self.lease_end && self.server.is_accepting_client_frames()
     }
 
-    #[inline]
-    fn handle_input(
+    /// Passes consecutive frames to the state machine together, which prefetches across them.
+    fn handle_inputs<'a>(
         &mut self,
-        input: Input,
-        payload: &[u8],
+        inputs: impl Iterator<Item = (Input, &'a [u8])>,
         now: MonotonicTime,
         output: &mut MessageBatch<Output>,
     ) {
-        match input {
-            Input::Client(channel, event) => {
-                if self.waiting_events.is_empty() && self.is_accepting_requests(now) {
-                    self.handle_client_event(channel, event, payload, output);
-                } else {
-                    self.waiting_events.push_back((channel, event, payload.to_vec()));
+        let mut peer_frames = Frames::new();
+        // Peers and the log go first, because they finish work that holds locks.
+        let mut client_events = Frames::new();
+        for (input, payload) in inputs {
+            match input {
+                Input::PeerFrame(peer) if self.links[peer.to_index()].is_none() => {}
+                Input::PeerFrame(peer) => peer_frames.push((peer, payload)),
+                Input::Client(channel, event) => client_events.push(((channel, event), payload)),
+                input => {
+                    self.handle_peer_frames(&mut peer_frames, output);
+                    self.handle_control_input(input);
                 }
+            }
+        }
+        self.handle_peer_frames(&mut peer_frames, output);
+        if self.waiting_events.is_empty() && self.is_accepting_requests(now) {
+            return self.handle_client_events(client_events.drain(..), output);
+        }
+        let copy_event = |(event, frame): (_, &[u8])| (event, frame.to_vec());
+        self.waiting_events.extend(client_events.drain(..).map(copy_event));
+        if self.is_accepting_requests(now) {
+            let events = std::mem::take(&mut self.waiting_events);
+            self.handle_client_events(
+                events.iter().map(|(event, frame)| (*event, &frame[..])),
+                output,
+            );
+        }
+    }
+
+    /// Empties `frames`.
+    fn handle_peer_frames(
+        &mut self,
+        frames: &mut Frames<'_, ShardId>,
+        output: &mut MessageBatch<Output>,
+    ) {
+        for (peer, error) in self.server.handle_peer_frames(frames) {
+            let number = self.links[peer.to_index()].expect("the frame's link is open");
+            self.disconnect_peer(peer);
+            output.push_message(Output::PeerError(LinkId { peer, number }, error));
+        }
+        frames.clear();
+    }
+
+    #[inline]
+    fn handle_control_input(&mut self, input: Input) {
+        match input {
+            Input::Client(..) | Input::PeerFrame(_) => {
+                unreachable!("`Shard::handle_inputs` handles these")
             }
             Input::ResumeChannel(channel) => {
                 if let Some(connection) = self.connections.get(&channel) {
@@ -154,14 +189,6 @@ impl Shard {
             Input::ConnectPeer(link) => {
                 self.links[link.peer.to_index()] = Some(link.number);
                 self.server.connect_peer(link.peer);
-            }
-            Input::PeerFrame(peer) => {
-                if let Some(number) = self.links[peer.to_index()]
-                    && let Err(error) = self.server.handle_peer_frame(peer, payload)
-                {
-                    self.disconnect_peer(peer);
-                    output.push_message(Output::PeerError(LinkId { peer, number }, error));
-                }
             }
             Input::DisconnectPeer(peer) => self.disconnect_peer(peer),
             Input::PeerReport(peer, report) => self.server.handle_peer_report(peer, report),
@@ -182,36 +209,57 @@ impl Shard {
         self.server.disconnect_peer(peer);
     }
 
-    #[inline]
-    fn handle_client_event(
+    fn handle_client_events<'a>(
         &mut self,
-        id: ChannelId,
-        event: ClientEvent,
-        frame: &[u8],
+        events: impl Iterator<Item = ((ChannelId, ClientEvent), &'a [u8])>,
         output: &mut MessageBatch<Output>,
     ) {
-        self.handled_client_bytes += event.get_queue_bytes(frame);
-        match event {
-            ClientEvent::Open { is_administrator } => {
-                let connection = self.server.connect_client();
-                if is_administrator {
-                    self.server.mark_administrator(connection);
-                }
-                output.push_message(Output::ChannelOpened(id));
-                self.connections.insert(id, connection);
-                self.channels
-                    .insert(connection, Channel { id, window_bytes: CHANNEL_WINDOW_BYTES });
+        let mut frames = Frames::new();
+        for ((id, event), frame) in events {
+            self.handled_client_bytes += event.get_queue_bytes(frame);
+            if !matches!(event, ClientEvent::Frame) {
+                self.handle_client_frames(&mut frames, output);
             }
-            ClientEvent::Frame => {
-                if let Some(&connection) = self.connections.get(&id)
-                    && let Err(error) = self.server.handle_client_frame(connection, frame)
-                {
-                    self.close_channel(id);
-                    output.push_message(Output::ClientError(id, error));
+            match event {
+                ClientEvent::Open { is_administrator } => {
+                    self.open_channel(id, is_administrator, output)
                 }
+                ClientEvent::Frame => {
+                    frames.extend(self.connections.get(&id).map(|&connection| (connection, frame)))
+                }
+                ClientEvent::Close => self.close_channel(id),
             }
-            ClientEvent::Close => self.close_channel(id),
         }
+        self.handle_client_frames(&mut frames, output);
+    }
+
+    /// Empties `frames`.
+    fn handle_client_frames(
+        &mut self,
+        frames: &mut Frames<'_, ConnectionId>,
+        output: &mut MessageBatch<Output>,
+    ) {
+        for (connection, error) in self.server.handle_client_frames(frames) {
+            let id = self.channels[&connection].id;
+            self.close_channel(id);
+            output.push_message(Output::ClientError(id, error));
+        }
+        frames.clear();
+    }
+
+    fn open_channel(
+        &mut self,
+        id: ChannelId,
+        is_administrator: bool,
+        output: &mut MessageBatch<Output>,
+    ) {
+        let connection = self.server.connect_client();
+        if is_administrator {
+            self.server.mark_administrator(connection);
+        }
+        output.push_message(Output::ChannelOpened(id));
+        self.connections.insert(id, connection);
+        self.channels.insert(connection, Channel { id, window_bytes: CHANNEL_WINDOW_BYTES });
     }
 
     fn close_channel(&mut self, id: ChannelId) {

@@ -92,7 +92,7 @@ impl PrefetchKeys {
     }
 
     #[inline]
-    fn add_stripe(&mut self, directory: &DirectoryHandle) {
+    pub fn add_stripe(&mut self, directory: &DirectoryHandle) {
         self.keys.push(PrefetchKey::Stripe(directory.inode));
     }
 

@@ -154,12 +154,15 @@ impl ShardNode {
         for result in self.store_results.drain(..) {
             shard.handle_store_result(result);
         }
+        let (mut peer_frames, mut client_frames) = (Vec::new(), Vec::new());
         for (sender, frame) in frames {
             match *sender {
-                Destination::Peer(peer) => shard.handle_peer_frame(peer, frame).unwrap(),
-                Destination::Client(id) => shard.handle_client_frame(id, frame).unwrap(),
+                Destination::Peer(peer) => peer_frames.push((peer, &frame[..])),
+                Destination::Client(id) => client_frames.push((id, &frame[..])),
             }
         }
+        assert_eq!(shard.handle_peer_frames(&peer_frames), []);
+        assert_eq!(shard.handle_client_frames(&client_frames), []);
         if shard.get_next_deadline() <= now.monotonic {
             shard.handle_tick();
         }

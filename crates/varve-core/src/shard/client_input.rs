@@ -1,9 +1,9 @@
 //! Clients' messages: their checks, and whether a request starts or waits.
 
-use varve_proto::codec::decode_value;
+use varve_proto::codec::{DecodeError, decode_next, decode_value};
 use varve_proto::{
     ChangeBody, ClientMessage, Credentials, LeaseRequest, LeaseScope, MAX_RENEWAL_INODE_COUNT,
-    MetadataServerId, Query, QueryOutput, RequestId, ShardMessage,
+    MetadataServerId, Query, QueryOutput, ShardMessage,
 };
 use varve_txn::SendPolicy;
 
@@ -31,6 +31,24 @@ const QUERY_BACKLOG_FACTOR: u64 = 6;
 /// A `Query::GetStatus`, which only the whole state machine can answer.
 pub(super) struct StatusRequest(pub(super) Origin);
 
+pub(super) struct ClientRequest<'a> {
+    pub(super) message: ClientMessage<'a>,
+    /// Present exactly for a `ClientMessage::Change`.
+    pub(super) change_body: Option<ChangeBody>,
+}
+
+impl<'a> ClientRequest<'a> {
+    #[inline]
+    pub(super) fn decode_next(frame: &mut &'a [u8]) -> Result<Self, DecodeError> {
+        let message = decode_next(frame)?;
+        let change_body = match message {
+            ClientMessage::Change { body, .. } => Some(decode_value(body)?),
+            _ => None,
+        };
+        Ok(Self { message, change_body })
+    }
+}
+
 pub(super) struct ClientInput {
     pub(super) queries: QueryQueue,
     pub(super) congestion_pause: CongestionPause,
@@ -56,17 +74,25 @@ impl ClientInput {
         context: &mut Context,
         executor: &mut Executor,
         connection: ConnectionId,
-        message: ClientMessage<'_>,
+        ClientRequest { message, change_body }: ClientRequest<'_>,
     ) -> Result<Option<StatusRequest>, ProtocolError> {
         context.counters.client_request_count += 1;
         match message {
-            ClientMessage::Change { tag, id, body, lease } => {
+            ClientMessage::Change { tag, id, body: encoded_body, lease } => {
                 executor.reads.recalls.record_change(context, connection);
-                self.receive_change(context, executor, (connection, tag), id, body, lease)?
+                let request = ChangeRequest {
+                    connection,
+                    tag,
+                    id,
+                    digest: RequestRecord::compute_digest(encoded_body),
+                    body: change_body.expect("`ClientRequest::decode_next` decodes the body"),
+                    lease,
+                    byte_count: REQUEST_OVERHEAD_BYTES + encoded_body.len(),
+                };
+                self.receive_change(context, executor, request)?
             }
             ClientMessage::Query { tag, credentials, query, lease } => {
-                executor.prefetcher.keys.add_query(&query);
-                start_request(context, executor, lease.as_ref());
+                release_grants(context, lease.as_ref());
                 let scope = lease.map(|lease| lease.scope);
                 return self.receive_query(
                     context,
@@ -122,24 +148,16 @@ impl ClientInput {
         &mut self,
         context: &mut Context,
         executor: &mut Executor,
-        (connection, tag): (ConnectionId, u64),
-        id: RequestId,
-        encoded_body: &[u8],
-        lease: Option<LeaseRequest>,
+        mut request: ChangeRequest,
     ) -> Result<(), ProtocolError> {
-        let mut body: ChangeBody = decode_value(encoded_body)?;
-        executor.prefetcher.keys.add_change(&body.change);
-        executor.prefetcher.requests.push(id);
-        start_request(context, executor, lease.as_ref());
-        check_request_id(id)?;
+        release_grants(context, request.lease.as_ref());
+        check_request_id(request.id)?;
+        let body = &mut request.body;
         self.activity.count_change(&body.credentials, &body.change);
-        self.callers.admit_caller(connection, &mut body.credentials)?;
+        self.callers.admit_caller(request.connection, &mut body.credentials)?;
         if body.change.get_coordinator() != context.id {
             return Err(ProtocolError::WrongShard(context.id));
         }
-        let digest = RequestRecord::compute_digest(encoded_body);
-        let byte_count = REQUEST_OVERHEAD_BYTES + encoded_body.len();
-        let request = ChangeRequest { connection, tag, id, digest, body, lease, byte_count };
         let is_paused = !self.is_starting_changes(context, executor);
         executor.coordinator.receive_change(context, request, is_paused);
         Ok(())
@@ -220,14 +238,7 @@ impl ClientInput {
     }
 }
 
-/// Prefetches the request's state, and forgets the grants that it releases.
 #[inline]
-fn start_request(context: &mut Context, executor: &mut Executor, lease: Option<&LeaseRequest>) {
-    let grants = lease.map_or(&[][..], |lease| &lease.released_grants);
-    executor
-        .prefetcher
-        .lease_keys
-        .extend(grants.iter().filter(|grant| grant.shard == context.id).map(|grant| grant.key));
-    executor.prefetcher.prefetch_state(context, &executor.coordinator);
-    context.leases.release_grants(grants);
+fn release_grants(context: &mut Context, lease: Option<&LeaseRequest>) {
+    context.leases.release_grants(lease.map_or(&[], |lease| &lease.released_grants));
 }

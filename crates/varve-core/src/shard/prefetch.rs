@@ -1,39 +1,20 @@
-//! Decodes a frame in batches, and loads the state of each batch into the CPU's cache before it is
-//! executed. This changes no result.
+//! Loads the state of a batch of messages into the CPU's cache before it is executed. This changes
+//! no result.
 
 use varve_namespace::{PrefetchKey, PrefetchKeys, get_inode_lock, get_name_hash_lock};
-use varve_proto::codec::{DecodeError, decode_next};
-use varve_proto::{LeaseKey, RequestId, ShardId, TransactionId};
+use varve_proto::{ClientMessage, LeaseKey, LeaseRequest, RequestId, ShardId, TransactionId};
 use varve_txn::{EngineMessage, PrefetchStage, prefetch_value};
 
+use super::client_input::ClientRequest;
 use crate::PeerMessage;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 
-/// Enough to hide the memory latency, and few enough to stay in the L1 cache.
-const BATCH_MESSAGE_COUNT: usize = 16;
-
-/// Decoded messages, each with the count of its encoded bytes.
-pub(super) type PeerBatch = Vec<(PeerMessage, usize)>;
-
-/// On an error, `batch` holds the messages before the malformed one.
-#[inline]
-pub(super) fn decode_peer_batch(
-    frame: &mut &[u8],
-    batch: &mut PeerBatch,
-) -> Result<(), DecodeError> {
-    while !frame.is_empty() && batch.len() < BATCH_MESSAGE_COUNT {
-        let byte_count = frame.len();
-        batch.push((decode_next(frame)?, byte_count - frame.len()));
-    }
-    Ok(())
-}
-
 /// What the next messages touch.
 pub(super) struct Prefetcher {
-    pub(super) keys: PrefetchKeys,
-    pub(super) lease_keys: Vec<LeaseKey>,
-    pub(super) requests: Vec<RequestId>,
+    keys: PrefetchKeys,
+    lease_keys: Vec<LeaseKey>,
+    requests: Vec<RequestId>,
     transactions: Vec<TransactionId>,
 }
 
@@ -45,6 +26,31 @@ impl Prefetcher {
             requests: Vec::new(),
             transactions: Vec::new(),
         }
+    }
+
+    #[inline]
+    pub(super) fn add_client_request(&mut self, shard: ShardId, request: &ClientRequest<'_>) {
+        let lease = match (&request.message, &request.change_body) {
+            (ClientMessage::Change { id, lease, .. }, Some(body)) => {
+                self.keys.add_change(&body.change);
+                self.requests.push(*id);
+                lease
+            }
+            (ClientMessage::Query { query, lease, .. }, _) => {
+                self.keys.add_query(query);
+                lease
+            }
+            _ => return,
+        };
+        if let Some(lease) = lease {
+            self.add_released_grants(shard, lease);
+        }
+    }
+
+    #[inline]
+    fn add_released_grants(&mut self, shard: ShardId, lease: &LeaseRequest) {
+        let grants = lease.released_grants.iter().filter(|grant| grant.shard == shard);
+        self.lease_keys.extend(grants.map(|grant| grant.key));
     }
 
     #[inline]
@@ -60,8 +66,9 @@ impl Prefetcher {
                 EngineMessage::Prepared { sequence } | EngineMessage::OutcomeLogged { sequence },
             ) => self.transactions.push(TransactionId { coordinator: shard, sequence }),
             PeerMessage::Engine(EngineMessage::Outcome { id, .. }) => self.transactions.push(id),
-            PeerMessage::LeaseRequest(ref lease) => {
-                self.lease_keys.extend(lease.request.released_grants.iter().map(|grant| grant.key))
+            PeerMessage::LeaseRequest(ref lease) => self.add_released_grants(shard, &lease.request),
+            PeerMessage::StripeRequest { ref request, .. } => {
+                self.keys.add_stripe(&request.directory)
             }
             PeerMessage::AttributesRequest { ref node, .. } => self.keys.add_node(node),
             _ => {}

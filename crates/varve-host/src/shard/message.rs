@@ -142,36 +142,25 @@ impl<M> MessageBatch<M> {
         byte_count
     }
 
-    /// As [`Self::drain_messages`], but the messages for which `is_deferred` holds come last.
+    /// Removes all messages. [`Self::clear`] must follow, once their payloads have been used.
     #[inline]
-    pub(crate) fn drain_in_two_passes(
-        &mut self,
-        is_deferred: impl Fn(&M) -> bool,
-        mut handle_message: impl FnMut(M, &[u8]),
-    ) {
+    pub(crate) fn take_messages(&mut self) -> impl Iterator<Item = (M, &[u8])> {
         let mut payloads = self.payloads.as_slice();
-        let mut deferred = Vec::new();
-        for (message, byte_count) in self.messages.drain(..) {
-            let payload = payloads.split_off(..byte_count).expect("each payload was appended");
-            if is_deferred(&message) {
-                deferred.push((message, payload));
-            } else {
-                handle_message(message, payload);
-            }
-        }
-        deferred.into_iter().for_each(|(message, payload)| handle_message(message, payload));
+        self.messages.drain(..).map(move |(message, byte_count)| {
+            (message, payloads.split_off(..byte_count).expect("each payload was appended"))
+        })
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.messages.clear();
         self.payloads.clear();
     }
 
     /// Empties the batch, and keeps its memory.
     #[inline]
     pub(crate) fn drain_messages(&mut self, mut handle_message: impl FnMut(M, &[u8])) {
-        let mut payloads = self.payloads.as_slice();
-        for (message, byte_count) in self.messages.drain(..) {
-            let payload = payloads.split_off(..byte_count).expect("each payload was appended");
-            handle_message(message, payload);
-        }
-        self.payloads.clear();
+        self.take_messages().for_each(|(message, payload)| handle_message(message, payload));
+        self.clear();
     }
 }
 
