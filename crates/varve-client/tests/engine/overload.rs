@@ -31,6 +31,25 @@ fn count_probes_in_two_seconds(harness: &mut Harness) -> u64 {
 }
 
 #[test]
+fn calls_to_all_shards_of_a_busy_server_are_paced_together() {
+    let first_leaders = [MetadataServerId(0); SHARD_COUNT].into();
+    let mut harness =
+        Harness::with_config(EngineConfig { first_leaders, ..EngineConfig::new(SHARD_COUNT, 1) });
+    let mut tasks = Vec::new();
+    let mut count_sent_calls = |harness: &mut Harness, shards: &[u8]| {
+        tasks.extend(shards.iter().map(|&shard| harness.start_change(create_unlink(shard))));
+        [0, 1, 2, 3].map(|shard| harness.take_messages(shard).len())
+    };
+    assert_eq!(count_sent_calls(&mut harness, &[0, 1, 2, 3].repeat(2)), [2; 4]);
+    assert_eq!(count_sent_calls(&mut harness, &[0, 1, 2]), [0; 4]);
+    assert_eq!(count_sent_calls(&mut harness, &[3]), [1; 4]);
+
+    assert_eq!(count_sent_calls(&mut harness, &[1, 2]), [0; 4]);
+    harness.advance_milliseconds(2);
+    assert_eq!(count_sent_calls(&mut harness, &[]), [0, 1, 1, 0]);
+}
+
+#[test]
 fn queued_calls_on_all_shards_of_a_server_share_its_probes_and_are_not_resent() {
     let first_leaders = [MetadataServerId(0); SHARD_COUNT].into();
     let mut harness =
