@@ -17,7 +17,8 @@ const COMPACTION_NICE_VALUE: i32 = 5;
 pub(super) fn create_options(cache_bytes: usize) -> Result<Options> {
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
-    table.set_bloom_filter(10.0, false);
+    // It is as selective as a Bloom filter of 10 bits per key, with 7.
+    table.set_ribbon_filter(10.0);
     // Filters and indexes count against the cache, which bounds memory, and load on first use,
     // which makes the time to open the store independent of its size.
     table.set_cache_index_and_filter_blocks(true);
