@@ -71,6 +71,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [cephfs-comparison](cephfs-comparison.md) | How much faster is Varve than CephFS on one machine? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
 | | [scale](scale.md) | What changed on separate machines? |
+| | [cost-of-shards](cost-of-shards.md) | Why were four shards per server slower than one? |
 | | [state-machine-speed](state-machine-speed.md) | What does a change cost in the state machines? |
 | | [lab-run](lab-run.md) | Do 3,000 clients get 60,000 operations per second? |
 | | [leader-change](leader-change.md) | Where does the time go when a shard changes its leader under load? |
