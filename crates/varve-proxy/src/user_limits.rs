@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use varve_client::proxy::ProxyCall;
+use varve_client::proxy::{MAX_CALL_COUNT, ProxyCall};
 use varve_client::{Client, ClientOptions, Connector, Error, Request};
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{Change, Credentials, Query, RequestId, ShardId};
@@ -16,8 +16,6 @@ const MAX_FILE_COUNT: usize = 1 << 16;
 /// Bytes of reads and writes in progress. A call counts as at least `MIN_FILE_CALL_BYTES`.
 const MAX_TRANSFER_BYTES: usize = 256 << 20;
 const MIN_FILE_CALL_BYTES: usize = 16 << 10;
-/// Calls in progress per shard, so that a dead shard blocks no call to another.
-const MAX_CALL_COUNT: usize = 1024;
 /// A call whose request or reply can exceed `SMALL_CALL_BYTES` counts as this many.
 const LARGE_CALL_WEIGHT: u32 = 32;
 const SMALL_CALL_BYTES: usize = 2048;

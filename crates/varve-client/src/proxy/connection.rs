@@ -9,12 +9,15 @@ use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use varve_net::FrameDecoder;
 use varve_proto::codec::{decode_value, encode_value};
+use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{Credentials, Errno, InodeId, ListingId, MonotonicTime, Node};
 
-use super::message::{Proof, ProxyCall, ProxyOutput, ProxyReply, ProxyRequest, append_message};
+use super::message::{
+    MAX_CALL_COUNT, Proof, ProxyCall, ProxyOutput, ProxyReply, ProxyRequest, append_message,
+};
 use crate::engine::Clock;
 use crate::{BootClock, Cause, Client, Error};
 
@@ -32,6 +35,8 @@ pub(super) struct ProxyConnection {
     credentials: Credentials,
     state: Mutex<State>,
     output_signal: Notify,
+    /// Indexed by shard. Calls beyond the mount's limit wait here, because a refused call must poll.
+    call_permits: [Semaphore; MAX_SHARD_COUNT],
 }
 
 #[derive(Default)]
@@ -89,8 +94,12 @@ impl Drop for CallGuard<'_> {
 
 impl ProxyConnection {
     pub(super) fn start(mut stream: UnixStream, credentials: Credentials) -> Arc<Self> {
-        let connection =
-            Arc::new(Self { credentials, state: Mutex::default(), output_signal: Notify::new() });
+        let connection = Arc::new(Self {
+            credentials,
+            state: Mutex::default(),
+            output_signal: Notify::new(),
+            call_permits: std::array::from_fn(|_| Semaphore::new(MAX_CALL_COUNT)),
+        });
         let task_connection = connection.clone();
         tokio::spawn(async move {
             let (reader, writer) = stream.split();
@@ -155,6 +164,10 @@ impl ProxyConnection {
         }
         let shard = call.get_shard();
         let server = client.get_engine().get_leader(shard);
+        let create_refusal = || Error::NotApplied { server, shard, cause: Cause::Unavailable };
+        let acquisition =
+            tokio::time::timeout(deadline - BootClock.get_time(), self.acquire_permit(&call));
+        let _permit = acquisition.await.map_err(|_| create_refusal())?;
         let mut admission_delay = MIN_ADMISSION_DELAY;
         loop {
             let timeout =
@@ -169,7 +182,7 @@ impl ProxyConnection {
             match reply {
                 Ok(Ok(Some(result))) => return result,
                 Ok(Ok(None)) if timeout.is_some_and(|timeout| timeout < admission_delay) => {
-                    return Err(Error::NotApplied { server, shard, cause: Cause::Unavailable });
+                    return Err(create_refusal());
                 }
                 Ok(Ok(None)) => tokio::time::sleep(admission_delay).await,
                 _ => {
@@ -183,6 +196,14 @@ impl ProxyConnection {
             }
             admission_delay = MAX_ADMISSION_DELAY.min(admission_delay * 2);
         }
+    }
+
+    /// Returns `None` for a call that the mount does not limit by shard.
+    async fn acquire_permit(&self, call: &ProxyCall) -> Option<SemaphorePermit<'_>> {
+        if matches!(call, ProxyCall::File { .. }) {
+            return None;
+        }
+        self.call_permits.get(call.get_shard().to_index())?.acquire().await.ok()
     }
 
     fn send_call(

@@ -19,6 +19,8 @@ pub const SOCKET_XATTR_NAME: &str = "system.varve.socket";
 /// The most that one call reads or writes.
 pub const MAX_DATA_BYTES: usize = 1 << 20;
 pub const MAX_REQUEST_BYTES: usize = MAX_DATA_BYTES + 128;
+/// One user's calls in progress per shard, so that a dead shard blocks no call to another.
+pub const MAX_CALL_COUNT: usize = 1024;
 /// Holds the largest extended attribute with a saved request's credentials.
 const MAX_METADATA_REQUEST_BYTES: usize = 80 << 10;
 pub const MAX_WALK_NAME_COUNT: usize = 16;
