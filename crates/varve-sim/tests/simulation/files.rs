@@ -12,8 +12,8 @@ use varve_sim::{Cluster, ClusterConfig, DataFault, FIRST_FILE_SEED, Fault, Machi
 use crate::file_support::{HOLD_TERM, check_seeds, open_shared_file, read_bytes};
 use crate::support::{MILLISECOND, SECOND};
 
-/// One seed in eight has a sole writer, so about 1,000 have several.
-const SEED_COUNT: u64 = 1150;
+/// About 350 of these seeds have no fault that may leave orphans, and so check reclamation.
+const SEED_COUNT: u64 = 1450;
 
 const EXPECTED_MARKS: &[&str] = &[
     "data_server_crashed_inside_an_operation",
