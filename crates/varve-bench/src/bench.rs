@@ -55,6 +55,10 @@ enum BenchCommand {
         /// Run each job on six clients: four write its files, one reads and one purges them
         #[arg(long)]
         shared_jobs: bool,
+        /// Write this many bytes to each result, and check them after it is indexed; at most 64 MiB
+        #[arg(long, value_name = "BYTES", default_value = "0")]
+        #[arg(value_parser = clap::value_parser!(u32).range(..=64 << 20))]
+        file_size: u32,
     },
     /// Make directories that are striped over all servers, at most 16
     StripedMkdir,
@@ -223,7 +227,12 @@ fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Resu
     };
     ensure!(files != Some(0), "--files must be at least 1");
     match *command {
-        BenchCommand::Climate { old_reads_per_update, project_stripe_count, shared_jobs } => {
+        BenchCommand::Climate {
+            old_reads_per_update,
+            project_stripe_count,
+            shared_jobs,
+            file_size,
+        } => {
             let has_old_reads = old_reads_per_update > 0.0;
             let populations = if has_old_reads { find_populations(&plan.target)? } else { vec![] };
             let mut climate =
@@ -237,6 +246,7 @@ fn start_workload(command: &BenchCommand, options: &LoadOptions) -> anyhow::Resu
                 climate.set_up_client = Some(SetUpClient::new(&options.cluster, process_count)?);
             }
             climate.has_shared_jobs = shared_jobs;
+            climate.file_size = file_size;
             if let Some(stripe_count) = project_stripe_count {
                 let server_count = plan.target.get_server_count();
                 ensure!(

@@ -5,6 +5,7 @@ mod backend;
 mod bench;
 mod chaos;
 mod clock;
+mod contents;
 mod fault_run;
 mod latency;
 mod load;

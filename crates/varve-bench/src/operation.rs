@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use varve_proto::{Errno, Node, ShardId, hash_name};
 
+use crate::contents::{Contents, compute_checksum};
 use crate::names::derive_key;
 
 /// The layout of a new directory.
@@ -36,6 +37,10 @@ pub(crate) enum Operation<P> {
     Chmod(P, u16),
     Stat(P),
     Readdir(P),
+    /// Creates, writes and closes a file.
+    WriteFile(P, Contents),
+    /// Opens a file, reads it to its end and closes it.
+    ReadFile(P),
 }
 
 /// An operation on borrowed paths.
@@ -46,7 +51,7 @@ impl<P> Operation<P> {
     pub(crate) fn get_kind(&self) -> OperationKind {
         match self {
             Self::Mkdir(..) => OperationKind::Mkdir,
-            Self::Create(_) => OperationKind::Create,
+            Self::Create(_) | Self::WriteFile(..) => OperationKind::Create,
             Self::Link(..) => OperationKind::Link,
             Self::Rename(..) => OperationKind::Rename,
             Self::Symlink(..) => OperationKind::Symlink,
@@ -55,6 +60,7 @@ impl<P> Operation<P> {
             Self::Chmod(..) => OperationKind::Chmod,
             Self::Stat(_) => OperationKind::Stat,
             Self::Readdir(_) => OperationKind::Readdir,
+            Self::ReadFile(_) => OperationKind::ReadFile,
         }
     }
 
@@ -71,6 +77,8 @@ impl<P> Operation<P> {
             Self::Chmod(path, mode) => Operation::Chmod(convert(path), *mode),
             Self::Stat(path) => Operation::Stat(convert(path)),
             Self::Readdir(path) => Operation::Readdir(convert(path)),
+            Self::WriteFile(path, contents) => Operation::WriteFile(convert(path), *contents),
+            Self::ReadFile(path) => Operation::ReadFile(convert(path)),
         }
     }
 }
@@ -99,10 +107,11 @@ pub(crate) enum OperationKind {
     Stat,
     StatOldFile,
     Readdir,
+    ReadFile,
 }
 
 impl OperationKind {
-    pub(crate) const ALL: [Self; 12] = [
+    pub(crate) const ALL: [Self; 13] = [
         Self::Mkdir,
         Self::Create,
         Self::Link,
@@ -115,6 +124,7 @@ impl OperationKind {
         Self::Stat,
         Self::StatOldFile,
         Self::Readdir,
+        Self::ReadFile,
     ];
 
     pub(crate) fn get_name(self) -> &'static str {
@@ -131,12 +141,13 @@ impl OperationKind {
             Self::Stat => "stat",
             Self::StatOldFile => "stat_old_file",
             Self::Readdir => "readdir",
+            Self::ReadFile => "read_file",
         }
     }
 
     #[inline]
     pub(crate) fn is_change(self) -> bool {
-        !matches!(self, Self::Stat | Self::StatOldFile | Self::Readdir)
+        !matches!(self, Self::Stat | Self::StatOldFile | Self::Readdir | Self::ReadFile)
     }
 }
 
@@ -168,9 +179,15 @@ pub(crate) struct Reply {
     pub(crate) link_count: u32,
     pub(crate) size: u64,
     pub(crate) listing: ListingDigest,
+    /// Of the `size` bytes that were read from a file.
+    pub(crate) checksum: u64,
 }
 
 impl Reply {
+    pub(crate) fn from_contents(bytes: &[u8]) -> Self {
+        Self { size: bytes.len() as u64, checksum: compute_checksum(bytes), ..Self::default() }
+    }
+
     /// Returns the inode, if the backend reported it.
     pub(crate) fn get_inode(&self) -> Option<u64> {
         Some(self.inode).filter(|inode| *inode != 0)
@@ -201,6 +218,7 @@ pub(crate) enum Expected {
     MinimumSize(u64),
     EntryCount(u64),
     Listing(ListingDigest),
+    Contents(Contents),
 }
 
 impl Expected {
@@ -224,6 +242,9 @@ impl Expected {
             (Self::MinimumSize(size), Ok(reply)) => reply.is_directory && reply.size >= size,
             (Self::EntryCount(count), Ok(reply)) => reply.listing.entry_count == count,
             (Self::Listing(digest), Ok(reply)) => reply.listing == digest,
+            (Self::Contents(contents), Ok(reply)) => {
+                *reply == Reply::from_contents(&contents.generate_bytes())
+            }
         }
     }
 
@@ -235,6 +256,8 @@ impl Expected {
         let describe_listing = |digest: ListingDigest| {
             format!("{} entries with checksum {:x}", digest.entry_count, digest.checksum)
         };
+        let describe_contents =
+            |reply: &Reply| format!("{} bytes with checksum {:x}", reply.size, reply.checksum);
         let expected = match *self {
             Self::Any | Self::Success => "success".to_owned(),
             Self::SuccessOr(errno) => format!("success or {errno:?}"),
@@ -248,6 +271,9 @@ impl Expected {
             Self::MinimumSize(size) => format!("a directory of size {size} or more"),
             Self::EntryCount(entry_count) => format!("{entry_count} entries"),
             Self::Listing(digest) => describe_listing(digest),
+            Self::Contents(contents) => {
+                describe_contents(&Reply::from_contents(&contents.generate_bytes()))
+            }
         };
         let actual = match (request, answer) {
             (_, Err(errno)) => errno.to_string(),
@@ -256,6 +282,7 @@ impl Expected {
                 format!("a {kind} with inode {inode}, link count {link_count}, size {size}")
             }
             (Operation::Readdir(_), Ok(reply)) => describe_listing(reply.listing),
+            (Operation::ReadFile(_), Ok(reply)) => describe_contents(reply),
             (_, Ok(_)) => "success".to_owned(),
         };
         format!("{request}: expected {expected}, got {actual}")
@@ -281,6 +308,20 @@ mod tests {
         }
         assert!(!Expected::ABSENT.is_satisfied_by(&Ok(reply)));
         assert!(!Expected::ABSENT.is_satisfied_by(&Err(Errno::EIO)));
+    }
+
+    #[test]
+    fn wrong_contents_are_mismatches() {
+        let contents = Contents { key: 7, size: 5000 };
+        let is_accepted = |bytes: &[u8]| {
+            Expected::Contents(contents).is_satisfied_by(&Ok(Reply::from_contents(bytes)))
+        };
+        let mut bytes = contents.generate_bytes();
+        assert!(is_accepted(&bytes));
+        assert!(!is_accepted(&bytes[..4999]));
+        assert!(!is_accepted(&Contents { key: 8, ..contents }.generate_bytes()));
+        bytes[4999] ^= 1;
+        assert!(!is_accepted(&bytes));
     }
 
     #[test]

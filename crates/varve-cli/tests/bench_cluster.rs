@@ -61,6 +61,15 @@ fn every_workload_gets_correct_answers_and_leaves_a_clean_namespace() {
 }
 
 #[test]
+fn climate_writes_and_reads_contents() {
+    let cluster = TestCluster::start(PROGRAM, 2, 1);
+    let options = "--processes 16 --clients 6 --warm-up 0 --duration 1";
+    let report = run_bench(&cluster, &format!("climate --shared-jobs --file-size 3901 {options}"));
+    assert!(report.to_string().contains("read_file"), "no file was read: {report}");
+    cluster.run_successfully(["fsck"]);
+}
+
+#[test]
 fn project_stripe_count_applies_to_the_32_busiest_projects() {
     let cluster = TestCluster::start(PROGRAM, 3, 0);
     let options = "--processes 32 --clients 4 --warm-up 0 --duration 0.2";

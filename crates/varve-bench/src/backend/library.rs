@@ -1,9 +1,12 @@
 //! Operations through the client library.
 
-use varve_client::{Client, Error, PathChange, Symlinks};
-use varve_proto::{AttributeChanges, ChangeOutput, Errno, LayoutRequest, NewFile};
+use varve_client::{Client, Error, OpenOptions, PathChange, Symlinks};
+use varve_proto::{AttributeChanges, ChangeOutput, Errno, LayoutRequest, NewFile, Node};
 
+use crate::contents::Contents;
 use crate::operation::{Layout, Operation, Reply, Request};
+
+const READ_BYTES: usize = 1 << 20;
 
 #[inline]
 pub(super) async fn execute_request(client: &Client, request: Request<'_>) -> Result<Reply, Error> {
@@ -21,6 +24,10 @@ pub(super) async fn execute_request(client: &Client, request: Request<'_>) -> Re
         }
         // Boxed, because it is rare and would enlarge the future of every process.
         Operation::Readdir(path) => return Box::pin(digest_directory(client, path)).await,
+        Operation::WriteFile(path, contents) => {
+            return Box::pin(write_file(client, path, contents)).await;
+        }
+        Operation::ReadFile(path) => return Box::pin(read_file(client, path)).await,
         Operation::Mkdir(path, layout) => {
             let layout = match layout {
                 Layout::StripeCount(count) | Layout::ParentDefault(count) => {
@@ -53,6 +60,31 @@ pub(super) async fn execute_request(client: &Client, request: Request<'_>) -> Re
         (reply.inode, reply.node) = (node.get_inode().0, Some(node));
     }
     Ok(reply)
+}
+
+async fn write_file(client: &Client, path: &[u8], contents: Contents) -> Result<Reply, Error> {
+    let file = client.create_and_open(path, 0o644).await?;
+    let handle = file.get_handle();
+    file.write_at(0, &contents.generate_bytes()).await?;
+    file.close().await?;
+    Ok(Reply {
+        participant_count: 1,
+        inode: handle.inode.0,
+        node: Some(Node::File(handle)),
+        ..Reply::default()
+    })
+}
+
+async fn read_file(client: &Client, path: &[u8]) -> Result<Reply, Error> {
+    let file = client.open(path, OpenOptions::READ).await?;
+    let mut bytes = Vec::new();
+    loop {
+        let part = file.read_at(bytes.len() as u64, READ_BYTES).await?;
+        bytes.extend_from_slice(&part);
+        if part.len() < READ_BYTES {
+            return file.close().await.map(|()| Reply::from_contents(&bytes));
+        }
+    }
 }
 
 async fn digest_directory(client: &Client, path: &[u8]) -> Result<Reply, Error> {

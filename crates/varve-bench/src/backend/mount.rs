@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{DirEntryExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -59,6 +59,12 @@ impl Mount {
             Operation::Mkdir(path, Layout::StripeCount(count)) => make_directory(&path, count)?,
             Operation::Mkdir(path, Layout::Server(_)) => make_directory(&path, 1)?,
             Operation::Create(path) => reply.inode = File::create_new(path)?.metadata()?.ino(),
+            Operation::WriteFile(path, contents) => {
+                let mut file = File::create_new(path)?;
+                file.write_all(&contents.generate_bytes())?;
+                reply.inode = file.metadata()?.ino();
+            }
+            Operation::ReadFile(path) => reply = Reply::from_contents(&fs::read(path)?),
             Operation::Link(source, target) => fs::hard_link(source, target)?,
             Operation::Rename(source, target) => fs::rename(source, target)?,
             Operation::Symlink(target, path) => std::os::unix::fs::symlink(target, path)?,

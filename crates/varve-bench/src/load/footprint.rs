@@ -53,9 +53,10 @@ impl EntryTable {
     /// file system selects for a new directory.
     pub(super) fn predict_shards(&self, request: Request<'_>) -> ShardSet {
         match request.map_paths(|path| self.resolve_path(path)) {
-            Operation::Mkdir(path, _) | Operation::Create(path) | Operation::Symlink(_, path) => {
-                path.shards
-            }
+            Operation::Mkdir(path, _)
+            | Operation::Create(path)
+            | Operation::WriteFile(path, _)
+            | Operation::Symlink(_, path) => path.shards,
             Operation::Link(source, target) => source.get_all_shards() | target.shards,
             Operation::Rename(source, target) if matches!(source.node, Some(Node::File(_))) => {
                 source.shards | target.get_all_shards()
@@ -67,6 +68,7 @@ impl EntryTable {
             | Operation::Rmdir(path)
             | Operation::Chmod(path, _)
             | Operation::Stat(path)
+            | Operation::ReadFile(path)
             | Operation::Readdir(path) => path.get_all_shards(),
         }
     }
@@ -76,6 +78,7 @@ impl EntryTable {
         match request.map_paths(|path| self.resolve_path(path)) {
             Operation::Mkdir(path, _)
             | Operation::Create(path)
+            | Operation::WriteFile(path, _)
             | Operation::Symlink(_, path)
             | Operation::Stat(path) => self.set_entry(&path, reply.node),
             Operation::Link(source, target) => self.set_entry(&target, source.node),
@@ -84,7 +87,7 @@ impl EntryTable {
                 self.set_entry(&target, source.node);
             }
             Operation::Unlink(path) | Operation::Rmdir(path) => self.set_entry(&path, None),
-            Operation::Chmod(..) | Operation::Readdir(_) => {}
+            Operation::Chmod(..) | Operation::Readdir(_) | Operation::ReadFile(_) => {}
         }
     }
 

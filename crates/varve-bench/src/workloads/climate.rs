@@ -9,6 +9,7 @@ use super::population::Population;
 use super::projects::{Project, Projects, choose_result_count};
 use crate::backend::Target;
 use crate::clock::{Nanoseconds, SECOND, read_clock, to_nanoseconds};
+use crate::contents::Contents;
 use crate::load::{PlanError, Process, Workload};
 use crate::names::{PathBuffer, derive_key};
 use crate::operation::{Expected, Layout, ListingDigest, Operation, OperationKind, Request};
@@ -43,6 +44,8 @@ pub(crate) struct Climate {
     /// Runs the jobs before the lead-in.
     pub(crate) set_up_client: Option<SetUpClient>,
     pub(crate) has_shared_jobs: bool,
+    /// Of each result, in bytes. With 0, results are neither written nor read.
+    pub(crate) file_size: u32,
     reads_per_update: f64,
     old_reads_per_update: f64,
     populations: Vec<Population>,
@@ -62,6 +65,7 @@ impl Climate {
             max_lead_in_count: MAX_LEAD_IN_COUNT,
             set_up_client: None,
             has_shared_jobs: false,
+            file_size: 0,
             reads_per_update,
             old_reads_per_update,
             populations,
@@ -178,6 +182,12 @@ impl<'a> JobRunner<'a> {
         }
     }
 
+    #[inline]
+    fn get_contents(&self, job: &Job<'a>, result_index: usize) -> Option<Contents> {
+        let size = self.climate.file_size;
+        (size > 0).then(|| Contents { key: derive_key(job.run.key, result_index as u64), size })
+    }
+
     async fn run_job(&mut self, job_index: u64) -> Result<(), PlanError> {
         while let Some((_, job)) =
             self.abandoned_jobs.pop_front_if(|(time, _)| *time <= read_clock())
@@ -234,7 +244,13 @@ impl<'a> JobRunner<'a> {
         for index in 0..job.run.result_count {
             job.run.write_result_path(&mut self.paths[0], index, ResultName::Temporary);
             self.select_role(Role::Writer(index));
-            let inode = self.issue_change(|path, _| Operation::Create(path)).await?;
+            let contents = self.get_contents(job, index);
+            let inode = self
+                .issue_change(|path, _| match contents {
+                    Some(contents) => Operation::WriteFile(path, contents),
+                    None => Operation::Create(path),
+                })
+                .await?;
             job.inodes.push(inode);
             self.issue_reads(job).await?;
 
@@ -267,6 +283,11 @@ impl<'a> JobRunner<'a> {
             self.select_role(Role::Writer(index));
             self.issue_change(|source, target| Operation::Link(source, target)).await?;
             job.linked_count += 1;
+            if let Some(contents) = self.get_contents(job, index) {
+                self.select_role(Role::Reader);
+                let request = Operation::ReadFile(&self.paths[1][..]);
+                self.process.issue(request, Expected::Contents(contents)).await?;
+            }
             self.issue_reads(job).await?;
         }
         Ok(())
