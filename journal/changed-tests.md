@@ -1,33 +1,40 @@
 # Did a changed test become less strict?
 
 A fault test may change only if it is wrong, and its replacement must be as strict. This review, made apart from the changes,
-covers tests, checkers and fault injectors from d7b9d99 to 952fe70, and new tests that were changed after they had failed.
+covers tests, checkers and fault injectors from d7b9d99 to f166ea1, and new tests that were changed after they had failed.
 Where the first version of a new test was never committed, the verdict rests on its description. An asterisk marks a change that
 only the diff showed. Rules are those of the design. The seeded bugs were read, but not run.
 
-## Weaker without need, and restored
+## Still missing
 
-Each restored test passes.
+| Test | Gap |
+|---|---|
+| Simulator, `restarted-server`* | It misses its limit of 500 ms ([0.52 to 0.79 s](leader-change.md)), so no test runs it. Its checks of errors and leader changes therefore do not run either |
+| `varve chaos --administration` | It restores unread bad blocks before the `recover` round, which failed in about 1 run of 60. Two lost copies and a damaged third are beyond every promise, but `recover` still does not verify its copy. The manual says so |
+| A cut in one direction between a client and a data server | Only the [independent check](independent-check-files.md) has it |
+
+## Weaker without need, and restored
 
 | Test | Change | Now |
 |---|---|---|
 | Simulator, `check_stores` | Accepted one change of leaders in a settled cluster, for any cause | Accepts it only while a server yields. Also run with 500 replicated and 300 storage seeds |
 | Simulator, objects that remain after reclamation | One old disk excused them on all servers; so did a damaged journal* | Excused only on the server with that disk |
-| `varve chaos`, set-up of a group* | Retried `ENOSPC` in every run | Retries only in runs that fill disks |
+| `varve chaos`, set-up of a group* | Retried `ENOSPC` in every run | Retries only in runs that fill disks, until the same deadline. The retry had never worked, because it compared the wrong error type. It now matches only a reply of `ENOSPC` to a set-up change |
+| `varve chaos`, `set-replicas` round | Removed unread damage first, after the round had lost keys | It meets the damage again. The system was [fixed](verification-before-removal.md) |
 | `varve-objects`, `crashes.rs` | Resent duplicates only in the current epoch | Also sends the original, which must give `StaleEpoch` |
 | `data/full_disk.rs` | The largest record fell from 5 to 4 MiB, so no split write met a full disk | A second test writes 5 and 9 MiB. It allows a prefix of the failed record, which the first version forbade |
-| `quick_file_seeds_pass`* | One seed in eight now has a sole writer | 1,150 seeds instead of 1,000 |
+| `quick_file_seeds_pass`* | One seed in eight has a sole writer. `ClientDeathDuringWrite` blocks a link and so excuses orphans, which lowers the computed share of seeds that check reclamation from 30% to 24% | 1,450 seeds instead of 1,000 |
 | Simulator, `PausedServer` and `IsolatedServer` | No test ran them | Tests run them |
 | Simulator, `KilledServer` and `HungDisk` | No test ran them, and they missed their limit of 2 s with 2,025 and 2,022 ms | Tests run them. The system was [fixed](leader-change.md): 1,479 and 1,611 ms |
 | Simulator, `OverloadWithLostServer` | The minimum rate fell from 75% to 70% of the peak | 75%. Seeds 1 to 4 keep 90% to 93% |
 | Client engine, `one_slow_round_trip_*` | A retry could wait 10 ms | It cannot wait. Only two slow round trips in succession delay a retry |
-| Simulator, `draw_bounds`* | Half of the seeds started with an admission limit of 1, which leaves fewer concurrent changes per shard | Restored: one seed in 8 now has that limit |
+| Simulator, `draw_bounds`* | Half of the seeds started with an admission limit of 1, which leaves fewer concurrent changes per shard | One seed in 8 has that limit |
 
 ## Weaker, but forced
 
 | Test | Change | Reason |
 |---|---|---|
-| `no_call_waits_over_three_seconds_*` | The cut from client to data server became a cut in both directions | The simulated link is wrong: it delivers heartbeats without acknowledgements, so the restored case times out. On real TCP, with a blackhole rule for one data server's port, a 3 MiB write and fsync on a mount took 2.03 to 3.03 s in 6 runs, with correct bytes. No automatic test has this cut |
+| `no_call_waits_over_three_seconds_*` | The cut from client to data server became a cut in both directions | The simulated link is wrong: it delivers heartbeats without acknowledgements, so the restored case times out. On real TCP, with a blackhole rule for one data server's port, a 3 MiB write and fsync on a mount took 2.03 to 3.03 s in 6 runs, with correct bytes |
 | `congestion.rs`, now `overload.rs` | Shorter backoffs; the test of probes after refusals is gone | Timeouts follow measured delays, and waiting must add no messages |
 | Replicated seeds* | Shards no longer suspect a peer after 200 ms. A quarter of the other seeds still do | There is one failure detector per server |
 | Simulator, `observe_checkpoint`* | Skips stores that are incomplete or have lost ranges | A bad block fails only the calls that need it |
@@ -46,6 +53,10 @@ Each restored test passes.
 | `buffered_write_waits_for_space_*` | Lost its cases of removal and truncation | Buffered bytes are never discarded for lack of space |
 | `lookup_without_an_exact_size_*` | Stores before the pause | The refresh may drop a page, and a fault that then times out gives `SIGBUS`, as documented |
 | Independent check of silent mounts | A silence ends when a change of that node returns | A node is silent until its packets arrive. A new case checks that boundary |
+| Independent check, waits for a healthy status | They ignore `slow` | On an overloaded machine, log writes do take 100 ms. Every other problem counts |
+| `mount/byte_model.rs` | A history with at most 10% exact observations no longer fails the test | That share measures the scheduling, not the system. Such a history is still checked, and 12 of at most 24 must exceed it |
+| `unknown_disk_versions_*` | The log header's checksum changes with its version | A header that differs only in its version byte is a damaged one, and is restored |
+| Simulator, `check_replicas` | Also waits until no server reports a slow disk | That report starts a handover. The assertions are unchanged |
 
 ## As strict, or stricter
 
@@ -56,7 +67,15 @@ Each restored test passes.
 | `full_disk_gives_enospc_*`, `damage_that_a_compaction_finds_*`, `channels.rs` | Stricter: they had asserted a late error, a stopped server and a closed channel |
 | `varve chaos`, `varve fault-run`, `failover/faults.rs`, `scripts/run-audit` | Moved to one harness with the same faults, weights and durations |
 | `scripts/check-replica-bugs`*, tables of seeded bugs* | The script is part of `varve-sim seeded-bugs`, with the same 3,000 seeds. No bug was removed |
-| `check_deposed_leader` | The reader can reach only the deposed leader, which is the subject of the test |
+| `check_deposed_leader` | Stricter: the reader can reach only the deposed leader, and reads for 4 s instead of once* |
+| `file_handles_for_nfs_*`, `fanotify_needs_read_permission` | Stricter: older kernels must give one exact error, and nothing is skipped |
+| File seeds, `EXPECTED_MARKS`* | Stricter: two more kinds of fault, both ways to send a payload, and six more marks |
+| Seeded bugs* | Three follow the new source text, with the same defects |
+| `data/loop_disk.rs`, `commands/support.rs`, ports of test clusters*, `bench_cluster.rs`* | Fix a shared superblock, a full pipe and a port conflict, and keep a failed run's logs |
+| Client engine's harness | Records `RestoreLeases` apart from other messages |
+| `varve-replica`'s harness*, simulated clients* | A verification succeeds at once, since those stores have no bad blocks; a connection to a server that does not exist fails |
+| `file_support.rs`, `runtime/full_disk.rs`* | Share their set-up, with the same values |
+| Independent check: `commands_grant_*`, `reverted_disk_after_drained` | The first removes `client.pem`, so that it tests the socket. The second cancels the drain first, and another case has the drained server |
 | `check_disk_refusal`, `restart_with_thousands_in_doubt_*`, `old_copy_of_a_data_disk_*`, `damaged_stores.rs`, `failover/recovery.rs`, `failover/placement.rs`, `pause_of_the_home_*`, `outage_of_one_shard_*`, `mount/listings.rs` | The set-up now reaches the state that the assertions need |
 | `flush_reports_a_lost_write_*`, `expired_append_*` | Another fault causes the same loss or abort |
 | `later_write_does_not_hide_a_truncated_file_*` | The write may succeed, but the read must give the same error |
