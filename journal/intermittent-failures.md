@@ -19,7 +19,7 @@ One further chaos run does not count, because an unrelated process signalled one
 | Test | Failures | Cause | Fix |
 |---|---|---|---|
 | `truncations_match_the_model` | 1 | **A loss.** The kernel zeroed a cached write after another node's truncation | [reads-during-resizing](reads-during-resizing.md#zeros-in-place-of-a-write) |
-| The same | 1 | **A wrong size, after that fix.** A `stat` or `lseek` gave the size of a local write, although another node's later truncation had returned. The cause is unknown | None |
+| The same | 1 | **A wrong size.** The history fits an `lseek` after another node's truncation, during which another thread closed a descriptor of the file | [reads-during-resizing](reads-during-resizing.md#a-stale-size-from-lseek) |
 | The same | 1 | One history had 9.8% exact observations, and the test required 10% of each | Such a history is checked, and another is recorded in addition |
 | `chaos_with_growth_and_administration_finds_no_broken_promise` | 1 | **A loss.** `set-replicas 1` kept the copy with unread damage | [verification-before-removal](verification-before-removal.md) |
 | The same | 1 | A shard had no leader. The logs were deleted, but the state fits a forced recovery from a damaged member | Unread damage ends before that round. A failed run keeps its logs |

@@ -44,6 +44,26 @@ A node with such a handle again gets the zeros of the previous section. A window
 arrives between the copy and the WRITE of a write that waited for nothing. FUSE does not announce a write, so only lowering under the
 inode's lock, as `lseek` does, or uncached writes would close it. Neither is built.
 
+## A stale size from `lseek`
+
+`truncations_match_the_model` once got the end of a local write as the size, after another node's later truncation had returned.
+The two fixes above were suspected, but d7b9d99 has the same fault.
+
+`lseek` returns the kernel's size, and an invalidation makes the kernel discard the reply to its GETATTR. So the mount sets that size with
+a `statx` of `/proc/TID/fd/N`. FUSE does not name the descriptor, and the mount took the first one of the same file. If another thread
+closed that one, the `statx` failed and the correction ended. The mount now opens it with `O_PATH`, and uses its own descriptor.
+
+| Stale sizes | d7b9d99 | Before | After |
+|---|---|---|---|
+| A thread duplicates and replaces a descriptor in a loop | 1 of 300 | 1 of 300 | Not run |
+| The descriptor is closed while the correction waits for a READ | Not run | 3 of 3 | 0 of 48 |
+
+The history does not record closes, nor which call read the size. Two unrecorded calls, each a reopen or a sleep, started just before and
+during that call. So this cause is inferred.
+
+The code allowed a second order, which no run has shown. The kernel applies the end of a write when the writer next runs. A remote truncation
+and a correction can both precede that, and the mount then took the size as known. Now it checks any size below the end of the latest local change.
+
 ## A part of an extending write
 
 A `read` gets its size from a GETATTR, and its pages from later READs. A write in between that covers the end of the file shows up to the

@@ -60,3 +60,33 @@ for index, query_size in enumerate([lambda _: None, os.fstat, lambda it: os.prea
     );
     assert_eq!(output, "b'kept'\n".repeat(12));
 }
+
+#[test]
+fn seek_returns_the_truncated_size_while_another_descriptor_is_closed() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_python(
+        r#"
+from concurrent.futures import ThreadPoolExecutor
+executor = ThreadPoolExecutor()
+for size in [4096, 5000, 12071]:
+    with open(f"{SECOND}/{size}", "wb") as file:
+        file.write(b"x" * (1 << 20))
+    # The mount's search of the descriptor table finds the lower number first.
+    other, local = os.open(str(size), os.O_PATH), os.open(str(size), os.O_RDWR)
+    os.truncate(f"{SECOND}/{size}", size)
+    fcntl.flock(local, fcntl.LOCK_SH)
+    with pause_servers("data-0", "data-1"):
+        # The correction of the size selects a descriptor, and then waits for this READ.
+        os.posix_fadvise(local, 0, 4096, os.POSIX_FADV_WILLNEED)
+        time.sleep(0.05)
+        seek = executor.submit(os.lseek, local, 0, os.SEEK_END)
+        time.sleep(0.05)
+        os.close(other)
+        # This makes the kernel discard the reply to the GETATTR of `lseek`.
+        status = executor.submit(os.fstat, local)
+        time.sleep(0.05)
+    print(seek.result(), status.result().st_size)
+"#,
+    );
+    assert_eq!(output, "4096 4096\n5000 5000\n12071 12071\n");
+}

@@ -195,8 +195,8 @@ impl CachedFile {
         size: u64,
     ) -> Result<(), Error> {
         let guard = self.lock_size().await;
-        let Some((descriptor, mut kernel_size)) =
-            self.find_descriptor(caller).and_then(|it| Some((it, it.read_cached_size()?)))
+        let Some((mut kernel_size, descriptor)) =
+            self.find_descriptor(caller).and_then(|it| Some((it.read_cached_size()?, it)))
         else {
             return self.raise_size(size, &guard).await.map(drop);
         };
@@ -254,7 +254,7 @@ impl CachedFile {
     ) -> Option<FileAttr> {
         let attributes = self.record_reply(request, reply);
         let state = self.state.lock();
-        if let Some(&descriptor) = state.lowering_threads.get(&request.thread_id) {
+        if let Some(descriptor) = state.lowering_threads.get(&request.thread_id).cloned() {
             drop(state);
             // The file has grown again, and a higher size would show the padding of cached pages.
             if descriptor.read_cached_size() <= Some(attributes.size) {
@@ -354,7 +354,7 @@ impl CachedFile {
         Some(tokio::task::spawn_blocking(move || {
             let _receiver = receiver;
             run_on_own_thread(|thread_id| {
-                self.state.lock().lowering_threads.insert(thread_id, descriptor);
+                self.state.lock().lowering_threads.insert(thread_id, descriptor.clone());
                 descriptor.request_size();
                 self.state.lock().lowering_threads.remove(&thread_id);
             })

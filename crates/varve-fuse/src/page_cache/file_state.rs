@@ -57,6 +57,9 @@ pub(super) struct FileState {
     stale_count: u64,
     /// In this `ContentState::Stable`, the kernel's size is not above the file's.
     size_version: Option<FileGeneration>,
+    /// The end of the latest local write, or the size of the latest local truncation. The kernel
+    /// applies it when the caller next runs, which may be after a correction to a lower size.
+    latest_change_end: u64,
     /// A store without the real last byte may be running, so a new handle must wait for it.
     pub(super) is_storing_placeholder: bool,
     /// The size that a running store gives the kernel, or 0.
@@ -92,6 +95,7 @@ impl FileState {
             version: None,
             stale_count: 0,
             size_version: None,
+            latest_change_end: 0,
             is_storing_placeholder: false,
             stored_size: 0,
             padding_start: None,
@@ -196,7 +200,9 @@ impl FileState {
     /// Returns whether the kernel has `size`, which is that of `contents`.
     pub(super) fn has_size(&self, size: u64, contents: ContentState) -> bool {
         let version = get_version(contents);
-        version.is_some() && self.size_version == version && size <= self.minimum_size
+        version.is_some()
+            && self.size_version == version
+            && (self.latest_change_end..=self.minimum_size).contains(&size)
     }
 
     pub(super) fn end_size_correction(&mut self, correction: Correction) {
@@ -233,8 +239,16 @@ impl FileState {
         self.minimum_size = self.minimum_size.max(size.min(self.latest_size));
     }
 
+    /// The inode's lock serializes changes of the size, so the kernel has applied the previous one.
+    fn record_change_end(&mut self, end: u64) {
+        if std::mem::replace(&mut self.latest_change_end, end) > self.minimum_size {
+            self.size_version = None;
+        }
+    }
+
     /// Notes a write that the kernel believes to cover `range`.
     pub(super) fn record_write(&mut self, range: Range<u64>) {
+        self.record_change_end(range.end);
         self.latest_size = self.latest_size.max(range.end);
         self.size_time = Some(Instant::now());
         self.confirm_size(range.end);
@@ -243,9 +257,34 @@ impl FileState {
     /// Notes the reply to a truncation by `thread_id`.
     pub(super) fn record_truncation(&mut self, size: u64, thread_id: u32) {
         let time = Instant::now();
+        self.record_change_end(size);
         self.limit_minimum_size(size);
         self.latest_size = size;
         self.size_time = Some(time);
         self.pending_size = Some(PendingSize { size, thread_id, time });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    #[test]
+    fn size_below_the_latest_local_change_is_unknown_after_a_correction() {
+        let changes: [fn(&mut FileState); 2] =
+            [|state| state.record_write(100..200), |state| state.record_truncation(200, 1)];
+        let contents = ContentState::Stable(FileGeneration::default());
+        for record_change in changes {
+            for (size, expected) in [(199, false), (200, true), (201, true)] {
+                let mut state = FileState::new(0, CleanPages::new(Arc::new(Semaphore::new(0))));
+                record_change(&mut state);
+                state.record_size(size, Instant::now());
+                state.confirm_size(size);
+                state.end_size_correction(state.begin_correction(contents));
+                assert_eq!(state.has_size(size, contents), expected, "size {size}");
+            }
+        }
     }
 }

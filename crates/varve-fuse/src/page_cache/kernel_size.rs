@@ -3,11 +3,12 @@
 //! No notification lowers that size, and the mount cannot tell which of its replies the kernel has
 //! discarded. But `statx` can, through the descriptor of a caller that waits for the mount.
 
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use fuser::INodeNo;
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 use varve_proto::Errno;
 
 use crate::own_thread::run_on_own_thread;
@@ -15,14 +16,12 @@ use crate::own_thread::run_on_own_thread;
 /// Each attempt fails if a local write overtakes it.
 pub(super) const MAX_REFRESH_ATTEMPT_COUNT: usize = 32;
 
-/// A caller's descriptor of one file of this mount.
-#[derive(Clone, Copy)]
-pub(crate) struct CallerDescriptor {
-    device: (u32, u32),
-    number: INodeNo,
-    thread_id: u32,
-    descriptor: RawFd,
-}
+/// An `O_PATH` descriptor of a file of this mount, opened through a descriptor of a caller.
+///
+/// A request does not identify the descriptor of its system call. The one that `find` selects may
+/// belong to another thread of the caller's process, which may close it at any time.
+#[derive(Clone)]
+pub(crate) struct CallerDescriptor(Arc<OwnedFd>);
 
 impl CallerDescriptor {
     /// Tries `descriptor_hint` first, and updates it. Returns `None` if the mount may not inspect
@@ -33,35 +32,39 @@ impl CallerDescriptor {
         thread_id: u32,
         descriptor_hint: &AtomicI32,
     ) -> Option<Self> {
-        let check_descriptor = |descriptor| {
-            let candidate = Self { device, number, thread_id, descriptor };
-            candidate.read_cached_size().map(|_| candidate)
+        let open_descriptor = |descriptor: RawFd| {
+            let path = format!("/proc/{thread_id}/fd/{descriptor}");
+            let file =
+                rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+            let candidate = Self(Arc::new(file));
+            let status = candidate.read_status(AtFlags::STATX_DONT_SYNC)?;
+            if (status.stx_dev_major, status.stx_dev_minor) != device || status.stx_ino != number.0
+            {
+                return None;
+            }
+            descriptor_hint.store(descriptor, Relaxed);
+            Some(candidate)
         };
-        check_descriptor(descriptor_hint.load(Relaxed)).or_else(|| {
+        open_descriptor(descriptor_hint.load(Relaxed)).or_else(|| {
             let mut entries = std::fs::read_dir(format!("/proc/{thread_id}/fd")).ok()?.flatten();
-            let found = entries
-                .find_map(|entry| check_descriptor(entry.file_name().to_str()?.parse().ok()?))?;
-            descriptor_hint.store(found.descriptor, Relaxed);
-            Some(found)
+            entries.find_map(|entry| open_descriptor(entry.file_name().to_str()?.parse().ok()?))
         })
     }
 
+    /// Uses a path, because the descriptor table of `run_on_own_thread` lacks the descriptor.
+    fn read_status(&self, flags: AtFlags) -> Option<Statx> {
+        let path = format!("/proc/self/fd/{}", self.0.as_raw_fd());
+        rustix::fs::statx(CWD, path, flags, StatxFlags::INO | StatxFlags::SIZE).ok()
+    }
+
     /// Sends no request to any file system.
-    pub(super) fn read_cached_size(self) -> Option<u64> {
-        self.read_size(AtFlags::STATX_DONT_SYNC)
+    pub(super) fn read_cached_size(&self) -> Option<u64> {
+        Some(self.read_status(AtFlags::STATX_DONT_SYNC)?.stx_size)
     }
 
     /// Makes the kernel send a GETATTR. Call it within `run_on_own_thread`.
-    pub(super) fn request_size(self) -> Option<u64> {
-        self.read_size(AtFlags::STATX_FORCE_SYNC)
-    }
-
-    fn read_size(self, flags: AtFlags) -> Option<u64> {
-        let path = format!("/proc/{}/fd/{}", self.thread_id, self.descriptor);
-        let status =
-            rustix::fs::statx(CWD, path, flags, StatxFlags::INO | StatxFlags::SIZE).ok()?;
-        let device = (status.stx_dev_major, status.stx_dev_minor);
-        (device == self.device && status.stx_ino == self.number.0).then_some(status.stx_size)
+    pub(super) fn request_size(&self) -> Option<u64> {
+        Some(self.read_status(AtFlags::STATX_FORCE_SYNC)?.stx_size)
     }
 
     /// Makes the kernel request the attributes until its size is no older than `size`.
@@ -73,11 +76,14 @@ impl CallerDescriptor {
                     .contains(&self.read_cached_size()?),
             )
         };
-        let refresh =
-            move |_| (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false));
-        let task = tokio::task::spawn_blocking(move || run_on_own_thread(refresh));
+        // The inner closure only borrows the descriptor, because its thread cannot close it.
+        let task = tokio::task::spawn_blocking(move || {
+            run_on_own_thread(|_| {
+                (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false))
+            })
+        });
         if !task.await.map_err(|_| Errno::EIO)?.unwrap_or(false) {
-            tracing::debug!(number = self.number.0, size, "cannot refresh the kernel's file size");
+            tracing::debug!(size, "cannot refresh the kernel's file size");
         }
         Ok(())
     }

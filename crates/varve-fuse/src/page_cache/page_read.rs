@@ -34,7 +34,9 @@ impl PageRead<'_> {
         let mut data = read_data().await?;
         for _ in 0..MAX_REFRESH_ATTEMPT_COUNT {
             let Some((descriptor, kernel_size)) = self.find_size_beyond(&data) else { break };
-            let Some(task) = self.cached_file.clone().start_lowering(descriptor) else { break };
+            let Some(task) = self.cached_file.clone().start_lowering(descriptor.clone()) else {
+                break;
+            };
             wait_for_lowering(task, descriptor, kernel_size).await?;
             // The file may have grown again before the kernel got its size.
             data = read_data().await?;
