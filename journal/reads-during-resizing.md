@@ -40,9 +40,40 @@ wait for one READ, the write goes first and its bytes are zeroed. This order is 
 | No such lowering while a handle writes through the pages, and a `stat` reply is discarded during their READ | 0 of 170 | 0 of 170 | 4 of 470 |
 | **Also, a `read` corrects the size only after the running READs** | 0 of 170 | 0 of 170 | 0 of 470 |
 
-A node with such a handle again gets the zeros of the previous section. A window also remains, which no test has hit: a lower size that
-arrives between the copy and the WRITE of a write that waited for nothing. FUSE does not announce a write, so only lowering under the
-inode's lock, as `lseek` does, or uncached writes would close it. Neither is built.
+A lower size can also arrive between the copy and the WRITE of a write that waited for nothing. FUSE does not announce a write, so no timing
+of replies prevents that. But a write holds the inode's lock. The mount now holds that lock while it lowers the size, and makes the kernel discard
+the caller's own reply. The lock also excludes a local truncation, during which the kernel discards every size.
+
+| Way to get the lock | Result |
+|---|---|
+| `lseek` | Not built. It needs an open file, and so the permission to open it |
+| A SETATTR that changes nothing | Not built. The kernel applies its size even after a later store |
+| Uncached writes | Not built. They end shared mappings, or allow them on every node |
+| **A `removexattr` whose reply the mount delays** | It needs only an `O_PATH` descriptor |
+
+A caller in `lseek` holds the lock already, which `/proc/TID/syscall` shows. Any other such caller waits for a timeout of 1 s.
+
+| Lost writes | d7b9d99 | Without the lock | With it |
+|---|---|---|---|
+| A write races with an `fstat` or a `read` | 3 of 847 | 1 of 953 | 0 of 1,143 |
+| A page fault on the write's second buffer delays its WRITE | Not run | 3 of 3 | 0 of 39 |
+
+Two orders remain, and no run has shown either. A request by path needs a descriptor, which the mount looks for in the caller and in the
+latest opener with `O_RDWR`. Without one, it lets the kernel apply the reply: discarding all replies would keep an old size and mode indefinitely.
+And a caller can be preempted with its reply for the whole of the first such `open`, because FUSE does not report that a reply has been applied.
+
+### Why a writer's node can still read padding
+
+Let a short READ hold the last page, and let a write wait for that page with the inode's lock. Let any other reply overtake the READ,
+so that the kernel ignores its length. The mount then has three choices:
+
+| Choice | Consequence |
+|---|---|
+| Reply, and lower the size afterwards | The reader may copy the padding first |
+| Lower the size first. The lock is unavailable until the READ ends | The kernel zeroes the page after the write has filled it |
+| Fail the READ | The reader gets an error, unless the READ was read-ahead |
+
+The mount cannot see whether a write waits. So while a handle writes through the pages, it takes the first choice, which loses nothing.
 
 ## A stale size from `lseek`
 
@@ -55,11 +86,14 @@ closed that one, the `statx` failed and the correction ended. The mount now open
 
 | Stale sizes | d7b9d99 | Before | After |
 |---|---|---|---|
-| A thread duplicates and replaces a descriptor in a loop | 1 of 300 | 1 of 300 | Not run |
+| A thread duplicates and replaces a descriptor in a loop | 1 of 300 | 1 of 300 | 0 of 300 |
 | The descriptor is closed while the correction waits for a READ | Not run | 3 of 3 | 0 of 48 |
 
 The history does not record closes, nor which call read the size. Two unrecorded calls, each a reopen or a sleep, started just before and
 during that call. So this cause is inferred.
+
+The first version passed that descriptor to `statx` on a thread with its own descriptor table, so no discarded correction was repeated.
+The byte model failed in 2 of about 30 runs. All calls now use `/proc/self/fd/N`.
 
 The code allowed a second order, which no run has shown. The kernel applies the end of a write when the writer next runs. A remote truncation
 and a correction can both precede that, and the mount then took the size as known. Now it checks any size below the end of the latest local change.

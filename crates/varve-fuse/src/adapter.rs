@@ -31,6 +31,7 @@ use crate::file::{OpenRequest, WriteMode};
 use crate::file_system::FileSystem;
 use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
+use crate::own_thread::is_own_thread;
 use crate::page_cache::{AttributeRequest, RequestType};
 use crate::reply::{Reply, XattrReply};
 use crate::socket::connect_caller;
@@ -372,6 +373,12 @@ impl Filesystem for Adapter {
     }
 
     fn removexattr(&self, request: &Request, number: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if is_own_thread(request.pid()) {
+            let wait = self.file_system.files.page_cache.serve_lock_request(number, request.pid());
+            // After a success, the kernel would send an `inotify` event.
+            let operation = wait.map(|()| Err(Errno::ENODATA.into()));
+            return self.dispatcher.run_operation(request, MetadataRead, reply, operation);
+        }
         self.run_xattr_change(request, number, name, XattrChange::Remove, reply);
     }
 

@@ -14,11 +14,13 @@ mod cached_file;
 mod clean_pages;
 mod deferred_stores;
 mod file_state;
+mod inode_lock;
 mod kernel_size;
 mod notifier;
 mod page_read;
 mod readers;
 mod recent_sizes;
+mod size_reduction;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,7 +39,9 @@ pub(crate) use self::file_state::PageAccess;
 use self::notifier::KernelNotifier;
 pub(crate) use self::page_read::PageRead;
 use self::recent_sizes::RecentSizes;
+use self::size_reduction::SizeReduction;
 use crate::attributes::ReplyAttributes;
+use crate::own_thread::is_own_thread;
 
 /// Bound on the copies of pages, over all files.
 const MAX_CLEAN_PAGE_BYTES: usize = 256 << 20;
@@ -137,6 +141,9 @@ impl PageCache {
         let mut state = file.state.lock();
         let keeps_pages = state.may_have_pages();
         state.add_handle(access, reader);
+        if access == PageAccess::Writable {
+            state.writer_thread_id = Some(thread_id);
+        }
         if reader.is_some() {
             table.latest_inputs.insert(thread_id, number);
             self.open_signal.notify_one();
@@ -163,12 +170,37 @@ impl PageCache {
                 None => None,
             }
         };
-        if let Some(attributes) = file.and_then(|file| file.try_prepare_reply(request, reply)) {
-            return attributes;
+        let thread_id = request.thread_id;
+        let (attributes, file) = match file
+            .and_then(|file| Some((file.try_prepare_reply(request, reply)?, file)))
+        {
+            Some(prepared) => prepared,
+            None => {
+                // The reference makes an open wait for the notifications.
+                let reference = self.add_reference(reply.ino, PageAccess::None, None, thread_id);
+                (
+                    Box::pin(reference.file.prepare_growth(request, reply)).await,
+                    reference.file.clone(),
+                )
+            }
+        };
+        // The kernel applies the reply to a change under the inode's lock.
+        if request.kind != RequestType::Change
+            && file.state.lock().may_zero_write(attributes.size)
+            && !is_own_thread(thread_id)
+        {
+            let reduction = SizeReduction { file: &file, thread_id, size: attributes.size };
+            Box::pin(reduction.prepare_reply()).await;
         }
-        // The reference makes an open wait for the notifications.
-        let reference = self.add_reference(reply.ino, PageAccess::None, None, request.thread_id);
-        Box::pin(reference.file.prepare_growth(request, reply)).await
+        attributes
+    }
+
+    /// Serves the REMOVEXATTR with which the mount's thread `thread_id` locks an inode.
+    pub(crate) async fn serve_lock_request(&self, number: INodeNo, thread_id: u32) {
+        let file = self.table.lock().find_file(number);
+        if let Some(file) = file {
+            file.inode_lock.serve_request(thread_id).await;
+        }
     }
 
     /// Notes a write that has not passed through the kernel.

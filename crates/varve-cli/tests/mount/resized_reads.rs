@@ -90,3 +90,38 @@ for size in [4096, 5000, 12071]:
     );
     assert_eq!(output, "4096 4096\n5000 5000\n12071 12071\n");
 }
+
+#[test]
+fn write_that_has_filled_the_last_page_keeps_its_bytes_when_the_size_is_lowered() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_python(
+        r#"
+import mmap
+from concurrent.futures import ThreadPoolExecutor
+executor = ThreadPoolExecutor()
+queries = {
+    "fstat": lambda: os.fstat(local),
+    "stat": lambda: os.stat("stat"),
+    "read": lambda: os.pread(local, 1, 1 << 20),
+}
+for name, query_size in queries.items():
+    for path, byte in [(name, b"x"), (f"{name}-source", b"y")]:
+        with open(f"{SECOND}/{path}", "wb") as file:
+            file.write(byte * (1 << 20))
+    source = mmap.mmap(os.open(f"{name}-source", os.O_RDONLY), 4096, prot=mmap.PROT_READ)
+    local = os.open(name, os.O_RDWR)
+    os.truncate(f"{SECOND}/{name}", 100)
+    # With valid pages, `read` does not invalidate the page of the write.
+    fcntl.flock(local, fcntl.LOCK_SH)
+    with pause_servers("data-0", "data-1"):
+        # The kernel fills the first page, and then waits in a page fault on `source`.
+        write = executor.submit(os.pwritev, local, [b"y" * 4096, source], 0)
+        time.sleep(0.1)
+        query = executor.submit(query_size)
+        time.sleep(0.1)
+    query.result()
+    print(name, write.result(), open(f"{SECOND}/{name}", "rb").read().count(b"y"))
+"#,
+    );
+    assert_eq!(output, "fstat 8192 8192\nstat 8192 8192\nread 8192 8192\n");
+}

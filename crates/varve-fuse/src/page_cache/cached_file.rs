@@ -15,16 +15,18 @@ use varve_proto::{Attributes, ContentState, Errno, FileHandle, FileKind, InodeId
 
 use super::deferred_stores::DeferredStores;
 use super::file_state::FileState;
+use super::inode_lock::{InodeGuard, InodeLock};
 use super::kernel_size::CallerDescriptor;
 use super::notifier::KernelNotifier;
 use super::readers::Readers;
+use super::size_reduction::SizeReduction;
 use crate::attributes::{ReplyAttributes, read_attributes};
 use crate::convert::convert_attributes;
 use crate::errno::report_stale_inode;
 use crate::own_thread::{is_own_thread, run_on_own_thread};
 
 /// Bound on the wait of a `stat` for notifications, which may need a dead data server.
-const STAT_DELAY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STAT_DELAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long, a caller is taken to have applied its reply.
 const CALLER_WAKEUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Each attempt fails if a truncation overtakes it.
@@ -38,7 +40,7 @@ type SizeGuard = Arc<OwnedRwLockWriteGuard<()>>;
 pub(crate) struct AttributeRequest {
     pub(super) thread_id: u32,
     start_time: Instant,
-    kind: RequestType,
+    pub(super) kind: RequestType,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +90,8 @@ pub(crate) struct CachedFile {
     client: Client,
     notifier: Arc<KernelNotifier>,
     pub(super) state: Mutex<FileState>,
+    /// Acquired before `size_order`, as by `lseek`.
+    pub(super) inode_lock: InodeLock,
     /// Held exclusively to correct the kernel's size, and shared to invalidate all pages.
     size_order: Arc<RwLock<()>>,
     /// Has a receiver per task of `start_lowering`. That cannot wait for `size_order`, whose holder
@@ -98,7 +102,8 @@ pub(crate) struct CachedFile {
     /// Each READ into the page cache holds this shared.
     running_reads: RwLock<()>,
     is_refreshing: AtomicBool,
-    pending_descriptor_hint: AtomicI32,
+    /// For `HandleCaller`, if a request has no handle.
+    pub(super) descriptor_hint: AtomicI32,
 }
 
 impl CachedFile {
@@ -113,17 +118,18 @@ impl CachedFile {
             client,
             notifier,
             state: Mutex::new(state),
+            inode_lock: InodeLock::default(),
             size_order: Arc::default(),
             running_lowerings: watch::Sender::new(()),
             deferred_stores: DeferredStores::default(),
             readers: Readers::default(),
             running_reads: RwLock::default(),
             is_refreshing: AtomicBool::new(false),
-            pending_descriptor_hint: AtomicI32::new(-1),
+            descriptor_hint: AtomicI32::new(-1),
         }
     }
 
-    async fn read_attributes(&self) -> Result<Attributes, Error> {
+    pub(super) async fn read_attributes(&self) -> Result<Attributes, Error> {
         let start_time = Instant::now();
         let file = FileHandle { inode: InodeId(self.number.0), kind: FileKind::Regular };
         let result = read_attributes(&self.client, Node::File(file)).await;
@@ -208,12 +214,34 @@ impl CachedFile {
             kernel_size = descriptor.read_cached_size().unwrap_or(size);
         }
         if needs_refresh {
-            // A write may be waiting for the pages of a running READ. See `start_lowering`.
-            drop(self.running_reads.write().await);
-            descriptor.refresh_size(size).await?;
+            drop(guard);
+            let reduction = SizeReduction { file: self, thread_id: caller.thread_id, size };
+            return reduction.reduce_size(&descriptor).await;
         }
         self.state.lock().confirm_size(size);
         Ok(())
+    }
+
+    /// Gives the kernel a size that is no older than `size`. Returns false if it discards each one.
+    pub(super) async fn refresh_size(
+        &self,
+        descriptor: &CallerDescriptor,
+        size: u64,
+        inode_guard: Option<InodeGuard>,
+    ) -> Result<bool, Errno> {
+        let guard = self.lock_size().await;
+        // A write may be waiting for the pages of a running READ. See `start_lowering`.
+        drop(self.running_reads.write().await);
+        let is_refreshed =
+            descriptor.clone().refresh_size(size, (guard.clone(), inode_guard)).await?;
+        if is_refreshed {
+            self.state.lock().confirm_size(size);
+        }
+        Ok(is_refreshed)
+    }
+
+    pub(super) fn discard_pending_attributes(&self) {
+        self.notifier.discard_pending_attributes(self.number);
     }
 
     /// Drops stale pages and raises the kernel's size. A short READ then lowers one that is too high.
@@ -258,7 +286,7 @@ impl CachedFile {
             drop(state);
             // The file has grown again, and a higher size would show the padding of cached pages.
             if descriptor.read_cached_size() <= Some(attributes.size) {
-                self.notifier.discard_pending_attributes(self.number);
+                self.discard_pending_attributes();
             }
             return Some(attributes);
         }
@@ -267,7 +295,7 @@ impl CachedFile {
             && !is_own_thread(request.thread_id)
             && self.running_reads.try_write().is_err()
         {
-            self.notifier.discard_pending_attributes(self.number);
+            self.discard_pending_attributes();
         }
         let may_grow = reply.size > state.get_minimum_size()
             || state.direct_extension_count > 0 && state.may_use_pages();
@@ -293,7 +321,7 @@ impl CachedFile {
             if !is_change
                 && (attributes.size != reply.size || state.modify_time != Some(reply.mtime))
             {
-                self.notifier.discard_pending_attributes(self.number);
+                self.discard_pending_attributes();
             }
         }
         attributes
@@ -426,7 +454,7 @@ impl CachedFile {
     /// Avoids a store once the kernel has applied the size, since a mapping may then use that byte.
     fn confirm_pending_size(&self) {
         let Some(pending) = self.state.lock().pending_size else { return };
-        let descriptor_hint = &self.pending_descriptor_hint;
+        let descriptor_hint = &self.descriptor_hint;
         let caller = HandleCaller { thread_id: pending.thread_id, descriptor_hint };
         let read_kernel_size = || self.find_descriptor(caller)?.read_cached_size();
         if pending.time.elapsed() > CALLER_WAKEUP_TIMEOUT
@@ -503,7 +531,7 @@ impl CachedFile {
             let mut state = self.state.lock();
             state.record_short_read(end);
             if state.get_latest_size() > end {
-                self.notifier.discard_pending_attributes(self.number);
+                self.discard_pending_attributes();
             }
         }
         Ok(data)

@@ -68,6 +68,10 @@ pub(super) struct FileState {
     pub(super) padding_start: Option<u64>,
     /// The kernel's size is at least this, whichever replies it has discarded.
     minimum_size: u64,
+    /// The kernel's size is at most this, whichever replies it has applied.
+    maximum_size: u64,
+    /// The thread that last opened a `PageAccess::Writable` handle.
+    pub(super) writer_thread_id: Option<u32>,
     pub(super) pending_size: Option<PendingSize>,
     /// The latest size that the kernel was given, and when.
     latest_size: u64,
@@ -100,6 +104,8 @@ impl FileState {
             stored_size: 0,
             padding_start: None,
             minimum_size,
+            maximum_size: minimum_size,
+            writer_thread_id: None,
             pending_size: None,
             latest_size: minimum_size,
             size_time: None,
@@ -120,6 +126,7 @@ impl FileState {
             self.readable_files.retain(|file| file.strong_count() > 0);
         }
         self.readable_files.push(Arc::downgrade(reader));
+        self.maximum_size = self.maximum_size.max(reader.get_size());
         if !self.may_have_pages {
             self.version = get_version(reader.get_content_state());
             // With no write or notification to overtake it, the open's lookup has set the size.
@@ -214,6 +221,15 @@ impl FileState {
         self.minimum_size
     }
 
+    /// Returns whether a reply with `size` may make the kernel zero the bytes of a cached write.
+    pub(super) fn may_zero_write(&self, size: u64) -> bool {
+        size < self.maximum_size && self.may_have_dirty_pages()
+    }
+
+    pub(super) fn reset_maximum_size(&mut self, kernel_size: u64) {
+        self.maximum_size = kernel_size.max(self.latest_size).max(self.latest_change_end);
+    }
+
     pub(super) fn get_latest_size(&self) -> u64 {
         self.latest_size
     }
@@ -221,6 +237,7 @@ impl FileState {
     /// Notes a `size` that was read after `start_time`, and that the kernel may apply.
     pub(super) fn record_size(&mut self, size: u64, start_time: Instant) {
         self.limit_minimum_size(size);
+        self.maximum_size = self.maximum_size.max(size);
         // A slow request may have read its size before the file grew.
         if size >= self.latest_size || Some(start_time) > self.size_time {
             self.latest_size = size;
@@ -236,6 +253,7 @@ impl FileState {
 
     /// Notes that the kernel has had at least `size` since it was recorded.
     pub(super) fn confirm_size(&mut self, size: u64) {
+        self.maximum_size = self.maximum_size.max(size);
         self.minimum_size = self.minimum_size.max(size.min(self.latest_size));
     }
 
@@ -258,6 +276,7 @@ impl FileState {
     pub(super) fn record_truncation(&mut self, size: u64, thread_id: u32) {
         let time = Instant::now();
         self.record_change_end(size);
+        self.maximum_size = size;
         self.limit_minimum_size(size);
         self.latest_size = size;
         self.size_time = Some(time);

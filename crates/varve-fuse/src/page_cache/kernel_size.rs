@@ -51,10 +51,13 @@ impl CallerDescriptor {
         })
     }
 
-    /// Uses a path, because the descriptor table of `run_on_own_thread` lacks the descriptor.
+    /// All calls use this path, because the table of `run_on_own_thread` lacks the descriptor.
+    fn format_path(&self) -> String {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd())
+    }
+
     fn read_status(&self, flags: AtFlags) -> Option<Statx> {
-        let path = format!("/proc/self/fd/{}", self.0.as_raw_fd());
-        rustix::fs::statx(CWD, path, flags, StatxFlags::INO | StatxFlags::SIZE).ok()
+        rustix::fs::statx(CWD, self.format_path(), flags, StatxFlags::INO | StatxFlags::SIZE).ok()
     }
 
     /// Sends no request to any file system.
@@ -67,8 +70,19 @@ impl CallerDescriptor {
         Some(self.read_status(AtFlags::STATX_FORCE_SYNC)?.stx_size)
     }
 
+    /// Makes the kernel lock the inode and send a REMOVEXATTR. Call it within `run_on_own_thread`.
+    pub(super) fn request_xattr_removal(&self) {
+        // The kernel checks no permission for the `system` namespace.
+        _ = rustix::fs::removexattr(self.format_path(), "system.varve.lock");
+    }
+
     /// Makes the kernel request the attributes until its size is no older than `size`.
-    pub(super) async fn refresh_size(self, size: u64) -> Result<(), Errno> {
+    /// Returns false if it discards every reply. The requests hold `guards` even if the future is dropped.
+    pub(super) async fn refresh_size(
+        self,
+        size: u64,
+        guards: impl Send + 'static,
+    ) -> Result<bool, Errno> {
         let is_refreshed = move || {
             let current_size = self.request_size()?;
             Some(
@@ -78,13 +92,11 @@ impl CallerDescriptor {
         };
         // The inner closure only borrows the descriptor, because its thread cannot close it.
         let task = tokio::task::spawn_blocking(move || {
+            let _guards = guards;
             run_on_own_thread(|_| {
                 (0..MAX_REFRESH_ATTEMPT_COUNT).any(|_| is_refreshed() != Some(false))
             })
         });
-        if !task.await.map_err(|_| Errno::EIO)?.unwrap_or(false) {
-            tracing::debug!(size, "cannot refresh the kernel's file size");
-        }
-        Ok(())
+        task.await.ok().and_then(Result::ok).ok_or(Errno::EIO)
     }
 }
