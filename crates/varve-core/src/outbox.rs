@@ -1,7 +1,7 @@
 //! Everything that leaves the shard: log records and messages.
 //!
 //! The output rule is enforced here: a message waits until the log is durable through every
-//! record that it depends on.
+//! record that it depends on. Only for early frames does the driver enforce it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -42,6 +42,7 @@ struct HeldMessage {
     position: LogPosition,
     recipients: Recipients,
     byte_count: usize,
+    may_leave_early: bool,
 }
 
 /// The unsent messages of one connection.
@@ -67,6 +68,17 @@ struct Queues {
 }
 
 impl Queues {
+    fn new(shard: ShardId, connected_peers: ShardSet, settings: &Settings) -> Self {
+        let peers = ShardSet::from_count(MAX_SHARD_COUNT).iter();
+        Self {
+            shard,
+            frame_bytes: settings.frame_bytes,
+            peers: peers.map(|peer| connected_peers.contains(peer).then(Queue::default)).collect(),
+            clients: FxHashMap::default(),
+            ready: Vec::new(),
+        }
+    }
+
     #[inline]
     fn get_queue(&mut self, destination: Destination) -> Option<&mut Queue> {
         match destination {
@@ -124,6 +136,8 @@ impl Queues {
 
 pub(crate) struct Outbox {
     queues: Queues,
+    /// Empty outside `take_early_frames`.
+    early_queues: Queues,
     /// The records after `taken`.
     batch: Vec<u8>,
     taken: LogPosition,
@@ -142,23 +156,19 @@ pub(crate) struct Outbox {
     /// In the order of their positions.
     held: VecDeque<HeldMessage>,
     held_bytes: Vec<u8>,
+    /// The prefixes of `held` and `held_bytes` that `take_early_frames` has scanned.
+    scanned_message_count: usize,
+    scanned_byte_count: usize,
     pub(crate) update_request_count: u64,
     pub(crate) shipped_record_count: u64,
 }
 
 impl Outbox {
     pub(crate) fn new(shard: ShardId, position: LogPosition, settings: &Settings) -> Self {
-        let peers = (0..MAX_SHARD_COUNT)
-            .map(|index| (index == shard.to_index()).then(Queue::default))
-            .collect();
+        let other_shards = ShardSet::from_count(MAX_SHARD_COUNT) - shard.into();
         Self {
-            queues: Queues {
-                shard,
-                frame_bytes: settings.frame_bytes,
-                peers,
-                clients: FxHashMap::default(),
-                ready: Vec::new(),
-            },
+            queues: Queues::new(shard, shard.into(), settings),
+            early_queues: Queues::new(shard, other_shards, settings),
             batch: Vec::new(),
             write_start_time: MonotonicTime::NEVER,
             last_write_duration: Duration::ZERO,
@@ -172,6 +182,8 @@ impl Outbox {
             batch_start_time: MonotonicTime::default(),
             held: VecDeque::new(),
             held_bytes: Vec::new(),
+            scanned_message_count: 0,
+            scanned_byte_count: 0,
             update_request_count: 0,
             shipped_record_count: 0,
         }
@@ -235,11 +247,11 @@ impl Outbox {
         let start = self.batch.len();
         self.append_transaction(record);
         for (peer, message) in preceding_messages {
-            self.send_to_peers(peer, &message, SendPolicy::AfterSync);
+            self.send_to_peers(peer, &message, SendPolicy::DeliverAfterSync);
         }
         self.held_bytes.extend_from_slice(&self.batch[start..]);
         let voters = Recipients::Voters(record.header.get_voters());
-        self.hold_message(voters, self.batch.len() - start, SendPolicy::AfterSync);
+        self.hold_message(voters, self.batch.len() - start, SendPolicy::DeliverAfterSync);
     }
 
     /// Makes the records appended so far due for a flush.
@@ -256,8 +268,9 @@ impl Outbox {
             position: self.get_end_position(),
             recipients,
             byte_count,
+            may_leave_early: policy == SendPolicy::DeliverAfterSync,
         });
-        if policy == SendPolicy::AfterSync {
+        if policy != SendPolicy::AfterLazySync {
             self.request_flush();
         }
     }
@@ -367,8 +380,38 @@ impl Outbox {
                 recipients => self.queues.push_bytes(recipients, bytes),
             }
             start += message.byte_count;
+            self.scanned_message_count = self.scanned_message_count.saturating_sub(1);
         }
         self.held_bytes.drain(..start);
+        self.scanned_byte_count = self.scanned_byte_count.saturating_sub(start);
+    }
+
+    /// See [`crate::ShardStateMachine::take_early_frames`].
+    pub(crate) fn take_early_frames(
+        &mut self,
+        mut send_frame: impl FnMut(ShardId, LogPosition, &[u8]),
+    ) {
+        let unscanned = self.held.range_mut(self.scanned_message_count..);
+        for message in unscanned.take_while(|message| message.position <= self.taken) {
+            if message.may_leave_early {
+                let bytes = &self.held_bytes[self.scanned_byte_count..][..message.byte_count];
+                self.early_queues.push_bytes(message.recipients, bytes);
+                message.recipients = Recipients::Peers(ShardSet::EMPTY);
+            }
+            self.scanned_message_count += 1;
+            self.scanned_byte_count += message.byte_count;
+        }
+        while let Some(destination @ Destination::Peer(peer)) = self.early_queues.ready.pop() {
+            let queue = self.early_queues.get_queue(destination).expect("a ready queue exists");
+            queue.full_frames.drain(..).for_each(|frame| send_frame(peer, self.taken, &frame));
+            if !queue.frame.is_empty() {
+                send_frame(peer, self.taken, &queue.frame);
+                queue.frame.clear();
+            }
+            self.update_request_count += u64::from(queue.prepare_count > 0);
+            self.shipped_record_count += std::mem::take(&mut queue.prepare_count);
+            (queue.backlog_bytes, queue.is_reported) = (0, false);
+        }
     }
 
     pub(crate) fn get_log_latency(&self) -> Duration {

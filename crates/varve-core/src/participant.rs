@@ -130,7 +130,7 @@ impl PrepareTask {
         let id = self.record.header.id;
         context.database.engine.log_refusal(id, &mut context.outbox);
         let vote = PeerMessage::Refusal { sequence: id.sequence, cause };
-        context.outbox.send_to_peers(id.coordinator, &vote, SendPolicy::AfterSync);
+        context.outbox.send_to_peers(id.coordinator, &vote, SendPolicy::DeliverAfterSync);
     }
 
     /// Call it after the record is appended and before it is locked, so that the vote follows.
@@ -145,7 +145,7 @@ impl PrepareTask {
             let update = EncodedLeaseUpdate::new(&update);
             let message = PeerMessage::LeaseUpdate { sequence: *sequence, update };
             let coordinator = self.record.header.id.coordinator;
-            context.outbox.send_to_peers(coordinator, &message, SendPolicy::AfterSync);
+            context.outbox.send_to_peers(coordinator, &message, SendPolicy::DeliverAfterSync);
         }
     }
 

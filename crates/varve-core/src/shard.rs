@@ -535,6 +535,18 @@ impl ShardStateMachine {
         self.fatal_error.is_none() && self.context.outbox.take_frame(destination, output)
     }
 
+    /// Passes `send_frame` each frame of records and votes that wait only for batches which the
+    /// driver has taken, with its peer and a position. Without this call, `take_frame` returns them later.
+    ///
+    /// The peer must receive these frames in order, after the earlier ones of `take_frame`, only
+    /// once the log is durable through the position, and before any frame that is taken after
+    /// `handle_log_durable` has reported that.
+    pub fn take_early_frames(&mut self, send_frame: impl FnMut(ShardId, LogPosition, &[u8])) {
+        if self.fatal_error.is_none() {
+            self.context.outbox.take_early_frames(send_frame);
+        }
+    }
+
     pub fn pop_store_request(&mut self) -> Option<StoreRequest> {
         self.context.store_requests.pop_front()
     }

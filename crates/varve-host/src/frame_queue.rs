@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use varve_proto::{MetadataServerId, PeerTraffic};
+use varve_proto::{MetadataServerId, MonotonicTime, PeerTraffic};
 
 /// An empty queue keeps at most this much memory. A server has thousands of clients.
 const PEER_RETAINED_BYTES: usize = 1 << 20;
@@ -26,6 +26,17 @@ struct FrameQueue {
     /// Offset in `bytes` of the first frame.
     start: usize,
     lengths: VecDeque<usize>,
+    /// The endpoint has been listed as ready since the queue was last empty.
+    is_ready: bool,
+}
+
+impl FrameQueue {
+    #[inline]
+    fn push_frame(&mut self, append_payload: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        append_payload(&mut self.bytes);
+        self.lengths.push_back(self.bytes.len() - start);
+    }
 }
 
 /// One queue for each open connection.
@@ -33,6 +44,8 @@ struct FrameQueue {
 pub(crate) struct FrameQueues {
     queues: FxHashMap<Endpoint, FrameQueue>,
     ready: Vec<Endpoint>,
+    /// The queues that hold only deferred frames, each with its deadline, earliest first.
+    deferred: VecDeque<(Endpoint, MonotonicTime)>,
 }
 
 impl FrameQueues {
@@ -56,12 +69,42 @@ impl FrameQueues {
         append_payload: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(queue) = self.queues.get_mut(&endpoint) else { return };
-        if queue.lengths.is_empty() {
+        if !std::mem::replace(&mut queue.is_ready, true) {
             self.ready.push(endpoint);
+            if !queue.lengths.is_empty() {
+                self.deferred.retain(|(other, _)| *other != endpoint);
+            }
         }
-        let start = queue.bytes.len();
-        append_payload(&mut queue.bytes);
-        queue.lengths.push_back(queue.bytes.len() - start);
+        queue.push_frame(append_payload);
+    }
+
+    /// Like [`Self::push_frame`], but the frame waits until `deadline` for another one.
+    pub(crate) fn push_deferred_frame(
+        &mut self,
+        endpoint: Endpoint,
+        deadline: MonotonicTime,
+        append_payload: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let Some(queue) = self.queues.get_mut(&endpoint) else { return };
+        if queue.lengths.is_empty() {
+            self.deferred.push_back((endpoint, deadline));
+        }
+        queue.push_frame(append_payload);
+    }
+
+    pub(crate) fn get_next_deadline(&self) -> MonotonicTime {
+        self.deferred.front().map_or(MonotonicTime::NEVER, |&(_, deadline)| deadline)
+    }
+
+    pub(crate) fn release_due_frames(&mut self, now: MonotonicTime) {
+        while let Some((endpoint, _)) = self.deferred.pop_front_if(|(_, time)| *time <= now) {
+            if let Some(queue) = self.queues.get_mut(&endpoint)
+                && !queue.lengths.is_empty()
+                && !std::mem::replace(&mut queue.is_ready, true)
+            {
+                self.ready.push(endpoint);
+            }
+        }
     }
 
     pub(crate) fn drain_ready_endpoints(&mut self) -> impl Iterator<Item = Endpoint> {
@@ -75,6 +118,7 @@ impl FrameQueues {
         output.extend_from_slice(&queue.bytes[queue.start..][..length]);
         queue.start += length;
         if queue.lengths.is_empty() {
+            queue.is_ready = false;
             queue.start = 0;
             queue.bytes.clear();
             queue.bytes.shrink_to(match endpoint {

@@ -6,6 +6,7 @@ mod storage;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use varve_core::{FatalError, ProtocolError, Replacement, ShardStateMachine};
 use varve_proto::codec::decode_value;
 use varve_proto::{
@@ -18,6 +19,7 @@ pub use self::recovery::RejectedCopy;
 use crate::client_router::ClientRouter;
 use crate::client_window::ClientWindow;
 use crate::context::Context;
+use crate::direct_ack::{DirectAckMessage, LogPrefix, SyncReporter, send_early_frame};
 use crate::empty_disk::{self, EmptyDisk};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
@@ -68,6 +70,7 @@ pub struct Host {
     clients: ClientRouter,
     client_window: ClientWindow,
     peers: PeerRouter,
+    sync_reporter: SyncReporter,
     monitor: ShardMonitor,
     protocol_errors: Vec<(Endpoint, ProtocolError)>,
     fatal_error: Option<HostError>,
@@ -100,6 +103,7 @@ impl Host {
             clients: ClientRouter::new(config.settings.client_queue_bytes),
             client_window: ClientWindow::new(config.settings.client_window_packet_count),
             peers: PeerRouter::new(config.server),
+            sync_reporter: SyncReporter::default(),
             monitor: ShardMonitor::default(),
             rollbacks: BTreeMap::new(),
             protocol_errors: Vec::new(),
@@ -149,6 +153,7 @@ impl Host {
             .get_next_deadline()
             .min(self.get_store_deadline())
             .min(self.client_window.get_next_deadline())
+            .min(self.context.queues.get_next_deadline())
     }
 
     /// Runs the timers, and starts what the input since the last call has made possible.
@@ -175,10 +180,34 @@ impl Host {
         self.update_leaders();
         self.clients.send_due_redirects(&mut self.context);
         self.client_window.send_due_echo(&mut self.context);
-        let logs = &self.context.logs;
-        for (&shard, led) in &mut self.shards.0 {
-            led.update_progress(logs.get_durable_position(shard), logs.get_lease(shard));
+        self.publish_log_progress();
+        self.context.queues.release_due_frames(self.context.now);
+    }
+
+    /// Passes the logs' progress to the led shards, and to the servers that hold early frames.
+    fn publish_log_progress(&mut self) {
+        let Self { peers, shards, context, .. } = self;
+        self.sync_reporter.send_due_reports(peers, shards, context);
+        let mut durable_prefixes = SmallVec::<[_; 8]>::new();
+        for (&shard, led) in &mut shards.0 {
+            let position = context.logs.get_durable_position(shard);
+            if position > led.durable_position {
+                let durable = LogPrefix { shard, epoch: led.epoch, position };
+                led.early_sender.announce_durability(durable, context);
+                durable_prefixes.push(durable);
+            }
+            led.update_progress(position, context.logs.get_lease(shard));
+            let awaited = context.logs.replicator.iterate_awaited(to_group(shard), led.epoch);
+            led.set_early_sending(awaited.count() > 1);
         }
+        for durable in durable_prefixes {
+            peers.handle_durable_prefix(durable, shards);
+        }
+    }
+
+    /// Returns, for each shard, the log prefix of its latest early frame that was delivered here.
+    pub fn iterate_delivered_prefixes(&self) -> impl Iterator<Item = LogPrefix> {
+        self.peers.iterate_delivered_prefixes()
     }
 
     /// Tells the led shards of changed leaders, so that they spread witnesses and stripes over servers.
@@ -409,6 +438,20 @@ impl Host {
                 let destination = Leadership { shard: destination, epoch };
                 self.peers.deliver_frame(peer, source, destination, frame, &mut self.shards);
             }
+            HostMessage::EarlyFrame { stamp, destination, epoch, frame } => {
+                self.context.logs.replicator.record_contact(peer);
+                let destination = Leadership { shard: destination, epoch };
+                self.peers.hold_frame(peer, stamp, destination, frame, &mut self.shards);
+            }
+            HostMessage::DirectAck(DirectAckMessage::ReportRequest { prefix, receivers }) => {
+                self.sync_reporter.add_request(prefix, receivers)
+            }
+            HostMessage::DirectAck(DirectAckMessage::Reports(reports)) => {
+                self.peers.handle_sync_reports(peer, reports, &mut self.shards)
+            }
+            HostMessage::DirectAck(DirectAckMessage::Durable(prefix)) => {
+                self.peers.handle_durable_prefix(prefix, &mut self.shards)
+            }
             HostMessage::Relay(message) => {
                 self.clients.handle_relay_message(peer, message, &self.shards, &mut self.context)
             }
@@ -521,7 +564,7 @@ impl Host {
 
     #[inline]
     fn handle_shard_message(&mut self, leadership: Leadership, message: Output, payload: &[u8]) {
-        let shard = leadership.shard;
+        let Leadership { shard, epoch } = leadership;
         match message {
             Output::ChannelOpened(channel) => {
                 let Self { clients, shards, context, .. } = self;
@@ -551,6 +594,16 @@ impl Host {
                     &mut self.shards,
                     &mut self.context.queues,
                 );
+            }
+            Output::EarlyFrame(link, position) => {
+                let Self { peers, shards, context, .. } = self;
+                let prefix = LogPrefix { shard, epoch, position };
+                send_early_frame(prefix, link, payload, peers, shards, context);
+            }
+            Output::EarlyFramesEnd(position) => {
+                let sender = &mut self.shards.get_shard(shard).early_sender;
+                let prefix = LogPrefix { shard, epoch, position };
+                sender.request_reports(prefix, &mut self.sync_reporter, &mut self.context);
             }
             Output::PeerError(link, error) => {
                 if let Some(peer) = self.peers.find_server(link) {

@@ -7,6 +7,7 @@ use varve_core::{Reachability, ShardReport};
 use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
 
 use crate::Leadership;
+use crate::direct_ack::EarlySender;
 use crate::shard::{ChannelId, ClientEvent, Input, LeaderLease, MessageBatch};
 
 /// A shorter extension of the lease is not worth an iteration of the shard.
@@ -27,10 +28,12 @@ pub(crate) struct LedShard {
     /// The shard's latest report, and the count of the server's heartbeats since then.
     pub(crate) report: Option<ShardReport>,
     pub(crate) missed_heartbeat_count: u32,
+    pub(crate) early_sender: EarlySender,
     /// The values last sent to the shard.
     pub(crate) reachability: Reachability,
     pub(crate) durable_position: LogPosition,
     pub(crate) lease: LeaderLease,
+    is_sending_early: bool,
 }
 
 impl LedShard {
@@ -49,6 +52,8 @@ impl LedShard {
             reachability: Reachability::default(),
             durable_position: log_end,
             lease: LeaderLease::default(),
+            early_sender: EarlySender::default(),
+            is_sending_early: false,
         }
     }
 
@@ -65,6 +70,12 @@ impl LedShard {
         }
         self.queued_client_bytes += event.get_queue_bytes(frame);
         self.input.push_payload(Input::Client(channel, event), frame);
+    }
+
+    pub(crate) fn set_early_sending(&mut self, is_enabled: bool) {
+        if std::mem::replace(&mut self.is_sending_early, is_enabled) != is_enabled {
+            self.input.push_message(Input::SetEarlySending(is_enabled));
+        }
     }
 
     /// Tells the shard of the values that have changed.

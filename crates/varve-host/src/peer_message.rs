@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use varve_proto::codec::append_encoded;
-use varve_proto::{LeaderEpoch, MetadataServerId, PeerTraffic, ShardId};
+use varve_proto::{LeaderEpoch, MetadataServerId, MonotonicTime, PeerTraffic, ShardId};
 use varve_replica::StorageReport;
 
+use crate::direct_ack::{DirectAckMessage, Stamp};
 use crate::frame_queue::FrameQueues;
 use crate::monitor::ShardProgress;
 use crate::{ChunkLocation, CopyRequest, CopyResponse, Endpoint, RelayMessage, StoreId, TableId};
@@ -42,6 +43,15 @@ pub enum HostMessage<'a> {
     EchoResponse {
         packet_count: u64,
     },
+    /// A `ShardFrame` that the receiver holds until the condition in `stamp` is met.
+    EarlyFrame {
+        stamp: Stamp,
+        destination: ShardId,
+        epoch: LeaderEpoch,
+        #[serde(with = "serde_bytes")]
+        frame: &'a [u8],
+    },
+    DirectAck(DirectAckMessage),
 }
 
 /// Moves the contents of stores.
@@ -91,18 +101,36 @@ pub enum TransferMessage {
 impl HostMessage<'_> {
     #[inline]
     pub(crate) fn send_to(&self, server: MetadataServerId, queues: &mut FrameQueues) {
-        let traffic = match self {
+        let endpoint = Endpoint::Peer(server, self.get_traffic());
+        queues.push_frame(endpoint, |output| append_encoded(self, output));
+    }
+
+    /// Sends the message before the next one on its connection, or else at `deadline`.
+    pub(crate) fn send_deferred(
+        &self,
+        server: MetadataServerId,
+        deadline: MonotonicTime,
+        queues: &mut FrameQueues,
+    ) {
+        let endpoint = Endpoint::Peer(server, self.get_traffic());
+        queues.push_deferred_frame(endpoint, deadline, |output| append_encoded(self, output));
+    }
+
+    #[inline]
+    fn get_traffic(&self) -> PeerTraffic {
+        match self {
             Self::EmptyDisk
             | Self::Relay(_)
             | Self::EchoRequest { .. }
             | Self::EchoResponse { .. }
             | Self::ShardFrame { .. }
+            | Self::EarlyFrame { .. }
+            | Self::DirectAck(_)
             | Self::ShardStarted { .. }
             | Self::ShardStopped { .. } => PeerTraffic::Commit,
             Self::Replication(message) => message.get_traffic(),
             Self::Progress(_) => PeerTraffic::Control,
             Self::Transfer(_) => PeerTraffic::Bulk,
-        };
-        queues.push_frame(Endpoint::Peer(server, traffic), |output| append_encoded(self, output));
+        }
     }
 }

@@ -2,12 +2,15 @@
 //!
 //! A server announces its running shards on each connection. Two shards are linked while each
 //! one's server has the other's announcement, and knows of no later epoch. Announcements and frames
-//! share a connection, so a link keeps its order, and loses frames only when it ends.
+//! share a connection, so a link keeps its order, and loses frames only when it ends. Early frames
+//! wait here, and other frames overtake them until their leader knows them to be durable.
 
 use varve_proto::limits::MAX_SHARD_COUNT;
 use varve_proto::{LeaderEpoch, MetadataServerId, ShardId};
+use varve_replica::SyncReport;
 
 use crate::Leadership;
+use crate::direct_ack::{HeldFrames, LogPrefix, Stamp};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::LedShards;
 use crate::peer_message::HostMessage;
@@ -29,6 +32,8 @@ pub(crate) struct PeerRouter {
     connected_servers: Vec<MetadataServerId>,
     /// By shard index.
     routes: Vec<Route>,
+    /// By the index of their source.
+    held_frames: Vec<HeldFrames>,
 }
 
 impl PeerRouter {
@@ -37,6 +42,7 @@ impl PeerRouter {
             server,
             connected_servers: Vec::new(),
             routes: vec![Route::default(); MAX_SHARD_COUNT],
+            held_frames: (0..MAX_SHARD_COUNT).map(|_| HeldFrames::default()).collect(),
         }
     }
 
@@ -87,6 +93,9 @@ impl PeerRouter {
         queues: &mut FrameQueues,
     ) {
         self.remove_route(shard, self.server, shards);
+        for held in &mut self.held_frames {
+            held.drop_frames(|destination| destination.shard == shard);
+        }
         for &server in &self.connected_servers {
             HostMessage::ShardStopped { shard }.send_to(server, queues);
         }
@@ -108,6 +117,7 @@ impl PeerRouter {
             link_number: route.link_number + 1,
             is_stalled: false,
         };
+        self.held_frames[peer.to_index()].drop_frames(|_| true);
         for (_, led) in shards.iterate_running().filter(|(shard, _)| *shard != peer) {
             led.input.push_message(Input::ConnectPeer(LinkId { peer, number: route.link_number }));
         }
@@ -122,6 +132,7 @@ impl PeerRouter {
         let route = self.routes.get_mut(peer.to_index());
         let Some(route) = route.filter(|route| route.server == Some(server)) else { return };
         route.server = None;
+        self.held_frames[peer.to_index()].drop_frames(|_| true);
         for (_, led) in shards.iterate_running().filter(|(shard, _)| *shard != peer) {
             led.input.push_message(Input::DisconnectPeer(peer));
         }
@@ -185,10 +196,85 @@ impl PeerRouter {
         frame: &[u8],
         shards: &mut LedShards,
     ) {
-        if self.routes.get(source.to_index()).is_some_and(|route| route.server == Some(server))
+        if self.has_route(source, server)
             && let Some(led) = shards.find_leadership(destination)
         {
             led.input.push_payload(Input::PeerFrame(source), frame);
         }
+    }
+
+    #[inline]
+    fn has_route(&self, shard: ShardId, server: MetadataServerId) -> bool {
+        self.routes.get(shard.to_index()).is_some_and(|route| route.server == Some(server))
+    }
+
+    #[inline]
+    pub(crate) fn send_stamped_frame(
+        &mut self,
+        stamp: Stamp,
+        link: LinkId,
+        frame: &[u8],
+        shards: &mut LedShards,
+        queues: &mut FrameQueues,
+    ) {
+        let Some(server) = self.find_server(link) else { return };
+        let epoch = self.routes[link.peer.to_index()].epoch;
+        if server == self.server {
+            self.hold_frame(server, stamp, Leadership { shard: link.peer, epoch }, frame, shards);
+        } else {
+            HostMessage::EarlyFrame { stamp, destination: link.peer, epoch, frame }
+                .send_to(server, queues);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn hold_frame(
+        &mut self,
+        server: MetadataServerId,
+        stamp: Stamp,
+        destination: Leadership,
+        frame: &[u8],
+        shards: &mut LedShards,
+    ) {
+        let source = stamp.prefix.shard;
+        if self.has_route(source, server) && shards.find_leadership(destination).is_some() {
+            self.update_held(source, shards, |held| held.push_frame(stamp, destination, frame));
+        }
+    }
+
+    pub(crate) fn handle_sync_reports(
+        &mut self,
+        server: MetadataServerId,
+        reports: impl IntoIterator<Item = (ShardId, SyncReport)>,
+        shards: &mut LedShards,
+    ) {
+        for (source, report) in reports {
+            self.update_held(source, shards, |held| held.record_report(server, report));
+        }
+    }
+
+    pub(crate) fn handle_durable_prefix(&mut self, durable: LogPrefix, shards: &mut LedShards) {
+        self.update_held(durable.shard, shards, |held| held.record_announcement(durable));
+    }
+
+    /// Calls `update` on the held frames of `source`, and delivers those that are then durable.
+    #[inline]
+    fn update_held(
+        &mut self,
+        source: ShardId,
+        shards: &mut LedShards,
+        update: impl FnOnce(&mut HeldFrames),
+    ) {
+        let Some(held) = self.held_frames.get_mut(source.to_index()) else { return };
+        update(held);
+        while let Some((destination, frame)) = held.pop_durable_frame() {
+            if let Some(led) = shards.find_leadership(destination) {
+                led.input.push_payload(Input::PeerFrame(source), &frame);
+            }
+        }
+    }
+
+    pub(crate) fn iterate_delivered_prefixes(&self) -> impl Iterator<Item = LogPrefix> {
+        self.held_frames.iter().filter_map(HeldFrames::get_delivered_prefix)
     }
 }

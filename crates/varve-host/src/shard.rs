@@ -47,6 +47,7 @@ pub struct Shard {
     server: ShardStateMachine,
     /// The state machine sends nothing from this time on.
     lease_end: MonotonicTime,
+    is_sending_early: bool,
     connections: FxHashMap<ChannelId, ConnectionId>,
     channels: FxHashMap<ConnectionId, Channel>,
     /// By shard index: the number of the open link.
@@ -66,6 +67,7 @@ impl Shard {
         Self {
             server,
             lease_end: MonotonicTime::default(),
+            is_sending_early: false,
             connections: FxHashMap::default(),
             channels: FxHashMap::default(),
             links: vec![None; MAX_SHARD_COUNT],
@@ -199,6 +201,7 @@ impl Shard {
                 self.server.record_lease_renewal(lease.output_end);
                 self.server.set_leader_lease(lease.grant_end);
             }
+            Input::SetEarlySending(is_enabled) => self.is_sending_early = is_enabled,
             Input::StoreResult(result) => self.server.handle_store_result(result),
             Input::Call(call) => call(&mut self.server),
         }
@@ -312,6 +315,22 @@ impl Shard {
         // The only check of the leader lease. Without it, another server may already lead the shard.
         if now < self.lease_end {
             self.take_frames(output);
+            if self.is_sending_early {
+                self.take_early_frames(output);
+            }
+        }
+    }
+
+    fn take_early_frames(&mut self, output: &mut MessageBatch<Output>) {
+        let mut end_position = None;
+        self.server.take_early_frames(|peer, position, frame| {
+            if let Some(number) = self.links[peer.to_index()] {
+                output.push_payload(Output::EarlyFrame(LinkId { peer, number }, position), frame);
+                end_position = Some(position);
+            }
+        });
+        if let Some(position) = end_position {
+            output.push_message(Output::EarlyFramesEnd(position));
         }
     }
 

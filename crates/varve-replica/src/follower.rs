@@ -18,6 +18,12 @@ struct Progress {
     send_time: u64,
 }
 
+impl Progress {
+    fn get_acknowledged_position(self, log: &ReplicaLog) -> LogPosition {
+        self.matched_position.min(log.get_synced_position())
+    }
+}
+
 pub(crate) struct Follower {
     group: GroupId,
     /// The highest epoch that this replica knows of.
@@ -115,6 +121,11 @@ impl Follower {
         }
     }
 
+    /// Returns the position that an acknowledgement would have now.
+    pub(crate) fn get_acknowledged_position(&self, log: &ReplicaLog) -> Option<LogPosition> {
+        self.progress.map(|progress| progress.get_acknowledged_position(log))
+    }
+
     pub(crate) fn send_acknowledgement(
         &self,
         member: Member,
@@ -122,7 +133,7 @@ impl Follower {
         environment: &mut Environment,
     ) {
         let Some(progress) = self.progress else { return };
-        let position = progress.matched_position.min(log.get_synced_position());
+        let position = progress.get_acknowledged_position(log);
         log.raise_durable_position(position.min(progress.leader_durable_position));
         let message = FollowerMessage::Acknowledge { position, send_time: progress.send_time };
         self.send_message(member, message, environment);

@@ -68,6 +68,10 @@ impl Leader {
         self.epoch
     }
 
+    pub(crate) fn iterate_awaited_followers(&self) -> impl Iterator<Item = Member> {
+        self.in_sync_set.iterate_awaited()
+    }
+
     pub(crate) fn confirm_disk(&mut self) {
         self.is_confirmed = true;
     }

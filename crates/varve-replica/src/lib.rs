@@ -34,7 +34,7 @@ pub use admin::*;
 pub use effect::{Effect, Write};
 pub use log::{Batch, LogPoint};
 pub use map::{ClusterMap, GroupEntry, GroupId, Member, ServerState};
-pub use message::Message;
+pub use message::{Message, SyncReport};
 pub use recovery::RecoverySource;
 pub use replicator::Replicator;
 pub use settings::*;

@@ -29,6 +29,15 @@ impl Message {
     }
 }
 
+/// States that a replica's `incarnation` has synced the log of the leader of `epoch` through
+/// `position`, and knew of no later epoch. It is an acknowledgement that any server can count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncReport {
+    pub incarnation: u64,
+    pub epoch: LeaderEpoch,
+    pub position: LogPosition,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Body {
     Heartbeat {

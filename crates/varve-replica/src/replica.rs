@@ -10,7 +10,7 @@ use crate::environment::Environment;
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::log::{LogSummary, ReplicaLog};
-use crate::message::{FollowerMessage, LeaderMessage};
+use crate::message::{FollowerMessage, LeaderMessage, SyncReport};
 use crate::recovery::RejectedCopy;
 use crate::storage::StoreCondition;
 use crate::surplus::SurplusCheck;
@@ -240,6 +240,20 @@ impl Replica {
                 None => self.follower.send_acknowledgement(self.member, log, environment),
             }
         }
+    }
+
+    pub(crate) fn iterate_awaited(&self, epoch: LeaderEpoch) -> impl Iterator<Item = Member> {
+        let leader = self.leader.iter().filter(move |leader| leader.get_epoch() == epoch);
+        leader.flat_map(|leader| leader.iterate_awaited_followers().chain([self.member]))
+    }
+
+    pub(crate) fn create_sync_report(&self) -> Option<SyncReport> {
+        let log = self.log.as_ref()?;
+        let (epoch, position) = match &self.leader {
+            Some(leader) => (leader.get_epoch(), log.get_synced_position()),
+            None => (self.follower.get_epoch(), self.follower.get_acknowledged_position(log)?),
+        };
+        Some(SyncReport { incarnation: self.member.incarnation, epoch, position })
     }
 
     pub(crate) fn handle_connection(

@@ -15,7 +15,7 @@ use crate::environment::Environment;
 use crate::health::Health;
 use crate::log::ReplicaLog;
 use crate::map::{MapChange, format_servers};
-use crate::message::{Body, LeaderMessage};
+use crate::message::{Body, LeaderMessage, SyncReport};
 use crate::placement::Placement;
 use crate::register::{Acceptor, Proposals, Proposer, RegisterMessage};
 use crate::replica::{DiskState, Replica};
@@ -434,6 +434,21 @@ impl Replicator {
     /// members. A checkpoint must not go beyond it.
     pub fn get_durable_position(&self, group: GroupId) -> LogPosition {
         self.get_log(group).map(ReplicaLog::get_durable_position).unwrap_or_default()
+    }
+
+    /// Returns the replicas that must sync the group's present log for it to be durable, this one and
+    /// joining ones included. Returns none unless this server leads the group in `epoch`.
+    pub fn iterate_awaited(
+        &self,
+        group: GroupId,
+        epoch: LeaderEpoch,
+    ) -> impl Iterator<Item = Member> {
+        self.get_replica(group).into_iter().flat_map(move |replica| replica.iterate_awaited(epoch))
+    }
+
+    /// Returns `None` unless this server leads the group, or its log is matched with a leader's.
+    pub fn create_sync_report(&self, group: GroupId) -> Option<SyncReport> {
+        self.get_replica(group)?.create_sync_report()
     }
 
     /// Returns the time before which the group's state machine may send output.

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use serde::Deserialize;
 use varve_core::{LogRecord, PeerMessage};
-use varve_host::{HostMessage, LogEntry};
+use varve_host::{HostMessage, LogEntry, LogPrefix};
 use varve_proto::codec::{decode_next, decode_value};
 use varve_proto::{
     ChangeBody, ChannelHeader, ClientMessage, DataReply, DataRequest, LogPosition, SectionKind,
@@ -21,12 +21,14 @@ pub fn decode_all<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<
     })
 }
 
-/// Returns the encoded records in a batch of a physical log, with their shards.
-pub(crate) fn decode_log_batch(batch: &[u8]) -> impl Iterator<Item = (ShardId, &[u8])> {
+/// Returns the encoded records in a batch of a physical log, each after the prefix that it extends.
+pub(crate) fn decode_log_batch(batch: &[u8]) -> impl Iterator<Item = (LogPrefix, &[u8])> {
     // Only a batch of disk version 1 needs the first two arguments.
     let entries = LogEntry::decode_batch(ShardId::default(), LogPosition::default(), batch);
     entries.expect("the encoding is valid").into_iter().filter_map(|entry| match entry {
-        LogEntry::Records { shard, records, .. } => Some((shard, records)),
+        LogEntry::Records { shard, epoch, position, records } => {
+            Some((LogPrefix { shard, epoch, position }, records))
+        }
         _ => None,
     })
 }
@@ -68,6 +70,10 @@ pub(crate) fn describe_frame(source: Machine, destination: Machine, frame: &[u8]
     } else if let (Machine::Server(_), Machine::Server(_)) = (source, destination) {
         return match decode_value(frame).expect("the encoding is valid") {
             HostMessage::ShardFrame { frame, .. } => describe_messages(source, destination, frame),
+            HostMessage::EarlyFrame { stamp, frame, .. } => {
+                [vec![describe_value(stamp)], describe_messages(source, destination, frame)]
+                    .concat()
+            }
             message => vec![describe_value(message)],
         };
     }

@@ -1,7 +1,7 @@
 //! What surrounds the machines: the scheduler, the network and the observers of their output.
 
 use varve_core::LogRecord;
-use varve_host::{Host, Leadership, LogReplay};
+use varve_host::{Host, Leadership, LogPrefix, LogReplay};
 use varve_proto::codec::decode_next;
 use varve_proto::{MetadataServerId, MetadataServerSet, ShardId};
 
@@ -47,7 +47,7 @@ impl Environment {
         self.last_log_write = (self.last_log_write.0 + 1, server);
         self.scheduler.update_digest(batch);
         if self.scheduler.is_tracing {
-            for (shard, records) in decode_log_batch(batch) {
+            for (LogPrefix { shard, .. }, records) in decode_log_batch(batch) {
                 for record in describe_records(records) {
                     trace!(self.scheduler, "server {server} writes for shard {shard}: {record}");
                 }
@@ -56,8 +56,11 @@ impl Environment {
     }
 
     pub(crate) fn observe_durable_batch(&mut self, batch: &[u8]) {
-        for (shard, records) in decode_log_batch(batch) {
-            self.observe_durable_records(shard, records);
+        for (start, records) in decode_log_batch(batch) {
+            self.observe_durable_records(start.shard, records);
+            if self.config.may_have_replicas() {
+                self.replica_audit.record_synced_batch(start, records);
+            }
         }
     }
 
@@ -92,8 +95,7 @@ impl Environment {
             map.groups.get(shard.to_index()).is_none_or(|entry| entry.epoch.0 == 0)
         });
         let shards = host.iterate_leaderships().map(|it| it.shard).chain(own_shard);
-        for shard in shards.filter(|_| self.config.may_have_replicas()) {
-            let mut records = self.replica_audit.take_new_records(shard, host);
+        let mut audit_records = |shard, mut records: &[u8]| {
             while self.config.is_auditing && !records.is_empty() {
                 let start = records;
                 if let LogRecord::Started { .. } = decode_next(&mut records).expect("it is valid") {
@@ -101,6 +103,12 @@ impl Environment {
                 }
                 self.audit.observe_records(shard, &start[..start.len() - records.len()]);
             }
+        };
+        for shard in shards.filter(|_| self.config.may_have_replicas()) {
+            audit_records(shard, self.replica_audit.take_new_records(shard, host));
+        }
+        for prefix in host.iterate_delivered_prefixes() {
+            audit_records(prefix.shard, self.replica_audit.take_delivered_records(prefix));
         }
         // The audit names a shard, but faults apply to its server.
         self.audit.last_acceptor = self.audit.last_acceptor.and(Some(server)).or(last_acceptor);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use varve_core::{Config, Replay, ShardState, StartError, compute_state_digest};
-use varve_host::{Host, LogReplay};
+use varve_host::{Host, LogPrefix, LogReplay};
 use varve_proto::{LeaderEpoch, LogPosition, ShardId, ShardSet};
 use varve_replica::GroupId;
 use varve_txn::coverage::record_mark;
@@ -16,6 +16,10 @@ pub(crate) struct ReplicaAudit {
     logs: BTreeMap<ShardId, Vec<u8>>,
     /// The latest epoch in each of those logs.
     epochs: BTreeMap<ShardId, LeaderEpoch>,
+    /// The end of each epoch's records in those logs.
+    epoch_ends: BTreeMap<(ShardId, LeaderEpoch), LogPosition>,
+    /// The batches beyond those logs that some disk has synced, by epoch and start.
+    synced_batches: BTreeMap<ShardId, BTreeMap<(LeaderEpoch, usize), Vec<u8>>>,
     /// The digest of each checkpoint that some replica has written.
     digests: BTreeMap<(ShardId, LogPosition), u64>,
     /// The base from which replay must reproduce the next checkpoint.
@@ -40,12 +44,51 @@ impl ReplicaAudit {
         let start = log.len();
         let end = host.get_durable_position(shard);
         if end.0 > start as u64 {
+            if let Some(point) =
+                host.get_replicator().get_log_point(group, LogPosition(start as u64))
+                && let Some(&epoch) = self.epochs.get(&shard)
+            {
+                assert_eq!(
+                    point.epoch, epoch,
+                    "a leader of shard {shard} replaced durable records"
+                );
+            }
             let batches = host.get_batches(shard, LogPosition(start as u64));
             for batch in batches.iter().take_while(|batch| batch.position < end) {
                 log.extend_from_slice(&batch.bytes);
                 self.epochs.insert(shard, batch.epoch);
+                self.epoch_ends.insert((shard, batch.epoch), end.min(batch.get_end().position));
             }
             log.truncate(end.0 as usize);
+        }
+        &log[start..]
+    }
+
+    /// Notes that one disk has `records`, which follow `start`.
+    pub(crate) fn record_synced_batch(&mut self, start: LogPrefix, records: &[u8]) {
+        let durable_bytes = self.logs.get(&start.shard).map_or(0, Vec::len);
+        let batches = self.synced_batches.entry(start.shard).or_default();
+        batches.entry((start.epoch, start.position.0 as usize)).or_insert_with(|| records.to_vec());
+        batches.retain(|(_, start), records| start + records.len() > durable_bytes);
+    }
+
+    /// Returns the records that the receiver of an early frame for `prefix` is the first to count
+    /// as durable.
+    pub(crate) fn take_delivered_records(&mut self, prefix: LogPrefix) -> &[u8] {
+        let LogPrefix { shard, epoch, position } = prefix;
+        let epoch_end = self.epoch_ends.entry((shard, epoch)).or_default();
+        if position <= *epoch_end {
+            return &[];
+        }
+        assert_eq!(self.epochs[&shard], epoch, "a frame was delivered for the lost {prefix:?}");
+        *epoch_end = position;
+        let log = self.logs.entry(shard).or_default();
+        let start = log.len();
+        while log.len() < position.0 as usize {
+            let Some(records) = self.synced_batches[&shard].get(&(epoch, log.len())) else {
+                panic!("a frame was delivered for {prefix:?}, which is on no disk");
+            };
+            log.extend_from_slice(records);
         }
         &log[start..]
     }

@@ -16,6 +16,8 @@ const SCRIPTED_TESTS: &[&str] =
     &["--package=varve-sim", "--test=simulation", "--", "--skip=seeds::"];
 const OVERLOAD_TESTS: &[&str] =
     &["--package=varve-sim", "--test=simulation", "--", "admission::", "overload::", "renewals::"];
+const DIRECT_ACK_TESTS: &[&str] =
+    &["--package=varve-host", "--package=varve-sim", "--lib", "--test=simulation", "direct_ack::"];
 const STORE_TESTS: &[&str] = &["--package=varve-objects", "--test=store"];
 const REPLICA_TESTS: &[&str] = &["--package=varve-replica", "--test=replication"];
 
@@ -76,6 +78,9 @@ fn load_bugs() -> Result<Vec<SeededBug>> {
     bugs.extend(
         overload_bugs.into_iter().map(|bug| SeededBug { own_tests: Some(OVERLOAD_TESTS), ..bug }),
     );
+    let direct_ack_table = include_str!("../seeded-direct-ack-bugs.toml");
+    let direct_ack_bugs = toml::from_str::<Table>(direct_ack_table)?.bug.into_iter();
+    bugs.extend(direct_ack_bugs.map(|bug| SeededBug { own_tests: Some(DIRECT_ACK_TESTS), ..bug }));
     let replica_table =
         fs::read_to_string(get_workspace().join("crates/varve-replica/seeded-bugs.toml"))?;
     bugs.extend(toml::from_str::<Table>(&replica_table)?.bug.into_iter().map(|bug| SeededBug {

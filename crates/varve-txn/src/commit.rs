@@ -69,7 +69,7 @@ impl<P> Engine<P> {
             effects.send_engine_message(
                 coordinator.into(),
                 EngineMessage::Prepared { sequence },
-                SendPolicy::AfterSync,
+                SendPolicy::DeliverAfterSync,
             );
         }
     }
@@ -117,7 +117,7 @@ impl<P> Engine<P> {
         }
     }
 
-    /// Logs a refusal. The caller reports it with [`SendPolicy::AfterSync`].
+    /// Logs a refusal. The caller reports it with [`SendPolicy::DeliverAfterSync`].
     pub fn log_refusal(&mut self, id: TransactionId, effects: &mut impl Effects) {
         self.log_record(EngineRecord::Outcome { id, outcome: Outcome::Abort }, effects);
     }

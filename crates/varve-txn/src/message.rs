@@ -144,6 +144,9 @@ pub enum SendPolicy {
     AfterSync,
     /// As `AfterSync`, but the message does not make a log flush due.
     AfterLazySync,
+    /// As `AfterSync`, but the message may wait on the receiver's server instead of this one. It may
+    /// then overtake earlier messages of the two policies above.
+    DeliverAfterSync,
 }
 
 /// The engine's outputs.

@@ -67,6 +67,8 @@ pub(crate) enum Input {
     /// The log is on every in-sync replica up to this position.
     LogDurable(LogPosition),
     SetLease(LeaderLease),
+    /// Whether the shard should output early frames. They save a hop only if it has followers.
+    SetEarlySending(bool),
     StoreResult(StoreResult),
     Call(ServerCall),
 }
@@ -81,6 +83,10 @@ pub(crate) enum Output {
     /// This many bytes of clients' frames have left the shard's queue.
     ClientBytesHandled(usize),
     PeerFrame(LinkId),
+    /// The peer must not receive it before the log is durable through this position.
+    EarlyFrame(LinkId, LogPosition),
+    /// Follows the early frames with this position.
+    EarlyFramesEnd(LogPosition),
     PeerError(LinkId, ProtocolError),
     LogBatch,
     StoreRequest(StoreRequest),

@@ -77,6 +77,10 @@ impl InSyncSet {
         self.iterate_listed().all(|follower| follower.is_restarted)
     }
 
+    pub(super) fn iterate_awaited(&self) -> impl Iterator<Item = Member> {
+        self.followers.iter().map(|follower| follower.member)
+    }
+
     fn is_awaited(&self, member: Member) -> bool {
         self.followers.iter().any(|follower| follower.member == member)
     }

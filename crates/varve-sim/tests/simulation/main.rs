@@ -3,6 +3,7 @@
 mod admission;
 mod contention;
 mod crash_points;
+mod direct_ack;
 mod disks;
 mod exchange;
 mod file_support;

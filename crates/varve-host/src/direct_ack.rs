@@ -1,0 +1,47 @@
+//! Direct acknowledgements: records and votes travel while their log batch is being replicated.
+//!
+//! The leader sends such an *early frame* with a [`Stamp`]. Each replica that the stamp names
+//! reports its fsync to the receiving server, which holds the frame until all have reported or the
+//! leader announces that the batch is durable. No shard sees a message before its batch is durable.
+
+mod held_frames;
+mod reporter;
+mod sender;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use varve_proto::{LeaderEpoch, LogPosition, MetadataServerSet, ShardId};
+use varve_replica::{Member, SyncReport};
+
+pub(crate) use self::held_frames::HeldFrames;
+pub(crate) use self::reporter::SyncReporter;
+pub(crate) use self::sender::{EarlySender, send_early_frame};
+
+/// The log of the leader of `shard` in `epoch`, up to `position`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPrefix {
+    pub shard: ShardId,
+    pub epoch: LeaderEpoch,
+    pub position: LogPosition,
+}
+
+/// The condition for the delivery of an early frame: `prefix` is durable.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stamp {
+    pub(crate) prefix: LogPrefix,
+    /// The leader, and each follower that it awaited after appending `prefix`. A follower that it
+    /// awaits later becomes a member only with the whole log up to then.
+    members: SmallVec<[Member; 4]>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum DirectAckMessage {
+    /// From a leader to a follower: report to `receivers` once `prefix` is synced.
+    ReportRequest {
+        prefix: LogPrefix,
+        receivers: MetadataServerSet,
+    },
+    Reports(SmallVec<[(ShardId, SyncReport); 4]>),
+    /// From a leader. It precedes each frame that the shard sends after it has learned this.
+    Durable(LogPrefix),
+}

@@ -1,0 +1,93 @@
+//! A leader's part: stamps early frames, requests the reports, and announces durability.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use varve_proto::MetadataServerSet;
+
+use super::{DirectAckMessage, LogPrefix, Stamp, SyncReporter};
+use crate::HostMessage;
+use crate::context::Context;
+use crate::led_shards::LedShards;
+use crate::peer_router::PeerRouter;
+use crate::shard::LinkId;
+use crate::shard_logs::to_group;
+
+/// How long an announcement waits for another frame to share its packet. Its receiver needs it only
+/// if a report is lost or late.
+const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(10);
+
+/// Sends a `frame` that depends on `prefix`, which the leader has appended.
+#[inline]
+pub(crate) fn send_early_frame(
+    prefix: LogPrefix,
+    link: LinkId,
+    frame: &[u8],
+    peers: &mut PeerRouter,
+    shards: &mut LedShards,
+    context: &mut Context,
+) {
+    let led = shards.get_shard(prefix.shard);
+    // Possible after a lapse of the leader lease. No further announcement would follow.
+    if prefix.position <= led.durable_position {
+        return peers.send_frame(prefix.shard, link, frame, shards, &mut context.queues);
+    }
+    let Some(receiver) = peers.find_server(link) else { return };
+    let awaited = context.logs.replicator.iterate_awaited(to_group(prefix.shard), prefix.epoch);
+    let members = SmallVec::from_iter(awaited);
+    // The replica has stopped leading, so the link is about to end.
+    if members.is_empty() {
+        return;
+    }
+    led.early_sender.receivers.insert(receiver);
+    peers.send_stamped_frame(Stamp { prefix, members }, link, frame, shards, &mut context.queues);
+}
+
+/// The servers that hold the early frames of one leadership.
+#[derive(Default)]
+pub(crate) struct EarlySender {
+    /// Of the frames since the last [`Self::request_reports`].
+    receivers: MetadataServerSet,
+    /// In the order of their positions.
+    unannounced: VecDeque<(LogPrefix, MetadataServerSet)>,
+}
+
+impl EarlySender {
+    /// Follows the early frames for `prefix`. A request shares the packet of its log batch.
+    pub(crate) fn request_reports(
+        &mut self,
+        prefix: LogPrefix,
+        reporter: &mut SyncReporter,
+        context: &mut Context,
+    ) {
+        let receivers = std::mem::take(&mut self.receivers);
+        self.unannounced.push_back((prefix, receivers));
+        let request = HostMessage::DirectAck(DirectAckMessage::ReportRequest { prefix, receivers });
+        let group = to_group(prefix.shard);
+        for member in context.logs.replicator.iterate_awaited(group, prefix.epoch) {
+            if member.server == context.config.server {
+                reporter.add_request(prefix, receivers);
+            } else {
+                request.send_to(member.server, &mut context.queues);
+            }
+        }
+    }
+
+    /// Tells the other servers that hold frames within `durable`. The shard must learn of `durable`
+    /// afterwards, so that none of its later frames overtakes those.
+    pub(crate) fn announce_durability(&mut self, durable: LogPrefix, context: &mut Context) {
+        let mut receivers = MetadataServerSet::EMPTY;
+        while let Some((_, servers)) =
+            self.unannounced.pop_front_if(|(prefix, _)| prefix.position <= durable.position)
+        {
+            receivers = receivers | servers;
+        }
+        receivers.remove(context.config.server);
+        let deadline = context.now + MAX_ANNOUNCEMENT_DELAY;
+        let announcement = HostMessage::DirectAck(DirectAckMessage::Durable(durable));
+        for receiver in receivers.iter() {
+            announcement.send_deferred(receiver, deadline, &mut context.queues);
+        }
+    }
+}
