@@ -4,6 +4,7 @@
 //! durable once it is on this server's disk. Such a server needs no peer to start.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use varve_proto::{LeaderEpoch, LogPosition, MonotonicTime, ShardId};
@@ -109,7 +110,7 @@ impl ShardLogs {
         self.unsynced_writes.push_back(self.physical.get_end_position());
     }
 
-    pub(crate) fn handle_log_durable(&mut self, position: LogPosition) {
+    pub(crate) fn handle_log_durable(&mut self, position: LogPosition, sync_duration: Duration) {
         for log in self.unreplicated.values_mut() {
             while let Some((_, end)) = log.unsynced.pop_front_if(|(end, _)| *end <= position) {
                 log.synced_position = end;
@@ -118,7 +119,7 @@ impl ShardLogs {
         let write_count = self.unsynced_writes.partition_point(|&end| end <= position);
         if write_count > 0 {
             self.unsynced_writes.drain(..write_count);
-            self.replicator.handle_writes_durable(write_count);
+            self.replicator.handle_writes_durable(write_count, sync_duration);
         }
     }
 

@@ -265,9 +265,9 @@ impl EventLoop {
 
     fn handle_event(&mut self, event: Event) -> Result<()> {
         match event {
-            Event::LogDurable { position, buffer } => {
+            Event::LogDurable { position, sync_duration, buffer } => {
                 self.log_buffer = Some(buffer);
-                self.host.handle_log_durable(position);
+                self.host.handle_log_durable(position, sync_duration);
             }
             Event::JobResults(results) => {
                 results.into_iter().for_each(|result| self.host.handle_job_result(result));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -17,6 +18,7 @@ pub(crate) enum Event {
     /// `buffer` is the written batch, returned for reuse.
     LogDurable {
         position: LogPosition,
+        sync_duration: Duration,
         buffer: Vec<u8>,
     },
     JobResults(Vec<JobResult>),

@@ -141,9 +141,9 @@ impl Appender {
             Err(LogError::Full) => return Ok(Some(batch)),
             result => result?,
         };
-        let batch_bytes = batch.len();
-        self.inbox.push_event(Event::LogDurable { position, buffer: batch });
-        self.metrics.log_sync_seconds.observe(start_time.elapsed().as_secs_f64());
+        let (batch_bytes, sync_duration) = (batch.len(), start_time.elapsed());
+        self.inbox.push_event(Event::LogDurable { position, sync_duration, buffer: batch });
+        self.metrics.log_sync_seconds.observe(sync_duration.as_secs_f64());
         self.metrics.log_batch_bytes.observe(batch_bytes as f64);
         self.start.trim_prefix(&mut self.log, self.trim_position)?;
         Ok(None)

@@ -24,12 +24,13 @@ impl DiskMonitor {
         WriteNumber(self.durable_count + self.start_times.len() as u64)
     }
 
-    pub(crate) fn complete_writes(&mut self, write_count: usize, now: MonotonicTime) {
+    pub(crate) fn complete_writes(&mut self, write_count: usize, sync_duration: Duration) {
         assert!(write_count <= self.start_times.len(), "write_count {write_count} is too high");
         self.durable_count += write_count as u64;
-        if let Some(start_time) = self.start_times.drain(..write_count).next_back() {
+        self.start_times.drain(..write_count);
+        if write_count > 0 {
             self.recent_latencies.rotate_right(1);
-            self.recent_latencies[0] = now - start_time;
+            self.recent_latencies[0] = sync_duration;
         }
     }
 

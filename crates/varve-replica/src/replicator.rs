@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -412,10 +413,11 @@ impl Replicator {
         self.environment.effects.pop_front()
     }
 
-    /// Reports that the next `write_count` writes have become durable.
-    pub fn handle_writes_durable(&mut self, write_count: usize) {
+    /// Reports that the next `write_count` writes have become durable. `sync_duration` excludes
+    /// their wait for the driver, so that a busy CPU does not count as a slow disk.
+    pub fn handle_writes_durable(&mut self, write_count: usize, sync_duration: Duration) {
         let environment = &mut self.environment;
-        environment.disk.complete_writes(write_count, environment.now);
+        environment.disk.complete_writes(write_count, sync_duration);
         self.acceptor.send_durable_responses(environment);
         for replica in &mut self.replicas {
             replica.handle_writes_durable(environment);

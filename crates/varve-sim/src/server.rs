@@ -282,8 +282,8 @@ impl Host {
         self.schedule_event(delay, event, environment);
     }
 
-    fn schedule_disk_event(&self, event: ServerEvent, environment: &mut Environment) {
+    fn schedule_log_write(&self, environment: &mut Environment) {
         let delay = environment.scheduler.draw_latency(self.disk_latency);
-        self.schedule_event(delay, event, environment);
+        self.schedule_event(delay, ServerEvent::LogWritten(delay), environment);
     }
 }

@@ -1,5 +1,7 @@
 //! The driver's calls for the disk: the update log, jobs on stores, and their failures.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use varve_core::{FatalError, ShardStateMachine, StoreRequest, StoreResult};
 use varve_proto::{LogPosition, MonotonicTime, ShardId};
@@ -110,8 +112,9 @@ impl Host {
     }
 
     /// Reports that the physical log is durable through `position`.
-    pub fn handle_log_durable(&mut self, position: LogPosition) {
-        self.context.logs.handle_log_durable(position);
+    /// `sync_duration` is the time that the batch took on the disk, without any wait for the driver.
+    pub fn handle_log_durable(&mut self, position: LogPosition, sync_duration: Duration) {
+        self.context.logs.handle_log_durable(position, sync_duration);
         self.stores.obsolete_stores.set_durable_position(position);
         self.apply_effects();
     }

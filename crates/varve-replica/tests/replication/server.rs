@@ -191,8 +191,10 @@ impl Server {
         let pending_writes = &mut process.pending_writes;
         let write_count = pending_writes.iter().take_while(|(time, _)| *time <= world.now).count();
         if write_count > 0 {
+            let (due_time, _) = pending_writes[write_count - 1];
+            let sync_duration = self.disk_latency + (world.now - due_time);
             pending_writes.drain(..write_count).for_each(|(_, write)| self.disk.apply_write(write));
-            process.replicator.handle_writes_durable(write_count);
+            process.replicator.handle_writes_durable(write_count, sync_duration);
         }
     }
 

@@ -37,7 +37,8 @@ pub(crate) enum ServerEvent {
     /// The end of a pacing delay.
     SendOutput,
     ConnectPeer(MetadataServerId, PeerTraffic),
-    LogWritten,
+    /// With the duration of the write.
+    LogWritten(Duration),
     /// A job takes effect.
     ExecuteJob(Box<PendingJob>),
     /// Its result reaches the host.
@@ -221,7 +222,7 @@ impl Process {
             ServerEvent::ConnectPeer(peer, traffic) => {
                 self.connections.connect_peer(peer, traffic, host, environment)
             }
-            ServerEvent::LogWritten => self.finish_log_write(host, environment)?,
+            ServerEvent::LogWritten(duration) => self.finish_log_write(duration, host, environment)?,
             ServerEvent::ExecuteJob(job) => {
                 let completion = self.jobs.execute_job(*job, host, environment);
                 host.schedule_store_event(ServerEvent::CompleteJob(completion.into()), environment);
@@ -263,6 +264,7 @@ impl Process {
 
     fn finish_log_write(
         &mut self,
+        duration: Duration,
         host: &mut Host,
         environment: &mut Environment,
     ) -> Result<(), ExitCause> {
@@ -272,14 +274,15 @@ impl Process {
         }
         let result = self.write_log_batch(self.trim_position.expect("a batch is being written"));
         if let Err(LogError::Full) = result {
-            host.schedule_event(FULL_DISK_RETRY_INTERVAL, ServerEvent::LogWritten, environment);
+            let event = ServerEvent::LogWritten(duration);
+            host.schedule_event(FULL_DISK_RETRY_INTERVAL, event, environment);
             return Ok(());
         }
         self.trim_position = None;
         let position = result.map_err(|error| ExitCause::LogFailed(error.to_string()))?;
         trace!(environment.scheduler, "server {} log is durable at {}", host.id, position.0);
         environment.observe_durable_batch(&self.log_batch);
-        self.server.handle_log_durable(position);
+        self.server.handle_log_durable(position, duration);
         Ok(())
     }
 
@@ -365,7 +368,7 @@ impl Process {
         if self.is_log_batch_ready() {
             self.trim_position = Some(self.server.take_log_batch(&mut self.log_batch));
             environment.observe_log_write(host.id, &self.log_batch);
-            host.schedule_disk_event(ServerEvent::LogWritten, environment);
+            host.schedule_log_write(environment);
         }
         Ok(())
     }

@@ -111,3 +111,27 @@ fn lost_votes_of_undecidable_transactions_do_not_block_a_live_participant() {
     assert_eq!(cluster.get_status(ShardId(2)).in_doubt_count, 200);
     cluster.run_change(build_mkdir(parent, "other", &[3])).unwrap();
 }
+
+#[test]
+fn slow_syncs_move_a_shard_and_long_iterations_do_not() {
+    let config =
+        ClusterConfig { replica_count: 3, disk_latency: MILLISECOND * 5, ..ClusterConfig::new(4, 1) };
+    let mut cluster = Cluster::start_cluster(config);
+    cluster.wait_until_replicated();
+    let (server, shard) = (MetadataServerId(1), ShardId(1));
+    let parent = cluster.create_directory("/parent", &[1]);
+    let mut run_iterations = |prefix: &str, disk_latency| {
+        cluster.apply_fault(Fault::SetDiskLatency(server, disk_latency));
+        for index in 0..20 {
+            cluster.spawn_change(build_mkdir(parent, &format!("{prefix}{index}"), &[1]));
+            // The server sees the end of each sync only after this pause.
+            cluster.apply_fault(Fault::PauseServer(server));
+            cluster.run_for(MILLISECOND * 150);
+            cluster.apply_fault(Fault::ResumeServer(server));
+            cluster.run_for(MILLISECOND);
+        }
+        cluster.find_leader(shard).expect("the shard has a leader")
+    };
+    assert_eq!(run_iterations("fast", MILLISECOND * 5), server);
+    assert_ne!(run_iterations("slow", MILLISECOND * 250), server);
+}
