@@ -12,8 +12,12 @@ use varve_proto::{MetadataServerId, MonotonicTime, PeerTraffic};
 use crate::context::Context;
 use crate::{Endpoint, HostMessage};
 
-/// An echo counts as answered after this time, which sets the least rate of packets.
+/// An echo counts as answered after this time, so that failed peers do not stop the packets.
 const ECHO_TIMEOUT: Duration = Duration::from_millis(50);
+/// While answers are slow, the timeout is twice their round trip, up to this. A fixed timeout would
+/// release packets faster than a slow link carries them.
+const MAX_ECHO_TIMEOUT: Duration = Duration::from_millis(500);
+const ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(1);
 const ECHOES_PER_WINDOW: u64 = 4;
 /// The first answer counts, so that one slow peer delays no client.
 const ECHO_PEER_COUNT: usize = 3;
@@ -27,6 +31,10 @@ pub(crate) struct ClientWindow {
     drained_count: u64,
     /// The `sent_count` and the deadline of each unanswered echo.
     echoes: VecDeque<(u64, MonotonicTime)>,
+    /// The `sent_count` and the send time of the echo whose round trip is being measured.
+    timed_echo: Option<(u64, MonotonicTime)>,
+    round_trip: Duration,
+    round_trip_expiry: MonotonicTime,
     next_peer_index: usize,
 }
 
@@ -40,6 +48,9 @@ impl ClientWindow {
             echoed_count: 0,
             drained_count: 0,
             echoes: VecDeque::new(),
+            timed_echo: None,
+            round_trip: Duration::ZERO,
+            round_trip_expiry: MonotonicTime::default(),
             next_peer_index: 0,
         }
     }
@@ -74,6 +85,14 @@ impl ClientWindow {
         self.sent_count - self.echoed_count >= self.size.div_ceil(ECHOES_PER_WINDOW)
     }
 
+    fn get_echo_timeout(&self, now: MonotonicTime) -> Duration {
+        if now < self.round_trip_expiry {
+            (self.round_trip * 2).clamp(ECHO_TIMEOUT, MAX_ECHO_TIMEOUT)
+        } else {
+            ECHO_TIMEOUT
+        }
+    }
+
     /// Returns the packet count of the echo to send, if one is due.
     fn take_due_echo(&mut self, now: MonotonicTime) -> Option<u64> {
         while let Some((count, _)) = self.echoes.pop_front_if(|(_, deadline)| now >= *deadline) {
@@ -81,7 +100,8 @@ impl ClientWindow {
         }
         self.is_echo_due().then(|| {
             self.echoed_count = self.sent_count;
-            self.echoes.push_back((self.sent_count, now + ECHO_TIMEOUT));
+            self.echoes.push_back((self.sent_count, now + self.get_echo_timeout(now)));
+            self.timed_echo.get_or_insert((self.sent_count, now));
             self.sent_count
         })
     }
@@ -98,12 +118,22 @@ impl ClientWindow {
                 peer_count += 1;
             }
             if peer_count == ECHO_PEER_COUNT {
-                break;
+                return;
             }
         }
+        // With fewer peers, a long round trip may be caused by their links.
+        self.timed_echo = None;
     }
 
-    pub(crate) fn handle_echo(&mut self, packet_count: u64) {
+    pub(crate) fn handle_echo(&mut self, packet_count: u64, now: MonotonicTime) {
+        // If a later echo is answered first, the delay of the timed one is not this link's.
+        if let Some((count, send_time)) =
+            self.timed_echo.take_if(|(count, _)| *count <= packet_count)
+            && count == packet_count
+        {
+            (self.round_trip, self.round_trip_expiry) =
+                (now - send_time, now + ROUND_TRIP_LIFETIME);
+        }
         while let Some((count, _)) = self.echoes.pop_front_if(|(count, _)| *count <= packet_count) {
             self.drained_count = count;
         }
@@ -143,16 +173,36 @@ mod tests {
         assert_eq!(window.take_due_echo(now), Some(4));
         assert_eq!(admit_endpoints(&mut window, vec![PEER]), [PEER]);
 
-        window.handle_echo(4);
+        window.handle_echo(4, now);
         assert_eq!(admit_endpoints(&mut window, Vec::new()), list_clients(4..8));
         assert_eq!(window.take_due_echo(now), Some(8));
-        window.handle_echo(4);
+        window.handle_echo(4, now);
         assert_eq!(admit_endpoints(&mut window, Vec::new()), []);
 
         assert_eq!(window.get_next_deadline(), now + ECHO_TIMEOUT);
         assert_eq!(window.take_due_echo(now + ECHO_TIMEOUT), None);
         assert_eq!(admit_endpoints(&mut window, Vec::new()), list_clients(8..10));
         assert_eq!(window.get_next_deadline(), MonotonicTime::NEVER);
+    }
+
+    #[test]
+    fn timeout_follows_the_recent_round_trip_of_answered_echoes() {
+        let (mut window, mut now) = (ClientWindow::new(4), MonotonicTime(1));
+        // Sends a full window, lets `delay` pass, and returns the echo's timeout. Both are in ms.
+        let send_window = |(delay, is_answered)| {
+            window.take_due_echo(now);
+            assert_eq!(admit_endpoints(&mut window, list_clients(0..5)).len(), 4);
+            let packet_count = window.take_due_echo(now).unwrap();
+            let timeout = window.get_next_deadline() - now;
+            now = now + Duration::from_millis(delay);
+            if is_answered {
+                window.handle_echo(packet_count, now);
+            }
+            timeout.as_millis()
+        };
+        let echoes =
+            [(5, true), (180, true), (900, true), (1000, false), (5, true), (5, true), (5, true)];
+        assert_eq!(echoes.map(send_window), [50, 50, 360, 500, 50, 50, 50]);
     }
 
     #[test]

@@ -459,7 +459,7 @@ impl Host {
                 HostMessage::EchoResponse { packet_count }.send_to(peer, &mut self.context.queues)
             }
             HostMessage::EchoResponse { packet_count } => {
-                self.client_window.handle_echo(packet_count)
+                self.client_window.handle_echo(packet_count, self.context.now)
             }
             HostMessage::EmptyDisk => self.empty_disk.record_empty_peer(peer),
             HostMessage::ShardStarted { shard, epoch } => {

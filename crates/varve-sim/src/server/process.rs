@@ -222,7 +222,9 @@ impl Process {
             ServerEvent::ConnectPeer(peer, traffic) => {
                 self.connections.connect_peer(peer, traffic, host, environment)
             }
-            ServerEvent::LogWritten(duration) => self.finish_log_write(duration, host, environment)?,
+            ServerEvent::LogWritten(duration) => {
+                self.finish_log_write(duration, host, environment)?
+            }
             ServerEvent::ExecuteJob(job) => {
                 let completion = self.jobs.execute_job(*job, host, environment);
                 host.schedule_store_event(ServerEvent::CompleteJob(completion.into()), environment);

@@ -114,8 +114,11 @@ fn lost_votes_of_undecidable_transactions_do_not_block_a_live_participant() {
 
 #[test]
 fn slow_syncs_move_a_shard_and_long_iterations_do_not() {
-    let config =
-        ClusterConfig { replica_count: 3, disk_latency: MILLISECOND * 5, ..ClusterConfig::new(4, 1) };
+    let config = ClusterConfig {
+        replica_count: 3,
+        disk_latency: MILLISECOND * 5,
+        ..ClusterConfig::new(4, 1)
+    };
     let mut cluster = Cluster::start_cluster(config);
     cluster.wait_until_replicated();
     let (server, shard) = (MetadataServerId(1), ShardId(1));
