@@ -57,11 +57,54 @@ among them, and [leader changes](leader-change.md) have their own tables.
 | Four shards per server, with different successors; without it, one shard | `overload-with-lost-server`, before and after | 60,500 and 53,800 | 62,800 and 56,600 |
 | Failure domains | Three servers of one domain are killed, of nine; after 7 s | Two shards stay down; 27,200 and falling | 34,100, all that is offered |
 
-Batched reclaim, the bounded shares of copies and scrubs, and the settlement rate limit were **not measured apart**: these runs have no reclaim,
-no cost for reading a store, and too few transactions in recovery.
+### Background work
 
-Two harsher runs break P8 in the simulator. With one link at an eighth of its capacity, the rate falls to 900 and followers leave their sets;
-service is normal once the link is. One client that floods with 300,000 processes causes eight changes of leader. Neither was investigated.
+One run each, with the rule switched off by a temporary patch. *Simulated* is the setup above with later code. *Counted* is one real
+metadata server with two data servers, in a debug build on a loaded machine. Counts show the work saved, not an effect on calls.
+
+| Rule | Method | Without | With |
+|---|---|---|---|
+| Reclaim in batches of 256 files; without it, of one | Counted: 1,024 files of 70 kB are removed and reclaimed | 1,951 log syncs, 3,147 calls of the shard, 2,048 requests to data servers, 154 kB of log | 16 syncs, 18 calls, 10 requests, 138 kB |
+| A scrub reads 4 MiB/s | Counted: one pass over a store of 25 to 28 MB | One read of 25 MB | 68 reads of at most 0.42 MB, at 3.4 MB/s. The total work is the same |
+| A server reads 32 MiB/s for copies | Simulated: a server returns with an empty disk under the usual load, with 4.5 million files. The rate and `chunk_bytes` are divided by the scale | p99 of 149 and 207 ms in two windows of 2 s: **no gain** | 148 and 198 ms. Both rebuilds take about 4 s |
+| Settlement pauses longer with more shards | Simulated: `overload` with 16 servers | 1,090 announcements per second, 2,689 bytes between servers per operation; a rate of 148,500: **no gain** | 502, 2,583 bytes; 149,100 |
+| Settlement pauses longer with more overdue transactions | Simulated: `slow-link`; `overload-with-lost-server` | All counts are equal: **no gain** | |
+
+In that rebuild several servers send to one, so no sender's limit slows it. The simulator has a thirtieth of the real transactions, and an announcement
+had under one exception on average. So neither run reaches the case that its rule is for: one sender of many copies, or thousands of overdue transactions.
+
+## Two harsher runs
+
+Both are simulated with 6 servers, and 22,500 offered. Each showed a defect, and **each still misses a target**.
+
+**One client floods with 300,000 processes.** This caused eight changes of leader, and four with later code. The guess was that the simulated
+connections lack flow control, but a window of 4 MiB changed nothing. The cause was the test for a slow disk: a write's latency included its wait for
+the event loop, whose iterations took up to 210 ms. The log's thread now measures each sync itself.
+
+| | The others' rate | p99, s | Recoveries | Changes of leader; of the map |
+|---|---|---|---|---|
+| Before | 14,100 | 1.9 | 1,611 | 4; 16 |
+| After | 18,100, and 16,200 with the echo timeout below | 1.2 and 1.4 | 0 | 0; 0 |
+| Before, with `chunk_bytes` divided by the scale | 19,900 | 0.9 | 0 | 0; 0 |
+
+So the scale exaggerates the iterations: one chunk of a table costs as much as 30. In all three, the others miss their targets of 95% and 300 ms.
+
+**One link has an eighth of its capacity.** It then carries 2,800 packets of clients per second, and has two separate problems:
+
+1. Clients space their packets only after several slow replies. Until then they send 1.5 times the capacity, and the incoming queue reaches 2.7 s,
+   because a simulated link drops nothing. Leader leases lapse, and the server leaves eight in-sync sets. One packet per client and second still takes 40% of the link,
+   so the queue needs 10 s to drain. **This is not fixed, and breaks P8.**
+2. The fixed timeout of an echo, 50 ms, let the server send 10,000 packets per second. So the outgoing queue then reached 2 s, again and again.
+   The timeout is now twice the echo's round trip, within 50 to 500 ms.
+
+| Variant | Rate of seconds 5 to 10 | Rate after 15 s or more |
+|---|---|---|
+| Before | 100 to 900 | 760 |
+| **The timeout follows the round trip** | 240 | 6,700 |
+| A fixed timeout of 500 ms. Rejected, because three failed peers would then delay all clients | | 5,600 |
+| That, and clients accept a long round trip after two samples; after one | | 6,500; 5,400. The queue still reaches 2.7; 1.8 s |
+| Only a spacing of up to three round trips instead of 1 s | | 600 |
+| Only an event loop period of up to 32 ms. The guess that peers' packets fill the link was wrong: they take 16% | 220 | |
 
 ## What was wrong at first
 
