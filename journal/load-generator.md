@@ -31,6 +31,21 @@ thread now has one evenly spaced schedule, from which idle processes take their 
 2,900 and 6,500 operations per interval, because all processes began with a change and then read in step. With reads in
 the last operations of the set-up, intervals differ from their mean by at most 14%.
 
+**The window must span the processes.** With 40,000 processes on 12 threads, changes took 120 to 300 ms on servers that were partly idle,
+and a quarter-size run completed between 12 and 5,244 operations per 100 ms. Cached reads complete before changes, which lowers the average and
+raises the rate of all operations; and each process reserves its time a whole round ahead, so one round's mix sets the next round's density. A
+model of one thread with 3,333 processes and a file system of constant latency reproduces it:
+
+| Mean latency of a change, ms | Reported p99 with a window of 1,024 | With 128 operations per process |
+|---|---|---|
+| 5 | 9 | 7 |
+| 15 | 237 | 19 |
+| 40 | 243 | 52 |
+
+So earlier latencies at a fixed rate, with thousands of processes per thread and five reads per update, were partly the generator's. Our first fix
+counted an operation when it was sent, with a predicted outcome. It left the second delay: the p99 fell only from 231 to 266 ms to 175 to 212 ms, and
+the offered rate was 8% short. With 16 operations per process, the oscillation of a model without jitter still grew slowly. Runs with `--faulty-servers` keep the short window.
+
 **Steady purging.** At 60,000 per second over 40,000 processes, a job with five reads per update takes 22 s, so purging
 would start after a minute, with all processes at the same step. Set-up runs two jobs and a random count of further
 changes at full speed instead.

@@ -19,6 +19,10 @@ use crate::recorder::{IntervalRecorder, Recorder, Sample};
 /// Operations over which the cross-server fraction is averaged. The window grows from the first
 /// value to the second, so the initial guess is soon forgotten.
 const FRACTION_WINDOW_SIZES: (f64, f64) = (16.0, 1024.0);
+/// The window spans at least this many operations of each process. Processes reserve their times one
+/// operation ahead, and cached reads complete before changes. A shorter average turns both delays into
+/// bursts of changes. See `journal/load-generator.md`.
+const FRACTION_WINDOW_SIZE_PER_PROCESS: f64 = 128.0;
 /// Bounds the rate of all operations when few or none are cross-server.
 const MIN_CROSS_SERVER_FRACTION: f64 = 0.001;
 /// Wait for background operations after the load, since a faulty server may stay down.
@@ -49,18 +53,29 @@ pub(super) struct Worker {
 pub(super) struct CrossServerFraction {
     pub(super) value: f64,
     window_size: f64,
+    max_window_size: f64,
 }
 
 impl CrossServerFraction {
-    pub(super) const INITIAL: Self = Self { value: 0.5, window_size: FRACTION_WINDOW_SIZES.0 };
+    pub(super) const INITIAL: Self = Self {
+        value: 0.5,
+        window_size: FRACTION_WINDOW_SIZES.0,
+        max_window_size: FRACTION_WINDOW_SIZES.1,
+    };
+
+    fn from_process_count(process_count: usize) -> Self {
+        let size = FRACTION_WINDOW_SIZE_PER_PROCESS * process_count as f64;
+        Self { max_window_size: size.max(FRACTION_WINDOW_SIZES.1), ..Self::INITIAL }
+    }
 
     #[inline]
     pub(super) fn add_operations(self, operation_count: u64, cross_server_count: u64) -> Self {
         let count = operation_count as f64;
-        let window_size = (self.window_size + count).min(FRACTION_WINDOW_SIZES.1.max(count));
+        let window_size = (self.window_size + count).min(self.max_window_size.max(count));
         Self {
             value: self.value + (cross_server_count as f64 - count * self.value) / window_size,
             window_size,
+            ..self
         }
     }
 }
@@ -93,7 +108,11 @@ pub(super) async fn run_worker<W: Workload>(
         interval_recorder: RefCell::default(),
         offered: RefCell::default(),
         progress_batch: ProgressBatch::default(),
-        cross_server_fraction: Cell::new(CrossServerFraction::INITIAL),
+        cross_server_fraction: Cell::new(match shared.entries {
+            // A fault changes the mix of operations at once, and only a short window follows that.
+            Some(_) => CrossServerFraction::INITIAL,
+            None => CrossServerFraction::from_process_count(local_count),
+        }),
     });
     let timer_owner = worker.clone();
     spawn_local(async move { timer_owner.timer.dispatch_wakeups().await });
@@ -200,5 +219,43 @@ impl Worker {
             let interval = Interval { offered, ..Interval::default() };
             get_or_extend(&mut measurements.timeline, index).merge_from(&interval);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cmp::Reverse;
+    use std::collections::BinaryHeap;
+
+    use super::*;
+    use crate::clock::MILLISECOND;
+
+    /// Each process repeats one cross-server change of 15 ms and nine reads that take no time.
+    #[test]
+    fn many_processes_with_cached_reads_send_changes_evenly() {
+        const PROCESS_COUNT: usize = 3000;
+        const INTERVAL: Nanoseconds = 100 * MILLISECOND;
+        const CHANGES_PER_INTERVAL: u32 = 1000;
+        let mut fraction = CrossServerFraction::from_process_count(PROCESS_COUNT);
+        let mut schedule_time = 0.0;
+        let mut take_time = |fraction: CrossServerFraction| {
+            schedule_time += fraction.value * INTERVAL as f64 / f64::from(CHANGES_PER_INTERVAL);
+            schedule_time as Nanoseconds
+        };
+        let mut completions = BinaryHeap::from_iter(
+            (0..PROCESS_COUNT).map(|index| Reverse((take_time(fraction), index % 10))),
+        );
+        let mut change_counts = [0; 60];
+        while let Some(Reverse((now, step))) = completions.pop()
+            && let Some(change_count) = change_counts.get_mut((now / INTERVAL) as usize)
+        {
+            *change_count += u32::from(step == 0);
+            fraction = fraction.add_operations(1, (step == 0).into());
+            let next_step = (step + 1) % 10;
+            let latency = if next_step == 0 { 15 * MILLISECOND } else { 0 };
+            completions.push(Reverse((take_time(fraction).max(now) + latency, next_step)));
+        }
+        let is_even = |count: &u32| count.abs_diff(CHANGES_PER_INTERVAL) < CHANGES_PER_INTERVAL / 5;
+        assert!(change_counts[20..].iter().all(is_even), "changes per interval: {change_counts:?}");
     }
 }
