@@ -112,13 +112,18 @@ impl Caller {
         if !self.is_visible() {
             return Ok(Vec::new());
         }
-        let status = self.read_status().map_err(|error| self.report_error(error))?;
-        let group_count = status.groups.len();
+        let status = self.read_status_text().map_err(|error| self.report_error(error))?;
+        // Parsing all fields would take longer than reading them.
+        let line = status.lines().find_map(|line| line.strip_prefix("Groups:"));
+        let groups: Vec<u32> = line
+            .and_then(|line| line.split_whitespace().map(|text| text.parse().ok()).collect())
+            .ok_or_else(|| self.report_error("the status has no valid `Groups` line"))?;
+        let group_count = groups.len();
         if group_count > MAX_GROUP_COUNT {
             tracing::warn!(self.uid, group_count, MAX_GROUP_COUNT, "too many supplementary groups");
             return Err(Errno::EINVAL);
         }
-        Ok(status.groups)
+        Ok(groups)
     }
 
     fn read_capabilities(self) -> std::io::Result<Capabilities> {
@@ -177,10 +182,14 @@ impl Caller {
     }
 
     fn read_status(self) -> procfs::ProcResult<Status> {
+        Status::from_buf_read(self.read_status_text()?.as_bytes())
+    }
+
+    fn read_status_text(self) -> std::io::Result<String> {
         let mut bytes = Vec::with_capacity(STATUS_BUFFER_BYTES);
         std::fs::File::open(format!("/proc/{}/status", self.thread_id))?.read_to_end(&mut bytes)?;
-        // `procfs` requires UTF-8, and a thread's name can be any bytes.
-        Status::from_buf_read(String::from_utf8_lossy(&bytes).as_bytes())
+        // A thread's name can be any bytes.
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
     }
 }
 

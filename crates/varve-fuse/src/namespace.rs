@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo};
@@ -11,7 +11,7 @@ use varve_client::engine::Clock;
 use varve_client::{BootClock, Client, Error};
 use varve_proto::{
     ACCESS_EXECUTE, AttributeChanges, Attributes, ContentState, DirectoryEntry, DirectoryHandle,
-    Errno, FileHandle, LayoutRequest, MonotonicTime, NewFile, Node, Permissions,
+    Errno, FileHandle, LayoutKind, LayoutRequest, MonotonicTime, NewFile, Node, Permissions,
 };
 
 use crate::attributes::{
@@ -23,6 +23,7 @@ use crate::caller::Caller;
 use crate::convert::get_file_type;
 use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
+use crate::lease_promotion::LeasePromotion;
 use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
 use crate::mount_point::MountPoint;
 use crate::prefetch::{Prefetcher, prefetch_attributes};
@@ -52,6 +53,7 @@ pub struct Namespace {
     inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
     prefetcher: Arc<Mutex<Prefetcher>>,
+    lease_promotion: Mutex<LeasePromotion>,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
     protects_dentries: AtomicBool,
@@ -71,6 +73,7 @@ impl Namespace {
             inodes,
             recent_lookups: Mutex::default(),
             prefetcher: Arc::default(),
+            lease_promotion: Mutex::default(),
             relocator: OnceLock::new(),
             protects_dentries: AtomicBool::new(false),
         }
@@ -397,6 +400,14 @@ impl Namespace {
             relocator.update_dentry(number).await;
         }
         if call.is_permission_check() {
+            if directory.get_layout_kind() != LayoutKind::Striped
+                && self.lease_promotion.lock().record_check(directory.inode, Instant::now())
+            {
+                let client = client.with_timeout(PREFETCH_TIMEOUT);
+                tokio::spawn(
+                    async move { client.get_attributes_of(Node::Directory(directory)).await },
+                );
+            }
             let last_known = self.inodes.lock().find_attributes(number);
             read_directory_permissions(client, directory, last_known).await
         } else {

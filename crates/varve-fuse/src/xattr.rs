@@ -68,9 +68,14 @@ pub(crate) async fn list_xattrs(
     caller: Caller,
     node: Node,
 ) -> Result<Vec<u8>, Error> {
-    let client = client.with_credentials(caller.read_primary_credentials()?);
-    let names = client.list_xattrs_of(node).await?.into_iter();
-    Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
+    let capable_client = caller.create_capable_client(client, CapabilitySet::SYS_ADMIN);
+    let mut names = capable_client.list_xattrs_of(node).await?;
+    // The caller's capabilities cost a read of `/proc`, and can only shorten the list.
+    if !names.is_empty() {
+        let client = client.with_credentials(caller.read_primary_credentials()?);
+        names = client.list_xattrs_of(node).await?;
+    }
+    Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
 }
 
 pub(crate) async fn change_xattr(

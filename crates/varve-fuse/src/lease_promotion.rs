@@ -1,0 +1,61 @@
+//! Decides when a directory on callers' paths gets a lease on all its attributes.
+//!
+//! With only its permissions leased, each GETATTR needs the caller's kernel stack, which costs more
+//! than the rest of the request. But other nodes' changes in the directory must revoke a full lease.
+//! So each promotion of a directory needs more permission checks than the one before.
+
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use varve_proto::InodeId;
+
+const INITIAL_THRESHOLD: u32 = 32;
+const THRESHOLD_FACTOR: u32 = 8;
+/// All counts start again after this time, or at this count of directories.
+const RESET_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_DIRECTORY_COUNT: usize = 4096;
+
+struct Counter {
+    check_count: u32,
+    threshold: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct LeasePromotion {
+    counters: FxHashMap<InodeId, Counter>,
+    reset_time: Option<Instant>,
+}
+
+impl LeasePromotion {
+    /// Counts a permission check of `directory` that needed a stack. Returns whether to request the
+    /// lease now.
+    pub(crate) fn record_check(&mut self, directory: InodeId, now: Instant) -> bool {
+        if self.reset_time <= Some(now) || self.counters.len() == MAX_DIRECTORY_COUNT {
+            self.counters.clear();
+            self.reset_time = Some(now + RESET_INTERVAL);
+        }
+        let initial_counter = Counter { check_count: 0, threshold: INITIAL_THRESHOLD };
+        let counter = self.counters.entry(directory).or_insert(initial_counter);
+        counter.check_count += 1;
+        let is_due = counter.check_count == counter.threshold;
+        if is_due {
+            counter.threshold = counter.threshold.saturating_mul(THRESHOLD_FACTOR);
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_that_keeps_losing_its_lease_is_rarely_promoted() {
+        let mut promotion = LeasePromotion::default();
+        let start_time = Instant::now();
+        for now in [start_time, start_time + RESET_INTERVAL] {
+            let due_counts = (1..=10_000).filter(|_| promotion.record_check(InodeId::ROOT, now));
+            assert_eq!(Vec::from_iter(due_counts), [32, 256, 2048]);
+        }
+    }
+}
