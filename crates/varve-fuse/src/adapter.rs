@@ -418,8 +418,8 @@ impl Filesystem for Adapter {
     fn releasedir(
         &self, _: &Request, _: INodeNo, handle: HandleNumber, _: OpenFlags, reply: ReplyEmpty,
     ) {
-        self.file_system.directories.release_directory(handle);
-        reply.ok();
+        let directories = &self.file_system.directories;
+        self.dispatcher.run_release(reply, async move { directories.release_directory(handle) });
     }
 
     fn open(&self, request: &Request, number: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -466,6 +466,7 @@ impl Filesystem for Adapter {
         &self, request: &Request, _: INodeNo, handle: HandleNumber, offset: u64, length: u32,
         _: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        self.dispatcher.record_transfer(length);
         // Only a direct read names a lock owner.
         let operation = self.file_system.files.read_file(handle, offset, length, owner.is_none(), request.pid());
         self.dispatcher.run_operation(request, DataRead, reply, operation);
@@ -479,10 +480,9 @@ impl Filesystem for Adapter {
         let mode = WriteMode::new(request.into(), flags, write_flags);
         // `data` is borrowed, and is copied only for a write that has to wait.
         let byte_count = data.len() as u32;
-        match files.try_write_file(handle, offset, data, mode) {
-            Ok(false) => {}
-            result => return reply.send_result(DataChange, result.map(|_| byte_count)),
-        }
+        self.dispatcher.record_transfer(byte_count);
+        let try_write = || Ok(files.try_write_file(handle, offset, data, mode)?.then_some(byte_count));
+        let Err(reply) = self.dispatcher.try_reply(request, DataChange, reply, try_write) else { return };
         let write = files.write_file(handle, offset, data.to_vec().into(), mode);
         let operation = write.map_ok(move |()| byte_count);
         self.dispatcher.run_operation(request, DataChange, reply, operation);
@@ -520,8 +520,7 @@ impl Filesystem for Adapter {
         &self, _: &Request, _: INodeNo, handle: HandleNumber, _: OpenFlags, _: Option<LockOwner>,
         _: bool, reply: ReplyEmpty,
     ) {
-        self.dispatcher.spawn_task(self.file_system.files.release_file(handle));
-        reply.ok();
+        self.dispatcher.run_release(reply, self.file_system.files.release_file(handle));
     }
 
     fn getlk(

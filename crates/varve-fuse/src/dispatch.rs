@@ -26,6 +26,8 @@ const HANDLED_SIGNAL_DELAY: Duration = Duration::from_secs(3);
 /// The kernel reports only the first signal, so a fatal one has to be polled for.
 const FATAL_SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Copying this much takes longer than waking another core.
+const MIN_BULK_TRANSFER_BYTES: u32 = 256 << 10;
 
 pub(crate) struct Dispatcher {
     runtime: Handle,
@@ -79,8 +81,44 @@ impl Dispatcher {
         Self { runtime, readers, honors_handled_signals, interrupt_senders: Arc::default() }
     }
 
-    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.runtime.spawn(task);
+    /// Starts `task`, and replies without waiting for its end.
+    pub(crate) fn run_release(
+        &self,
+        reply: fuser::ReplyEmpty,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.readers.begin_background_request();
+        let mut task = Box::pin(task);
+        if self.poll_once(task.as_mut()).is_pending() {
+            self.runtime.spawn(task);
+        }
+        reply.ok();
+        self.readers.end_request(true);
+    }
+
+    /// Replies with the result of `try_operation`, or returns `reply` if it has none.
+    pub(crate) fn try_reply<R: Reply>(
+        &self,
+        request: &fuser::Request,
+        kind: RequestKind,
+        reply: R,
+        try_operation: impl FnOnce() -> Result<Option<R::Value>, Error>,
+    ) -> Result<(), R> {
+        self.readers.begin_request(request.pid());
+        let Some(result) = try_operation().transpose() else {
+            self.readers.end_request(false);
+            return Err(reply);
+        };
+        reply.send_result(kind, result);
+        self.readers.end_request(true);
+        Ok(())
+    }
+
+    /// Call this at the start of each READ and WRITE.
+    pub(crate) fn record_transfer(&self, byte_count: u32) {
+        if byte_count >= MIN_BULK_TRANSFER_BYTES {
+            self.readers.record_bulk_transfer();
+        }
     }
 
     /// Runs `operation` and replies with its result. A signal can drop it at any `await`.
@@ -91,7 +129,7 @@ impl Dispatcher {
         reply: R,
         operation: impl Future<Output = Result<R::Value, Error>> + Send + 'static,
     ) {
-        self.readers.begin_request();
+        self.readers.begin_request(request.pid());
         let mut operation = Box::pin(operation);
         if let Poll::Ready(result) = self.poll_once(operation.as_mut()) {
             reply.send_result(kind, result);
