@@ -19,7 +19,7 @@ use futures::{FutureExt, TryFutureExt};
 use varve_client::engine::Clock;
 use varve_client::proxy::ConnectionRequest;
 use varve_client::{BootClock, Error, SOCKET_XATTR_NAME};
-use varve_proto::{Errno, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
+use varve_proto::{Errno, InodeId, LockClass, LockRequest, NewFile, WIRE_VERSION, XattrChange};
 
 use crate::attributes::ReplyAttributes;
 use crate::call_stack::KernelLock;
@@ -404,7 +404,8 @@ impl Filesystem for Adapter {
         let operation = self.file_system.limit_wait(call_label, number, || KernelLock::Inode, async move {
             let entries = directories.read_directory(handle, parent, offset, buffer_size).await?;
             let named_entries = entries.iter().filter_map(|listed| listed.entry.as_ref());
-            namespace.record_listing(number, offset == 0, named_entries);
+            let inodes = (InodeId(parent.0), namespace.get_node(number).get_inode());
+            namespace.prefetcher.record_listing(&directories.get_client(handle)?, inodes, offset == 0, named_entries);
             Ok(entries)
         });
         self.dispatcher.run_operation(request, MetadataRead, reply, operation);

@@ -110,8 +110,8 @@ impl OpenDirectory {
 
 /// The open directories of a mount.
 pub(crate) struct OpenDirectories {
-    /// Each with the call label of its client.
-    handles: HandleTable<(tokio::sync::Mutex<OpenDirectory>, u32)>,
+    /// Each with a clone of its client, and that client's call label.
+    handles: HandleTable<(tokio::sync::Mutex<OpenDirectory>, Client, u32)>,
 }
 
 impl OpenDirectories {
@@ -132,19 +132,24 @@ impl OpenDirectories {
             result => result?.check_access(&client.get_effective_credentials(), ACCESS_READ)?,
         }
         let directory = OpenDirectory {
-            client,
+            client: client.clone(),
             directory,
             reader: None,
             window: VecDeque::new(),
             start_offset: 0,
             end_offset: 0,
         };
-        let handle = self.handles.insert_handle((directory.into(), call_label));
+        let handle = self.handles.insert_handle((directory.into(), client, call_label));
         Ok(Opened { handle, flags: FopenFlags::empty() })
     }
 
     pub(crate) fn get_call_label(&self, handle: HandleNumber) -> u32 {
-        self.handles.get_handle(handle).map_or(0, |directory| directory.1)
+        self.handles.get_handle(handle).map_or(0, |directory| directory.2)
+    }
+
+    /// Returns the client that acts as the opener of `handle`.
+    pub(crate) fn get_client(&self, handle: HandleNumber) -> Result<Client, Error> {
+        Ok(self.handles.get_handle(handle)?.1.clone())
     }
 
     /// Returns the entries at `offset`: enough to fill `buffer_size` bytes, or all.

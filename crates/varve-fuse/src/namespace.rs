@@ -2,7 +2,6 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fuser::{FileAttr, INodeNo};
@@ -10,8 +9,8 @@ use parking_lot::Mutex;
 use varve_client::engine::Clock;
 use varve_client::{BootClock, Client, Error};
 use varve_proto::{
-    ACCESS_EXECUTE, AttributeChanges, Attributes, ContentState, DirectoryEntry, DirectoryHandle,
-    Errno, FileHandle, LayoutKind, LayoutRequest, MonotonicTime, NewFile, Node, Permissions,
+    ACCESS_EXECUTE, AttributeChanges, Attributes, ContentState, DirectoryHandle, Errno, FileHandle,
+    LayoutRequest, MonotonicTime, NewFile, Node, Permissions,
 };
 
 use crate::attributes::{
@@ -23,15 +22,12 @@ use crate::caller::Caller;
 use crate::convert::get_file_type;
 use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
-use crate::lease_promotion::LeasePromotion;
 use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
 use crate::mount_point::MountPoint;
-use crate::prefetch::{Prefetcher, prefetch_attributes};
+use crate::prefetch::Prefetcher;
 use crate::recent_lookup::{FoundEntry, RecentInode, RecentLookups};
 use crate::relocation::Relocator;
 
-/// No caller waits for a prefetch, so nothing else bounds how many a dead server accumulates.
-const PREFETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The execute bits of owner, group and others.
 const MODE_EXECUTE_ALL: u16 = 0o111;
 
@@ -52,8 +48,7 @@ pub struct Namespace {
     classifier: Arc<dyn CallClassifier>,
     inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
-    prefetcher: Arc<Mutex<Prefetcher>>,
-    lease_promotion: Mutex<LeasePromotion>,
+    pub(crate) prefetcher: Prefetcher,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
     protects_dentries: AtomicBool,
@@ -67,13 +62,12 @@ impl Namespace {
     ) -> Self {
         let inodes = Arc::new(Mutex::new(InodeTable::new(client.get_root())));
         Self {
+            prefetcher: Prefetcher::new(client.clone()),
             client,
             permission_mode,
             classifier,
             inodes,
             recent_lookups: Mutex::default(),
-            prefetcher: Arc::default(),
-            lease_promotion: Mutex::default(),
             relocator: OnceLock::new(),
             protects_dentries: AtomicBool::new(false),
         }
@@ -183,31 +177,6 @@ impl Namespace {
         self.register_entry(key, attributes.into())
     }
 
-    /// Notes the `entries` in a READDIR reply for the directory `number`.
-    pub(crate) fn record_listing<'a>(
-        &self,
-        number: INodeNo,
-        is_start: bool,
-        entries: impl Iterator<Item = &'a DirectoryEntry>,
-    ) {
-        let directory = self.get_node(number).get_inode();
-        let entries = entries.map(|entry| (entry.name.get_hash(), entry.node));
-        self.prefetcher.lock().record_entries(directory, is_start, entries);
-    }
-
-    fn start_prefetch(&self, caller: Caller, parent: DirectoryHandle, key: &DentryKey) {
-        let nodes = self.prefetcher.lock().record_lookup(parent.inode, key.name.get_hash());
-        if !nodes.is_empty() {
-            let client = caller.create_primary_client(&self.client).with_timeout(PREFETCH_TIMEOUT);
-            let prefetcher = self.prefetcher.clone();
-            tokio::spawn(async move {
-                if !prefetch_attributes(&client, nodes).await {
-                    prefetcher.lock().remove_listing(parent.inode);
-                }
-            });
-        }
-    }
-
     pub async fn look_up_entry(
         &self,
         caller: Caller,
@@ -218,9 +187,12 @@ impl Namespace {
         }
         let link_time = BootClock.get_time();
         let parent = self.get_directory(key.parent)?;
-        self.start_prefetch(caller, parent, &key);
+        self.prefetcher.record_lookup(caller, parent.inode, &key.name);
         let contents = self.read_entry_as(caller, parent, &key).await?;
         let attributes = contents.attributes;
+        if !attributes.node.is_directory() {
+            self.prefetcher.record_file_lookup();
+        }
         let entry = FoundEntry { parent, name: key.name.clone(), node: attributes.node };
         let shortcut = find_rename_shortcut(
             self.recent_lookups.lock().get_adjacent_entries(caller.thread_id),
@@ -400,14 +372,7 @@ impl Namespace {
             relocator.update_dentry(number).await;
         }
         if call.is_permission_check() {
-            if directory.get_layout_kind() != LayoutKind::Striped
-                && self.lease_promotion.lock().record_check(directory.inode, Instant::now())
-            {
-                let client = client.with_timeout(PREFETCH_TIMEOUT);
-                tokio::spawn(
-                    async move { client.get_attributes_of(Node::Directory(directory)).await },
-                );
-            }
+            self.prefetcher.record_permission_check(caller, directory);
             let last_known = self.inodes.lock().find_attributes(number);
             read_directory_permissions(client, directory, last_known).await
         } else {

@@ -1,144 +1,90 @@
-//! Leases the inodes of a directory ahead of a program that looks its names up in listing order, as
-//! `ls -l`, `find`, `du` and `rm -r` do.
+//! Requests leases in the background, ahead of the programs that walk directories.
 
-use std::collections::VecDeque;
+mod listing;
+mod promotion;
+mod tree;
 
-use futures::future::join_all;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 use varve_client::Client;
-use varve_proto::{InodeId, LayoutKind, Node, Query};
+use varve_proto::{DirectoryEntry, DirectoryHandle, InodeId, LayoutKind, Name, Node};
 
-/// Covers the directories in progress of several tree walks.
-const MAX_LISTING_COUNT: usize = 64;
-/// The entries of one listing that await their lookup.
-const MAX_ENTRY_COUNT: usize = 1 << 14;
-const MIN_WINDOW_SIZE: usize = 8;
-const MAX_WINDOW_SIZE: usize = 128;
-/// A lookup counts as sequential if it skips fewer entries than this.
-const MAX_SKIPPED_COUNT: usize = 2;
+use self::listing::{ListingPrefetcher, prefetch_attributes};
+use self::promotion::LeasePromotion;
+use self::tree::{TreePrefetcher, prefetch_directories};
+use crate::caller::Caller;
 
-struct Listing {
-    directory: InodeId,
-    /// Name hash and inode of the entries after the latest lookup.
-    entries: VecDeque<(u64, Node)>,
-    /// The count of `entries`, from the front, that were requested.
-    requested_count: usize,
-    window_size: usize,
-}
+/// No caller waits for a prefetch, so nothing else bounds how many a dead server accumulates.
+const PREFETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct Prefetcher {
-    /// The oldest first.
-    listings: VecDeque<Listing>,
+    client: Client,
+    listings: Arc<Mutex<ListingPrefetcher>>,
+    tree: Mutex<TreePrefetcher>,
+    promotion: Mutex<LeasePromotion>,
 }
 
 impl Prefetcher {
-    /// Records the entries of a READDIR reply. Consecutive replies may overlap.
-    pub(crate) fn record_entries(
-        &mut self,
-        directory: InodeId,
+    pub(crate) fn new(client: Client) -> Self {
+        Self {
+            client,
+            listings: Arc::default(),
+            tree: Mutex::default(),
+            promotion: Mutex::default(),
+        }
+    }
+
+    fn create_client(&self, caller: Caller) -> Client {
+        caller.create_primary_client(&self.client).with_timeout(PREFETCH_TIMEOUT)
+    }
+
+    /// Notes the `entries` in a READDIR reply for `directory`, which `opener` has opened.
+    pub(crate) fn record_listing<'a>(
+        &self,
+        opener: &Client,
+        (parent, directory): (InodeId, InodeId),
         is_start: bool,
-        entries: impl Iterator<Item = (u64, Node)>,
+        entries: impl Iterator<Item = &'a DirectoryEntry> + Clone,
     ) {
-        if is_start {
-            self.remove_listing(directory);
+        let hashed_entries = entries.clone().map(|entry| (entry.name.get_hash(), entry.node));
+        self.listings.lock().record_entries(directory, is_start, hashed_entries);
+        let mut tree = self.tree.lock();
+        let batch = tree.record_listing((parent, directory), is_start, entries.map(|it| it.node));
+        if !batch.is_empty() {
+            let client = opener.with_timeout(PREFETCH_TIMEOUT);
+            tokio::spawn(prefetch_directories(client, batch, tree.needs_files()));
         }
-        let mut entries = entries.peekable();
-        if entries.peek().is_none() {
-            return;
-        }
-        let index = self.find_listing(directory).unwrap_or_else(|| {
-            if self.listings.len() == MAX_LISTING_COUNT {
-                self.listings.pop_front();
-            }
-            self.listings.push_back(Listing {
-                directory,
-                entries: VecDeque::new(),
-                requested_count: 0,
-                window_size: MIN_WINDOW_SIZE,
+    }
+
+    /// Precedes the lookup of `name` in `parent`.
+    pub(crate) fn record_lookup(&self, caller: Caller, parent: InodeId, name: &Name) {
+        let mut nodes = self.listings.lock().record_lookup(parent, name.get_hash());
+        // A warm walk then wakes no other thread.
+        nodes.retain(|&node| self.client.find_cached_permissions(node).is_none());
+        if !nodes.is_empty() {
+            let (client, listings) = (self.create_client(caller), self.listings.clone());
+            tokio::spawn(async move {
+                if !prefetch_attributes(&client, nodes).await {
+                    listings.lock().remove_listing(parent);
+                }
             });
-            self.listings.len() - 1
-        });
-        let queue = &mut self.listings[index].entries;
-        let last_hash = queue.back().map(|&(name_hash, _)| name_hash);
-        let free_count = MAX_ENTRY_COUNT - queue.len();
-        queue
-            .extend(entries.filter(|&(name_hash, _)| Some(name_hash) > last_hash).take(free_count));
-    }
-
-    /// Records a lookup, and returns the inodes to request now.
-    pub(crate) fn record_lookup(&mut self, directory: InodeId, name_hash: u64) -> Vec<Node> {
-        let Some(index) = self.find_listing(directory) else { return Vec::new() };
-        let listing = &mut self.listings[index];
-        let mut next_entries = listing.entries.iter().take(MAX_SKIPPED_COUNT);
-        let Some(skipped_count) = next_entries.position(|&(hash, _)| hash == name_hash) else {
-            return Vec::new();
-        };
-        listing.entries.drain(..=skipped_count);
-        listing.requested_count = listing.requested_count.saturating_sub(skipped_count + 1);
-        if listing.entries.is_empty() {
-            self.listings.remove(index);
-            return Vec::new();
-        } else if listing.requested_count > listing.window_size / 2 {
-            return Vec::new();
         }
-        let range = listing.requested_count..listing.window_size.min(listing.entries.len());
-        listing.requested_count = range.end;
-        listing.window_size = MAX_WINDOW_SIZE.min(listing.window_size * 2);
-        listing.entries.range(range).map(|&(_, node)| node).collect()
     }
 
-    pub(crate) fn remove_listing(&mut self, directory: InodeId) {
-        self.listings.retain(|listing| listing.directory != directory);
+    /// Follows a lookup that has found anything but a directory.
+    pub(crate) fn record_file_lookup(&self) {
+        self.tree.lock().record_file_lookup();
     }
 
-    fn find_listing(&self, directory: InodeId) -> Option<usize> {
-        self.listings.iter().rposition(|listing| listing.directory == directory)
-    }
-}
-
-/// Requests the attributes of `nodes`. Returns false if that was wasted, because none was leased.
-pub(crate) async fn prefetch_attributes(client: &Client, mut nodes: Vec<Node>) -> bool {
-    // Reading a striped directory delays its changes, and the program may not need it.
-    nodes.retain(|node| !matches!(node, Node::Directory(directory) if directory.get_layout_kind() == LayoutKind::Striped));
-    join_all(nodes.iter().map(|&node| client.query(Query::GetAttributes { node }))).await;
-    nodes.is_empty() || nodes.iter().any(|&node| client.find_cached_permissions(node).is_some())
-}
-
-#[cfg(test)]
-mod tests {
-    use varve_proto::{FileHandle, FileKind};
-
-    use super::*;
-
-    fn create_prefetcher() -> Prefetcher {
-        let create_entry =
-            |hash| (hash, Node::File(FileHandle { inode: InodeId(hash), kind: FileKind::Regular }));
-        let mut prefetcher = Prefetcher::default();
-        prefetcher.record_entries(InodeId::ROOT, true, (0..600).map(create_entry));
-        prefetcher.record_entries(InodeId::ROOT, false, (590..1000).map(create_entry));
-        prefetcher
-    }
-
-    #[test]
-    fn sequential_lookups_request_each_later_inode_once_and_in_advance() {
-        let mut prefetcher = create_prefetcher();
-        let mut requested_inodes = Vec::new();
-        // Programs look a name up once for each call on it.
-        for hash in (0..1000).flat_map(|hash| [hash; 2]) {
-            for node in prefetcher.record_lookup(InodeId::ROOT, hash) {
-                assert!((hash + 1..=hash + MAX_WINDOW_SIZE as u64).contains(&node.get_inode().0));
-                requested_inodes.push(node.get_inode().0);
-            }
-        }
-        assert_eq!(requested_inodes, Vec::from_iter(1..1000));
-        assert!(prefetcher.listings.is_empty());
-    }
-
-    #[test]
-    fn scattered_lookups_request_nothing() {
-        let mut prefetcher = create_prefetcher();
-        for hash in [700, 20, 21, 999] {
-            assert_eq!(prefetcher.record_lookup(InodeId::ROOT, hash), []);
+    /// Notes a permission check of `directory` that needed the caller's stack.
+    pub(crate) fn record_permission_check(&self, caller: Caller, directory: DirectoryHandle) {
+        if directory.get_layout_kind() != LayoutKind::Striped
+            && self.promotion.lock().record_check(directory.inode, Instant::now())
+        {
+            let client = self.create_client(caller);
+            tokio::spawn(async move { client.get_attributes_of(Node::Directory(directory)).await });
         }
     }
 }
