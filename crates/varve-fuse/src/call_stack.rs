@@ -157,7 +157,7 @@ fn read_call(thread_id: u32) -> Option<KernelCall> {
     read_stack(thread_id, classify_stack).unwrap_or(Some(KernelCall::Unknown))
 }
 
-fn read_stack<T>(thread_id: u32, classify: fn(&str) -> T) -> std::io::Result<T> {
+fn read_stack<T>(thread_id: u32, classify: impl FnOnce(&str) -> T) -> std::io::Result<T> {
     let mut buffer = [0; STACK_BUFFER_BYTES];
     let byte_count =
         STACK_FILES.with_borrow_mut(|files| read_stack_file(files, thread_id, &mut buffer))?;
@@ -204,6 +204,15 @@ pub(crate) fn waits_for_nested_lock(thread_id: u32) -> bool {
         !stack.contains("fuse_") && callers.into_iter().any(|name| stack.contains(name))
     };
     read_stack(thread_id, is_nested_wait).unwrap_or(false)
+}
+
+/// Returns whether `thread_id` is in one of the kernel's `functions`, or `None` if it is on a CPU.
+/// A thread that has exited is in none.
+pub(crate) fn is_in_function(thread_id: u32, functions: &[&str]) -> Option<bool> {
+    let find_function = |stack: &str| {
+        classify_stack(stack).map(|_| functions.iter().any(|name| stack.contains(name)))
+    };
+    read_stack(thread_id, find_function).unwrap_or(Some(false))
 }
 
 /// The kernel truncates the stack of a thread that runs, which gives `None`.

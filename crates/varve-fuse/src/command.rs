@@ -13,8 +13,9 @@ use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
+use crate::kernel_cache::KernelCacheMode;
 use crate::reader_pool::reset_inherited_scheduling;
-use crate::session::Session;
+use crate::session::{Session, SessionOptions};
 
 /// Bound on the wait for the cluster at the start, and for unsynced data at the end.
 const TRANSITION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -56,6 +57,10 @@ pub struct MountArgs {
     /// Refuse to execute files
     #[arg(long)]
     noexec: bool,
+    /// What the kernel may cache for 20 ms. Caching speeds up path walks, and weakens consistency
+    /// between nodes in rare races
+    #[arg(long, value_name = "MODE", value_enum, default_value_t = KernelCacheMode::None)]
+    kernel_cache: KernelCacheMode,
     /// An existing directory
     #[arg(value_name = "PATH")]
     mount_point: PathBuf,
@@ -126,9 +131,12 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         connector,
         &args.config,
         &args.mount_point.canonicalize()?,
-        is_shared,
-        args.timeout.is_some(),
-        flags.into_iter().flatten().collect(),
+        SessionOptions {
+            is_shared,
+            has_explicit_timeout: args.timeout.is_some(),
+            kernel_cache_mode: args.kernel_cache,
+            flags: flags.into_iter().flatten().collect(),
+        },
     )?;
     if !args.foreground {
         detach_process(&log_file)?;
