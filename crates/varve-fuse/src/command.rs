@@ -14,7 +14,6 @@ use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
 use crate::kernel_cache::KernelCacheMode;
-use crate::reader_pool::reset_inherited_scheduling;
 use crate::session::{Session, SessionOptions};
 
 /// Bound on the wait for the cluster at the start, and for unsynced data at the end.
@@ -156,7 +155,6 @@ fn create_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<&'s
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(thread_count).thread_name(thread_name).enable_all();
     builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
-    builder.on_thread_start(reset_inherited_scheduling);
     Ok(Box::leak(Box::new(builder.build()?)))
 }
 

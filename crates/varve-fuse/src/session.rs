@@ -85,7 +85,7 @@ impl Session {
         config.mount_options.extend(flags);
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         let mut session = fuser::Session::new(adapter, mount_point, &config)?;
-        readers.attach_device(session.as_fd().try_clone_to_owned()?)?;
+        readers.set_device(session.as_fd().try_clone_to_owned()?);
         let unmounter = session.unmount_callable();
         let mount_point = MountPoint::new(mount_point)?;
         let page_cache = &file_system.files.page_cache;
