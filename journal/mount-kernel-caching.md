@@ -22,7 +22,7 @@ linearizable. A cached entry also skips the search permission check, and a local
 name that no lease covers.
 
 These options were reasoned from the kernel's source. Only the upper bound on their gain was measured
-([mount-speed.md](mount-speed.md)). The timeouts stay zero. `readdirplus` is off for the same reason: with zero timeouts
+([mount-speed.md](mount-speed.md)). The timeouts stay zero by default. `readdirplus` is off for the same reason: with zero timeouts
 the kernel would discard the attributes.
 
 Answering the GETATTR of a `stat` from the LOOKUP before it would save one round trip of two. The mount cannot tell that
@@ -64,3 +64,29 @@ A plain FUSE mount receives SYNCFS only from protocol 7.47, which the mount requ
 7.46: a write, `syncfs` and SIGKILL of the mount left an empty file. So the handler has not run against a kernel. Other
 nodes do see such a write, because reads are coherent. `fuseblk` mounts get SYNCFS earlier, but need a block device, and
 would change the source and the type by which tools recognize a network file system.
+
+## The two designs, built
+
+Both are options of `--kernel-cache`, and cache only directories, for 20 ms. [mount-speed.md](mount-speed.md) has the measurements.
+
+| | Default | `guarded` | `timeout` |
+|---|---|---|---|
+| The kernel caches | Nothing | Entries | Entries and attributes |
+| Requests of a `stat` with 7 components | 15 | 9 | 2 |
+| Its speed on an idle machine | 1 | 1.6 times | 3.1 times |
+| After another node's change | Nothing waits | Walks through the parent wait for the timeout | The change waits for the timeout |
+| A paused or cut-off mount | Exact | The parent's GETATTR blocks the walk | A reply that a pause delays outlasts its lease |
+
+Neither sends an invalidation. `inval_entry` and `expire_entry` take the parent's lock, and an entry that `inc_epoch` ends loses the
+mounts below it. So both wait until the timeout has passed, measured on the coarse clock, which follows the kernel's tick counter.
+
+- **A caller that is paused before it applies a reply** is handled, except for one case. A timeout counts from that thread's next
+  request, or from a stack that shows it outside the lookup. A thread on a CPU has no readable stack, and after 200 ms is assumed to have
+  applied its reply. A virtual CPU that stalls for longer breaks that assumption.
+- **A cached source of two equal renames** needs no code: only directories are cached, and a directory under a new name gets an alias.
+  That was reasoned, not tested. But if another node removes the cached source and creates a file at the target between the kernel's two
+  steps, the rename gives an `ENOTDIR` that never held. A fix needs the entries that each thread has used in its current call.
+- **A local rename** moves a timeout to a name that no lease covers. `guarded` moves its record too. In `timeout` mode this is another
+  window, as is a change through the mount's socket, which releases its lease without a revocation.
+
+So neither is the default. The tests fail without the wait only if a change takes less than 20 ms: on tmpfs they did, and on an overloaded disk they did not.

@@ -129,3 +129,62 @@ never held.
 
 FUSE over io_uring would serve a request on its caller's core, which the first table puts at 9 µs. It was not tried: fuser
 lacks it, and the kernel's `fuse.enable_uring` is off by default.
+
+## Polling, colocation, prefetch and kernel caching
+
+One benchmark on an otherwise idle virtual machine of 32 cores (about 7 core-hours), three alternating runs. A request of d7b9d99
+cost 20 µs there, not the 90 µs of the first table, so **it does not show what these changes gain where wake-ups are expensive**. The
+third run waited 360 s for its host's CPUs, and has most of the worst figures.
+
+Variants of one binary, with 4 metadata servers and 500 files. Medians, with ranges for `stat` (7 components, 15 requests).
+The script timed commands in steps of 50 ms, which was noticed only afterwards.
+
+| Variant | `stat`, µs | Mount's CPU per `stat`, µs: 1 caller; 13 | `stat` with 2 callers, µs | `stat` pinned beside a spinning process, µs | Warm `ls -lR`, ms |
+|---|---|---|---|---|---|
+| The reader blocks | 384 (331-527) | 195; 435 | 1,060 | 1,011 | 466 |
+| **It polls for 100 µs while a core is idle (adopted)** | 350 (304-619) | 323; 416 | 762 | 604 | 415 |
+| It is colocated with a single caller | 376 (362-552) | 206; 424 | 942 | 1,732 | 515 |
+| Both | 387 (361-406) | 219; 447 | 766 | 1,444 | 516 |
+| Both, without lease promotion and tree prefetch | 447 (445-485) | 271; 467 | 862 | 1,384 | 566 |
+| Both, `--kernel-cache guarded` | 245 (240-278) | 140; 286 | 451 | 1,000 | 415 |
+| Both, `--kernel-cache timeout` | 125 (86-147) | 71; 169 | 250 | 426 | 215 |
+
+With all cores spinning, which turns polling and colocation off, `stat` took 563 µs (396-724), 307 µs (254-529) with `guarded`,
+and 314 µs (150-339) with `timeout`.
+
+- **Polling** gained 9 to 28% with two callers, and nothing beyond the range with one. It costs a single caller's mount 65% more CPU
+  time, on a core that was idle. Reading 16 MiB in 4 KiB calls took one step longer in each run: 114 ms instead of 64 in the first two. It
+  is kept for the machines of the first table, where an earlier implementation gained 2.2 times.
+- **Colocation** was the wrong guess. The reader was pinned to its caller's core with `SCHED_IDLE`, so that the scheduler would not move
+  the caller, and a supervisor thread ended that at starvation. The first table promised 9 µs per request; it took 25. The commit
+  "Revert the reader's colocation with its caller" removes it. It may still gain on a machine with expensive wake-ups.
+- **Lease promotion** gains 13% on `stat` by itself, and 31% if no directory of the path was listed (383 instead of 558 µs). A
+  directory that is only walked through has no lease on its attributes, so each GETATTR read the caller's stack. After 32 such
+  reads, the mount requests that lease. A striped directory still costs one stack read per walk.
+- **Tree prefetch** took a cold `find -printf %s` from 165 to 114 ms in each run, which is one step. The walk still waits for its first
+  two listings and for striped directories, and `rm -r` for each removal.
+- A request of a single caller no longer costs a `poll` before its reply, a release stays on its thread, and only the `Groups` line
+  of a caller's status is parsed. These were not timed separately.
+
+One process on a tree of 300 files with 16 metadata servers, and three programs. The new binary had the variant "Both", so **the
+adopted variant was not compared with d7b9d99**. Its third run gave no figures: `ls` failed, apparently because the script's limit of 90 s stopped the cluster.
+
+| Case | Idle: d7b9d99 | Idle: new | Spinning: d7b9d99 | Spinning: new |
+|---|---|---|---|---|
+| `tar -x`, s | 2.96-3.40 | 3.48, 3.65 | 10.9-11.5 | 9.2, 10.9 |
+| `rm -r`, s | 0.81-0.88 | 1.00, 1.01 | 2.6-3.9 | 2.5, 2.8 |
+| Warm `ls -lR`, s | 0.51-0.61 | 0.80, 0.80 | 0.72-0.92 | 0.68, 0.72 |
+| Warm `diff -r`, s | 0.42-0.56 | 0.78, 0.82 | 0.75-0.89 | 0.57, 0.80 |
+| `stat`, µs | 294-355 | 476, 500 | 380-541 | 400, 479 |
+| 64 MiB in 4 KiB reads, s | 0.44-0.56 | 0.49, 0.50 | 0.44-0.57 | 0.33, 0.35 |
+| Warm `import numpy, xarray`, s (local and idle: 0.62-0.69) | 2.32-2.48 | 1.71, 1.78 | 1.86-2.93 | 2.04, 2.11 |
+| `git status`, ms | 108-213 | 133, 142 | 97-169 | 114, 103 |
+| `rsync -a` from the mount, ms | 276-434 | 412, 453 | 486-559 | 396, 339 |
+
+Walks are slower than at d7b9d99 on that machine. The likely cause is the GETATTR that kernel permission checks add to each component.
+
+No request of an open, a read and a close could be removed. The GETATTR before each read is what keeps it coherent. `FOPEN_NOFLUSH`
+on read-only handles would leave their `fcntl` locks held, because the kernel reports the unlock at `close` only through FLUSH.
+
+An idle mount that has opened a file still wakes ten times per second, for 0.08% of a core. The client's pause detector needs a periodic timer; the
+other wake-ups were not traced.
