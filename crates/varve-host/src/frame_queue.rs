@@ -59,6 +59,7 @@ impl FrameQueues {
 
     pub(crate) fn close_queue(&mut self, endpoint: Endpoint) {
         self.queues.remove(&endpoint);
+        self.ready.retain(|&ready| ready != endpoint);
     }
 
     /// Queues the frame that `append_payload` appends, if `endpoint` is connected.

@@ -72,6 +72,7 @@ impl LoadShape {
         ] {
             *count = count.div_ceil(self.scale as usize);
         }
+        config.host_settings.client_packet_weight = self.scale;
         config
     }
 }
