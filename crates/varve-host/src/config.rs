@@ -46,8 +46,6 @@ pub struct HostSettings {
     pub client_queue_bytes: usize,
     /// Packets to clients that may be queued on the server's link.
     pub client_window_packet_count: usize,
-    /// Pacing counts a packet to a client this many times. A simulated client stands for several.
-    pub client_packet_weight: u32,
     /// Segment space of the log that one shard may keep from being reused.
     pub pinned_log_bytes: u64,
     /// Bytes of a table file or a full copy in one frame.
@@ -78,7 +76,6 @@ impl HostSettings {
         Self {
             client_queue_bytes: 16 << 20,
             client_window_packet_count: 512,
-            client_packet_weight: 1,
             pinned_log_bytes: 64 << 20,
             chunk_bytes: 256 << 10,
             copy_write_bytes: 32 << 20,

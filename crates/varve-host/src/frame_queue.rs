@@ -59,7 +59,6 @@ impl FrameQueues {
 
     pub(crate) fn close_queue(&mut self, endpoint: Endpoint) {
         self.queues.remove(&endpoint);
-        self.ready.retain(|&ready| ready != endpoint);
     }
 
     /// Queues the frame that `append_payload` appends, if `endpoint` is connected.

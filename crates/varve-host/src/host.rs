@@ -24,7 +24,6 @@ use crate::empty_disk::{self, EmptyDisk};
 use crate::frame_queue::FrameQueues;
 use crate::led_shards::{LedShard, LedShards};
 use crate::monitor::{ShardMonitor, handle_progress};
-use crate::pacing::{LoadSample, Pacer};
 use crate::peer_router::PeerRouter;
 use crate::shard::{Input, Output};
 use crate::shard_logs::{ShardLogs, to_group, to_shard};
@@ -70,7 +69,6 @@ pub struct Host {
     rollbacks: BTreeMap<ShardId, ServerCall>,
     clients: ClientRouter,
     client_window: ClientWindow,
-    pacer: Pacer,
     peers: PeerRouter,
     sync_reporter: SyncReporter,
     monitor: ShardMonitor,
@@ -107,7 +105,6 @@ impl Host {
             peers: PeerRouter::new(config.server),
             sync_reporter: SyncReporter::default(),
             monitor: ShardMonitor::default(),
-            pacer: Pacer::new(config.settings.client_packet_weight, now),
             rollbacks: BTreeMap::new(),
             protocol_errors: Vec::new(),
             fatal_error: None,
@@ -150,14 +147,13 @@ impl Host {
         self.context.logs.replicator.set_time(now);
     }
 
-    /// Returns when the next round is due without further input.
+    /// Returns when [`Self::start_due_work`] has work without further input.
     pub fn get_next_deadline(&self) -> MonotonicTime {
         self.get_replicator()
             .get_next_deadline()
             .min(self.get_store_deadline())
             .min(self.client_window.get_next_deadline())
             .min(self.context.queues.get_next_deadline())
-            .min(self.pacer.get_next_deadline())
     }
 
     /// Runs the timers, and starts what the input since the last call has made possible.
@@ -402,7 +398,6 @@ impl Host {
 
     pub fn disconnect_endpoint(&mut self, endpoint: Endpoint) {
         self.context.queues.close_queue(endpoint);
-        self.pacer.remove_endpoint(endpoint);
         self.protocol_errors.retain(|(sender, _)| *sender != endpoint);
         match endpoint {
             Endpoint::Client(socket) => self.clients.remove_socket(socket, &mut self.shards),
@@ -427,7 +422,6 @@ impl Host {
     pub fn handle_frame(&mut self, sender: Endpoint, frame: &[u8]) -> Result<(), ProtocolError> {
         match sender {
             Endpoint::Client(socket) => {
-                self.pacer.record_request(sender);
                 self.clients.handle_frame(socket, frame, &mut self.shards, &mut self.context)
             }
             Endpoint::Peer(peer, _) => {
@@ -497,21 +491,11 @@ impl Host {
         }
     }
 
-    /// Adjusts the pacing. Call it once per [`LoadSample::INTERVAL`].
-    pub fn report_load(&mut self, sample: LoadSample) {
-        self.pacer.report_load(sample, self.context.config.server_count);
-    }
-
-    /// Makes all frames due at once, so that a stopping server leaves none unsent.
-    pub fn disable_pacing(&mut self) {
-        self.pacer.disable_pacing();
-    }
-
-    /// Appends the connections with due frames. Each is reported again only once it is drained.
+    /// Appends the connections that have frames. Each is reported again only once it is drained.
     pub fn take_ready_endpoints(&mut self, endpoints: &mut Vec<Endpoint>) {
         let ready_endpoints = self.context.queues.drain_ready_endpoints();
         self.client_window.admit_endpoints(
-            self.pacer.take_due_endpoints(ready_endpoints, self.context.now),
+            ready_endpoints,
             self.clients.get_socket_count(),
             endpoints,
         );

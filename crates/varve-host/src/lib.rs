@@ -43,7 +43,7 @@ pub use gaps::{Gap, LostRanges, scan_until_gap};
 pub use host::{Host, HostError, RejectedCopy};
 pub use job::{CheckpointSource, Job, JobResult, LogReplay, RetainedTable, StoreId, WriteFailure};
 pub use log::{LogEntry, LogRestorer, ReplicaBase, RestoreError, RestoredLog, StoreSummary};
-pub use pacing::LoadSample;
+pub use pacing::Pacer;
 pub use peer_message::{HostMessage, TransferMessage};
 pub use scrub::ScrubRead;
 pub use shard::{Leadership, ServerCall, Shard, ShardInput, ShardOutput};

@@ -1,7 +1,7 @@
 //! The thread that runs the host.
 //!
-//! Any input starts an iteration, which reads all ready sockets, runs the shards, submits a log batch
-//! and writes the packets that the host's pacing has made due.
+//! One iteration reads all ready sockets, runs the shards, submits one log batch and writes one
+//! packet per destination, so its cost is shared by all operations in flight.
 
 mod connection;
 mod connections;
@@ -9,14 +9,13 @@ mod delay_queue;
 mod io_threads;
 mod shards;
 mod socket;
-mod timer;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use varve_host::{Host, Job, JobResult, LoadSample, Notice};
+use varve_host::{Host, Job, JobResult, Notice, Pacer};
 use varve_net::Faults;
 use varve_proto::{MonotonicTime, ShardStatus};
 
@@ -25,7 +24,6 @@ use self::io_threads::IoThreads;
 pub(crate) use self::io_threads::SocketWrite;
 use self::shards::ShardRunners;
 pub(crate) use self::socket::TlsSocket;
-use self::timer::Timer;
 use crate::inbox::{Event, Inbox};
 use crate::log_thread::{LogCommand, LogThread};
 use crate::metrics::Metrics;
@@ -39,6 +37,8 @@ const HANDOVER_TERM_COUNT: u32 = 3;
 /// How long a stopping server lets its transactions in flight finish.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const LOG_POLL_INTERVAL: Duration = Duration::from_micros(250);
+const ROUND_TRIP_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_EVENT_COUNT: usize = 4096;
 
 pub(crate) struct EventLoop {
@@ -48,10 +48,8 @@ pub(crate) struct EventLoop {
     shards: ShardRunners,
     poll: mio::Poll,
     socket_events: mio::Events,
-    timer: Timer,
-    load_sample_time: MonotonicTime,
-    /// Of the iterations since `load_sample_time`.
-    busy_time: Duration,
+    pacer: Pacer,
+    round_trip_sample_time: MonotonicTime,
     inbox: Arc<Inbox>,
     events: Vec<Event>,
     log: LogThread,
@@ -83,11 +81,10 @@ impl EventLoop {
             connections: Connections::new(poll.registry().try_clone()?, io_threads),
             host,
             shards: ShardRunners::new(options.core_count, inbox.clone())?,
-            timer: Timer::new(poll.registry())?,
             poll,
             socket_events: mio::Events::with_capacity(MAX_EVENT_COUNT),
-            load_sample_time: read_monotonic_time(),
-            busy_time: Duration::ZERO,
+            pacer: Pacer::default(),
+            round_trip_sample_time: read_monotonic_time(),
             inbox,
             events: Vec::new(),
             log,
@@ -106,7 +103,7 @@ impl EventLoop {
     pub(crate) fn run_until_started(&mut self) -> Result<()> {
         self.submit_disk_work();
         while self.shards.get_count() < self.host.iterate_leaderships().count() {
-            self.run_next_iteration()?;
+            self.run_period()?;
         }
         Ok(())
     }
@@ -114,7 +111,7 @@ impl EventLoop {
     /// Returns after [`Event::Stop`], or with the error that stops the server.
     pub(crate) fn run_until_stopped(&mut self) -> Result<()> {
         while !self.is_stop_due() {
-            self.run_next_iteration()?;
+            self.run_period()?;
             if let Some(deadline) = self.handover_deadline
                 && let now = read_monotonic_time()
                 && (now >= deadline || self.host.get_replicator().is_ready_to_stop())
@@ -122,8 +119,6 @@ impl EventLoop {
                 self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
             }
         }
-        self.host.disable_pacing();
-        self.connections.write_sockets(&mut self.host, read_monotonic_time());
         Ok(())
     }
 
@@ -134,21 +129,28 @@ impl EventLoop {
         })
     }
 
-    fn run_next_iteration(&mut self) -> Result<()> {
+    /// Waits for input, runs one iteration, and pauses.
+    fn run_period(&mut self) -> Result<()> {
         self.wait_for_input()?;
         let start_time = read_monotonic_time();
-        let sample_age = start_time - self.load_sample_time;
-        if sample_age >= LoadSample::INTERVAL {
-            self.load_sample_time = start_time;
-            self.host.report_load(LoadSample {
-                round_trip: self.connections.read_median_round_trip(),
-                utilization: std::mem::take(&mut self.busy_time).div_duration_f64(sample_age),
-            });
+        let sample_age = start_time - self.round_trip_sample_time;
+        if sample_age >= ROUND_TRIP_SAMPLE_INTERVAL {
+            self.round_trip_sample_time = start_time;
+            self.pacer.set_round_trip(self.connections.read_median_round_trip(), sample_age);
         }
-        self.run_iteration()?;
-        let busy_time = read_monotonic_time() - start_time;
-        self.busy_time += busy_time;
+        let wait_time = self.run_iteration(start_time)?;
+        let elapsed_time = read_monotonic_time() - start_time;
+        let busy_time = elapsed_time.saturating_sub(wait_time);
+        let period = self.pacer.end_iteration(
+            busy_time,
+            self.connections.take_system_call_count(),
+            self.connections.get_peer_count(),
+        );
         self.metrics.iteration_seconds.observe(busy_time.as_secs_f64());
+        if period > elapsed_time {
+            // Unlike `poll`, a sleep costs the senders of packets no wake-up.
+            std::thread::sleep(period - elapsed_time);
+        }
         Ok(())
     }
 
@@ -158,19 +160,17 @@ impl EventLoop {
 
     fn wait_for_input(&mut self) -> Result<()> {
         let socket_deadline = self.connections.get_next_deadline(self.is_accepting_clients());
-        let mut deadline = socket_deadline
+        let deadline = socket_deadline
             .min(self.host.get_next_deadline())
             .min(self.shards.get_next_deadline(&self.host));
-        let now = read_monotonic_time();
+        let mut timeout = deadline - read_monotonic_time();
         if self.handover_deadline.is_some() {
-            deadline = deadline.min(now + DRAIN_POLL_INTERVAL);
+            timeout = timeout.min(DRAIN_POLL_INTERVAL);
         }
-        let mut timeout = Some(Duration::ZERO);
-        if now < deadline && self.inbox.prepare_wait() {
-            self.timer.schedule_event(deadline, now)?;
-            timeout = None;
+        if !timeout.is_zero() && !self.inbox.prepare_wait() {
+            timeout = Duration::ZERO;
         }
-        match self.poll.poll(&mut self.socket_events, timeout) {
+        match self.poll.poll(&mut self.socket_events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             result => result?,
         }
@@ -178,7 +178,8 @@ impl EventLoop {
         Ok(())
     }
 
-    fn run_iteration(&mut self) -> Result<()> {
+    /// Returns the time spent waiting for other threads.
+    fn run_iteration(&mut self, start_time: MonotonicTime) -> Result<Duration> {
         self.inbox.take_events(&mut self.events);
         let is_accepting_clients = self.is_accepting_clients();
         // These sockets can then be read in this iteration.
@@ -186,32 +187,43 @@ impl EventLoop {
         self.connections.read_sockets(&mut self.host, is_accepting_clients);
         let now = read_monotonic_time();
         self.host.set_time(now);
-        self.shards.collect_output(&mut self.host);
+        self.shards.collect_output(&mut self.host, now);
         // Frames of a replaced connection precede the event that replaces it.
         self.connections.deliver_peer_frames(&mut self.host, now);
         self.handle_events(|_| true)?;
         if self.drain_deadline.is_none() {
             self.connections.deliver_client_frames(&mut self.host, now);
         }
-        self.run_shards(now)?;
-        // What waits for an fsync that has ended during this iteration joins its packets.
-        if self.inbox.has_durable_batch() {
+        let period_end = start_time + self.pacer.get_period();
+        let mut wait_time = self.run_shards(now, period_end)?;
+        let mut is_first_round = true;
+        let log_deadline = start_time + self.pacer.get_log_timeout();
+        while self.log_buffer.is_none() {
+            let now = read_monotonic_time();
+            // What waits for an fsync that ends during this iteration joins its packets.
+            if !(std::mem::take(&mut is_first_round) && self.inbox.has_durable_batch()) {
+                if now + LOG_POLL_INTERVAL > log_deadline {
+                    break;
+                }
+                std::thread::sleep(LOG_POLL_INTERVAL);
+                wait_time += read_monotonic_time() - now;
+            }
             self.inbox.take_events(&mut self.events);
             self.handle_events(|_| true)?;
-            self.run_shards(read_monotonic_time())?;
+            wait_time += self.run_shards(now, period_end)?;
         }
-        // Packets may have become due meanwhile.
-        self.host.set_time(read_monotonic_time());
         self.connections.write_sockets(&mut self.host, now);
-        Ok(())
+        Ok(wait_time)
     }
 
-    fn run_shards(&mut self, now: MonotonicTime) -> Result<()> {
+    /// Waits for the shards' threads until `deadline`, so that their output joins this iteration's
+    /// packets. Returns the time spent waiting.
+    fn run_shards(&mut self, now: MonotonicTime, deadline: MonotonicTime) -> Result<Duration> {
         self.host.start_due_work();
         // The followed shards' batches are synced while the led shards run.
         self.submit_disk_work();
         self.shards.start_iterations(&mut self.host, now);
-        self.shards.collect_output(&mut self.host);
+        let wait_time = self.shards.collect_output(&mut self.host, deadline);
         if let Some(error) = self.host.get_fatal_error() {
             return Err(error.clone().into());
         }
@@ -224,7 +236,7 @@ impl EventLoop {
         }
         self.connections.close_rejected(&mut self.host);
         self.submit_disk_work();
-        Ok(())
+        Ok(wait_time)
     }
 
     fn submit_disk_work(&mut self) {

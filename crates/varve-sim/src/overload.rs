@@ -72,7 +72,6 @@ impl LoadShape {
         ] {
             *count = count.div_ceil(self.scale as usize);
         }
-        config.host_settings.client_packet_weight = self.scale;
         config
     }
 }

@@ -97,14 +97,14 @@ impl Connection {
         Ok(())
     }
 
-    /// Sends the ready frames through `buffer` until the socket blocks.
+    /// Sends the ready frames through `buffer` until the socket blocks. Returns the count of writes.
     pub(super) fn write_frames(
         &mut self,
         host: &mut Host,
         buffer: &mut Vec<u8>,
         now: MonotonicTime,
-    ) -> io::Result<()> {
-        let mut has_more_frames = true;
+    ) -> io::Result<u32> {
+        let (mut has_more_frames, mut write_count) = (true, 0);
         self.is_output_blocked = !self.get_socket().flush_output()?;
         while has_more_frames && !self.is_output_blocked {
             has_more_frames = take_frames(host, self.endpoint, buffer);
@@ -112,6 +112,7 @@ impl Connection {
                 self.outgoing_frames.push_frame(now, buffer);
             } else if !buffer.is_empty() {
                 self.get_socket().queue_output(buffer)?;
+                write_count += 1;
             }
             self.is_output_blocked = !self.get_socket().flush_output()?;
         }
@@ -119,7 +120,7 @@ impl Connection {
             self.get_socket().queue_output(&frames)?;
             self.is_output_blocked = !self.get_socket().flush_output()?;
         }
-        Ok(())
+        Ok(write_count)
     }
 }
 

@@ -32,6 +32,7 @@ pub(super) struct Connections {
     io_threads: IoThreads,
     slots: Slab<Connection>,
     keys: FxHashMap<Endpoint, usize>,
+    peer_count: usize,
     client_count: usize,
     peer_input_queue: VecDeque<usize>,
     client_input_queue: VecDeque<usize>,
@@ -42,6 +43,7 @@ pub(super) struct Connections {
     faults: Faults,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
+    system_call_count: u32,
 }
 
 impl Connections {
@@ -51,6 +53,7 @@ impl Connections {
             io_threads,
             slots: Slab::new(),
             keys: FxHashMap::default(),
+            peer_count: 0,
             client_count: 0,
             peer_input_queue: VecDeque::new(),
             client_input_queue: VecDeque::new(),
@@ -60,6 +63,7 @@ impl Connections {
             faults: Faults::default(),
             read_buffer: vec![0; PEER_READ_BYTES],
             write_buffer: Vec::new(),
+            system_call_count: 0,
         }
     }
 
@@ -93,6 +97,7 @@ impl Connections {
     ) {
         let key = self.slots.insert(Connection::new(endpoint, socket, lifetime));
         self.keys.insert(endpoint, key);
+        self.peer_count += usize::from(is_commit_connection(endpoint));
         self.client_count += usize::from(matches!(endpoint, Endpoint::Client(_)));
         self.queue_input(key);
         let stream = &mut self.slots[key].get_socket().stream;
@@ -111,6 +116,7 @@ impl Connections {
     fn close_connection(&mut self, host: &mut Host, key: usize, cause: &io::Error) {
         let Connection { endpoint, socket, .. } = self.slots.remove(key);
         self.keys.remove(&endpoint);
+        self.peer_count -= usize::from(is_commit_connection(endpoint));
         self.client_count -= usize::from(matches!(endpoint, Endpoint::Client(_)));
         match endpoint {
             Endpoint::Peer(peer, traffic) => {
@@ -165,12 +171,21 @@ impl Connections {
         self.client_count
     }
 
+    pub(super) fn get_peer_count(&self) -> usize {
+        self.peer_count
+    }
+
     pub(super) fn read_median_round_trip(&self) -> Duration {
         let peers = self.keys.iter().filter(|(endpoint, _)| is_commit_connection(**endpoint));
         let sockets = peers.filter_map(|(_, &key)| self.slots[key].socket.as_deref());
         let mut round_trips = Vec::from_iter(sockets.map(TlsSocket::read_round_trip));
         round_trips.sort_unstable();
         round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    /// Returns the count of socket reads and writes since the last call.
+    pub(super) fn take_system_call_count(&mut self) -> u32 {
+        std::mem::take(&mut self.system_call_count)
     }
 
     /// Returns when there is work to do without a further socket event.
@@ -236,6 +251,7 @@ impl Connections {
             read.result = read.socket.read_once(&mut self.read_buffer);
             reads.push(read);
         }
+        self.system_call_count += reads.len() as u32;
         for SocketRead { key, socket, result } in reads {
             let connection = &mut self.slots[key];
             connection.socket = Some(socket);
@@ -347,10 +363,11 @@ impl Connections {
         {
             connection.has_deferred_output = take_frames(host, connection.endpoint, frames);
             if let Some(socket) = connection.socket.take_if(|_| !frames.is_empty()) {
+                self.system_call_count += 1;
                 self.io_threads.add_write((key, socket), frames, batch_size);
             }
         } else {
-            connection.write_frames(host, frames, now)?;
+            self.system_call_count += connection.write_frames(host, frames, now)?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flume::{Receiver, Sender, unbounded};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -16,7 +17,7 @@ use crate::inbox::{Event, Inbox, LedShard};
 use crate::panics::contain_panic;
 use crate::report::Report;
 use crate::store::{Store, complete_cached_reads};
-use crate::system::{ThreadGroup, read_clocks};
+use crate::system::{ThreadGroup, read_clocks, read_monotonic_time};
 
 /// Less input takes less time than the wake-up of a thread.
 const MIN_THREAD_INPUT_BYTES: usize = 1024;
@@ -192,14 +193,20 @@ impl ShardRunners {
         }
     }
 
-    /// Takes the output of the shards that have returned from their threads.
-    pub(super) fn collect_output(&mut self, host: &mut Host) {
-        for mut work in self.returns.try_iter() {
+    /// Takes the output of the shards that return by `deadline`. Returns the time spent waiting.
+    pub(super) fn collect_output(&mut self, host: &mut Host, deadline: MonotonicTime) -> Duration {
+        let mut wait_time = Duration::ZERO;
+        while self.runners.values().any(|it| it.work.is_none()) || !self.returns.is_empty() {
+            let start_time = read_monotonic_time();
+            let result = self.returns.recv_timeout(deadline - start_time);
+            wait_time += read_monotonic_time() - start_time;
+            let Ok(mut work) = result else { break };
             host.handle_shard_output(work.leadership, &mut work.output);
             match self.runners.get_mut(&work.leadership) {
                 Some(runner) => runner.work = Some(work),
                 None => work.add_to_totals(&mut self.stopped_totals),
             }
         }
+        wait_time
     }
 }

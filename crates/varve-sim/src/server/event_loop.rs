@@ -1,10 +1,10 @@
 //! The event loop of a server with a limited CPU. Input waits for the next iteration, which the
-//! previous one's CPU time delays.
+//! previous one's CPU time and the production pacer delay.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use varve_host::LoadSample;
+use varve_host::Pacer;
 
 use super::process::Process;
 use super::{ExitCause, Host, ServerEvent};
@@ -13,8 +13,9 @@ use crate::network::SocketId;
 use crate::scheduler::Machine;
 use crate::time::SimulatedTime;
 
-/// Equals the value of the real event loop.
+/// These two equal the values of the real event loop.
 const MAX_CLIENT_READ_COUNT: u32 = 512;
+const ROUND_TRIP_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct EventLoop {
@@ -23,9 +24,8 @@ pub(super) struct EventLoop {
     client_sockets: VecDeque<SocketId>,
     /// The sockets in both queues.
     queued_sockets: BTreeSet<SocketId>,
-    load_sample_time: SimulatedTime,
-    /// Of the iterations since `load_sample_time`.
-    busy_time: Duration,
+    pacer: Pacer,
+    round_trip_sample_time: SimulatedTime,
     next_start_time: SimulatedTime,
     is_scheduled: bool,
 }
@@ -85,31 +85,27 @@ impl EventLoop {
             process.handle_event(event, host, environment)?;
         }
         process.finish_iteration(host, environment)?;
-        self.charge_cpu_time(process, host, environment);
+        self.pace_next_iteration(host, environment);
         if !self.client_sockets.is_empty() {
             self.schedule_iteration(host, environment);
         }
         Ok(())
     }
 
-    fn charge_cpu_time(
-        &mut self,
-        process: &mut Process,
-        host: &Host,
-        environment: &mut Environment,
-    ) {
+    fn pace_next_iteration(&mut self, host: &Host, environment: &mut Environment) {
         let Environment { config, scheduler, network, .. } = environment;
         let (now, index) = (scheduler.get_time(), host.id.to_index());
         let capacity = network.capacity.as_mut().expect("capacity is limited");
-        let sample_age = now - self.load_sample_time;
-        if sample_age >= LoadSample::INTERVAL {
-            self.load_sample_time = now;
+        let sample_age = now - self.round_trip_sample_time;
+        if sample_age >= ROUND_TRIP_SAMPLE_INTERVAL {
+            self.round_trip_sample_time = now;
             let round_trip = config.network_latency * 3 + capacity.get_link_delay(index, now);
-            let utilization = std::mem::take(&mut self.busy_time).div_duration_f64(sample_age);
-            process.server.report_load(LoadSample { round_trip, utilization });
+            self.pacer.set_round_trip(round_trip, sample_age);
         }
-        let busy_time = capacity.take_work(index).get_cpu_time();
-        self.busy_time += busy_time;
-        self.next_start_time = now + busy_time;
+        let work = capacity.take_work(index);
+        let busy_time = work.get_cpu_time();
+        let period =
+            self.pacer.end_iteration(busy_time, work.packet_count, config.server_count - 1);
+        self.next_start_time = now + period.max(busy_time);
     }
 }
