@@ -70,6 +70,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [trade-offs](trade-offs.md) | Would another design of commit or storage be faster? |
 | | [cephfs-comparison](cephfs-comparison.md) | How much faster is Varve than CephFS on one machine? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |
+| | [event-loop](event-loop.md) | Does an event loop without pauses raise the rate, and what causes the tail? |
 | | [scale](scale.md) | What changed on separate machines? |
 | | [cost-of-shards](cost-of-shards.md) | Why were four shards per server slower than one? |
 | | [state-machine-speed](state-machine-speed.md) | What does a change cost in the state machines? |

@@ -46,6 +46,10 @@ So earlier latencies at a fixed rate, with thousands of processes per thread and
 counted an operation when it was sent, with a predicted outcome. It left the second delay: the p99 fell only from 231 to 266 ms to 175 to 212 ms, and
 the offered rate was 8% short. With 16 operations per process, the oscillation of a model without jitter still grew slowly. Runs with `--faulty-servers` keep the short window.
 
+Six 8-core machines then each ran four servers, 250 clients and 10,000 processes at 15,000 per second, once with each window. The fewest operations per 100 ms rose from
+20 to 49 to 586 to 1,160. The median rename fell from 142 to 266 ms to 14 to 172, but the p99 only from 276 to 489 ms to 142 to 520; that remainder is unexplained.
+The completed rate was up to 5% above the offered one over 6 s, against at most 3% off before. The full-size run was not repeated.
+
 **Steady purging.** At 60,000 per second over 40,000 processes, a job with five reads per update takes 22 s, so purging
 would start after a minute, with all processes at the same step. Set-up runs two jobs and a random count of further
 changes at full speed instead.

@@ -1,9 +1,43 @@
 # Roofline of the climate workload
 
+## From measured costs
+
+One idle machine with 32 virtual CPUs ran 16 servers with three replicas and 64 shards, and 12 generator threads in a closed loop. Costs are CPU time per
+cross-server operation, from the threads' counters in [the pacing sweep](event-loop.md). They predate the prefetching of [cost-of-shards](cost-of-shards.md).
+
+| Processes | 3,072 | 12,288 |
+|---|---|---|
+| Cross-server operations per second | 167,000 | 248,000 |
+| TCP segments per operation | 4.0 | 2.0 |
+| Event loops: user code, µs. About two thirds are the state machines | 51 | 42 |
+| Event loops: kernel | 38 | 18 |
+| Generator and client library | 55 | 42 |
+| Log threads | 10 | 6 |
+| Other threads of the servers, between their bursts | 2 | 4 |
+| Sum | 156 | 112 |
+
+The two columns differ by 2.0 segments and 44 µs. If all of that is the packets', a segment costs 22 µs: 14.5 on the event loops, of which 10 in the kernel.
+That leaves 31 µs on the event loops, and 68 µs in all, that no batching removes.
+
+| Bound, extrapolated from those two columns | Per second | 248,000 is |
+|---|---|---|
+| 16 event loops at today's cost | 267,000 | 93% |
+| 32 CPUs at today's cost, evenly loaded | 286,000 | 87% |
+| 32 CPUs, with half the segments | 356,000 | 70% |
+| 32 CPUs, with free packets | 470,000 | 53% |
+
+So more threads per server cannot gain over 15% on this machine, and 400,000 per second needs at most 0.55 segments per operation. A p99 of 20 ms pulls
+the other way: 3,072 processes already have 24 ms, with 4 segments. Both together need cheaper state machines and a cheaper generator.
+
+One idle caller's link takes 1.5 ms. Its two fsyncs in series take 0.33 ms each on average, and each step waits for the slowest of three on one disk. Half of 1.6 ms would
+leave under 0.15 ms for six hops and four hand-offs between threads.
+
+## The first estimate
+
 Written before the first run, from the hardware figures that we were given and from counting messages. It is an
 estimate; `server-speed.md` has the profiles that followed.
 
-## One job
+### One job
 
 A job with n = 8 results on 16 servers, with one lookup per change:
 
@@ -24,7 +58,7 @@ So 600,000 cross-server operations per second are 18,200 jobs, 1.77 million clie
 records and 2.1 million server-side reads per second. A peer sends four messages per remote participant (record, vote,
 outcome, confirmation): 61 remote participants and 62 remote reads make 370 peer messages per job.
 
-## One 32-core machine
+### One 32-core machine
 
 | Cost | Unit cost | Per job | Cores at 18,200 jobs/s |
 |---|---|---|---|
@@ -44,7 +78,7 @@ two peer frames and two fsyncs in sequence, so that pacing gives about 9 ms on a
 The disk takes 1.9 million records of about 150 bytes: 290 MB/s in 16 streams, against a measured 550 MB/s at 64 KiB
 per fsync.
 
-## Sixteen 4-core machines
+### Sixteen 4-core machines
 
 At 1,000,000 per second each server handles 1,900 jobs' worth per second: 0.43 cores in the state machine, and 16 kB
 per job each way, or 30 MB/s of the 130 available. Packets are scarcer: a machine manages about 41,000 request and reply
