@@ -231,7 +231,9 @@ impl CachedFile {
     ) -> Result<bool, Errno> {
         let guard = self.lock_size().await;
         // A write may be waiting for the pages of a running READ. See `start_lowering`.
-        drop(self.running_reads.write().await);
+        if self.state.lock().may_have_dirty_pages() {
+            drop(self.running_reads.write().await);
+        }
         let is_refreshed =
             descriptor.clone().refresh_size(size, (guard.clone(), inode_guard)).await?;
         if is_refreshed {
