@@ -51,3 +51,36 @@ Other guests took about four cores during the first pair. No answer was wrong, a
 
 The median falls by 11% for one caller and by 15% at the fixed rate. Under load, the reports add under 2% to the packets. The peak rate does not change
 beyond the spread, although it had seemed to be limited by latency: here the event loops are short of CPU time.
+
+## Separate machines
+
+Both versions were built with `opt-level=2` and no LTO, and each run had a new cluster. The network is tunnelled, with a round trip of about 2 ms,
+and the machines' speeds vary. The two set-ups took just under 30 core-hours.
+
+**Six servers of 2 cores**, and one generator with 24 clients and 1,024 processes. Three alternating runs. No answer was wrong, and no call failed.
+
+| Workload | Figure | 8 hops | 6 hops |
+|---|---|---|---|
+| `link`, one caller | p50, ms | 12.5, 14.5, 15.7 | 11.9, 11.3, 15.0 |
+| `climate` at 8,000 per second | p50 of rename, ms | 39.7, 41.5, 40.7 | 34.0, 33.8, 35.8 |
+| | p99, ms | 86, 87, 86 | 81, 76, 79 |
+
+The median under load falls by 16%, not by the 25% that the hop count suggests. The ranges for one caller overlap. A closed loop
+gave no report with either version, probably because it outlasted the script's timeout.
+
+**16 servers of 4 cores**, and 40 generators. Most generators' reports were lost, because the machines were released before the copy
+of the results was checked. The rest supports no claim about latency at this load.
+
+| Workload | Figure | 8 hops | 6 hops |
+|---|---|---|---|
+| `link`, one caller | p50, ms | 14.5, 16.5 (beside other generators' set-up), 21.0 | 10.8 |
+| `climate` at 60,000 per second, 3,000 clients | p50 of rename / p99 of the median generator, ms | Lost | 65 / 145 |
+| | A server's CPU time, % of a core | 100, 96, 99 | 105, 102, 103 |
+| | Its machine's TCP segments, with the tunnel's, thousands per second | 103, 90, 105 | 111, 105, 107 |
+| Closed loop of 16,000 processes | Thousands per second | 122 | 121 |
+| | p50 of rename / p99, ms | 92 / 174 | 84 / 182 |
+| | A server's CPU time, % of a core | 125, 134, 132 | 138, 142, 140 |
+
+## Decision
+
+Kept: about 15% less median latency at a fixed rate and the same peak rate, for 4 to 6% more CPU time on separate servers.
