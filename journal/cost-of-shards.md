@@ -28,6 +28,18 @@ The event loops are the limit. For 400,000 per second they would need 40 µs, an
 The state machines' figures are from `cargo bench -p varve-core -- climate 250000`, changed to 64 shards and 2,048 processes and built
 without link-time optimization. Its variants ran at the same time, at a load average of 200. The rates are single runs of 8 s with 12,288 processes.
 
+## Together
+
+`THREADS=12 DURATION=6 scripts/measure-performance climate=closed fsck`, alternately, each on a new empty cluster with three replicas.
+fsck was clean each time. This host was busier than the one above, so compare only within the table. All timed runs took about 8 core-hours.
+
+| Commit | Thousands per second | p99, ms |
+|---|---|---|
+| f7d3467 | 200, 202, 209 | 97, 82, 77 |
+| 76c0430 | 218, 226, 230 | 81, 68, 69 |
+
+That is 12% more, and far from 400,000. With only the new pacer, 16 shards still gave 321,000 against 280,000; that gap was not measured again.
+
 ## What did not help
 
 | Guess | Thousands per second, against 277 and 282 |
@@ -56,4 +68,5 @@ The Ribbon filter's cost in time was not measured alone.
 - **One slot per transaction.** Allocation is 6% of all user time, most of it cache misses on mimalloc's free lists. A transaction's
   own allocations are less than half of that.
 - **Votes and outcomes as lists.** A frame seldom has two of one kind.
+- **Profile-guided optimization of the package.** Debian's `llvm-22` has the compiler's version of `llvm-profdata`. No such build was run.
 - **Leaner records, and tables that grow incrementally.** Neither shows in this profile.
