@@ -46,6 +46,7 @@ still fails if its search for overlap meets a bad block, so a checkpoint then go
 | A second checkpoint at the same position replaced the retained table of the first, so **a slow copy silently lacked changes** | The digests of checkpoints, in 4 of 980 seeds |
 | A follower that missed a table's announcement never got it | 2 of 3,000 seeds |
 | Keys that end in zero bytes share one prefix, which the bisection could not separate | 2 of 3,000 seeds |
+| A follower's own checkpoint was ahead of its idle leader's, so no copy could replace its damaged store. A repair now names its lowest position, and the source writes a checkpoint first | Seed 1500000001223 |
 
 In 6 of 6,000 seeds keys could not be merged, each after the shard had been down to one copy. In the one examined, the former follower had the range
 intact, but the leader had restarted and so no longer had the log between their checkpoints.

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use varve_proto::MetadataServerId;
+use varve_proto::{LogPosition, MetadataServerId};
 use varve_replica::LogPoint;
 
 pub use self::chunk::{ChunkRead, CopyWrites, KeyChunk};
@@ -44,6 +44,8 @@ pub enum CopyRequest {
     /// Opens a snapshot at `point`. `None` addresses the primary source, which chooses the point.
     Open {
         point: Option<LogPoint>,
+        /// A source whose store is below this position writes a checkpoint first.
+        min_position: LogPosition,
     },
     /// Starts a stream of `Keys`. With `lost_end`, no source can read all keys up to that one, and
     /// the stream has those that are present there.

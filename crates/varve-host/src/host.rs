@@ -485,9 +485,7 @@ impl Host {
             HostMessage::Replication(message) => {
                 self.update_replicator(|replicator| replicator.handle_message(peer, message));
             }
-            HostMessage::Transfer(message) => {
-                self.stores.handle_message(peer, message, &mut self.context)
-            }
+            HostMessage::Transfer(message) => self.handle_transfer_message(peer, message),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use varve_proto::{MetadataServerId, MonotonicTime, ShardId, StoreGeneration};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId, StoreGeneration};
 use varve_replica::StoreCondition;
 
 use crate::backoff::Backoff;
@@ -134,7 +134,8 @@ impl Rebuilds {
             Vec::from_iter(context.iterate_members(shard).filter(|&it| context.is_connected(it)));
         sources.sort_by_key(|&source| (source == server, Some(source) != leader));
         let source = sources[repairs.failure_count as usize % sources.len()];
-        self.start_copy(shard, CopyPurpose::Repair, source, context);
+        // The log below the store's checkpoint is trimmed, so an older copy cannot be installed.
+        self.start_copy(shard, CopyPurpose::Repair, source, store.get_point().position, context);
     }
 
     fn start_copy(
@@ -142,10 +143,11 @@ impl Rebuilds {
         shard: ShardId,
         purpose: CopyPurpose,
         source: MetadataServerId,
+        min_position: LogPosition,
         context: &mut Context,
     ) {
         let target = self.allocate_store_id(shard);
-        self.copies.push(IncomingCopy::start_copy(target, purpose, source, context));
+        self.copies.push(IncomingCopy::start_copy(target, purpose, source, min_position, context));
         let text = format!("copying shard {shard} from server {source}");
         context.notices.push_back(Notice::Info(text));
     }
@@ -157,7 +159,7 @@ impl Rebuilds {
         context: &mut Context,
     ) {
         while let Some((shard, purpose, source)) = self.take_due_request(context) {
-            self.start_copy(shard, purpose, source, context);
+            self.start_copy(shard, purpose, source, LogPosition::default(), context);
         }
         for copy in &mut self.copies {
             copy.advance_copy(context);

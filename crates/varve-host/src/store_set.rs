@@ -294,7 +294,7 @@ impl StoreSet {
             // The old store will never reach the point.
             TransferMessage::CopyRequest {
                 target,
-                request: CopyRequest::Open { point: Some(_) },
+                request: CopyRequest::Open { point: Some(_), .. },
             } if self.rebuilds.is_replacing_replica(target.shard) => {
                 let response = CopyResponse::Closed;
                 context.send_message(peer, TransferMessage::CopyResponse { target, response });

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use varve_proto::codec::encode_value;
-use varve_proto::{MetadataServerId, MonotonicTime};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 use varve_replica::{LogPoint, StoreCondition};
 use varve_txn::coverage::record_mark;
 
@@ -66,13 +66,14 @@ impl IncomingCopy {
         target: StoreId,
         purpose: CopyPurpose,
         primary_source: MetadataServerId,
+        min_position: LogPosition,
         context: &mut Context,
     ) -> Self {
         Self {
             target,
             purpose,
             state: CopyState::ReadingKeys,
-            sources: Sources::open_primary(target, primary_source, context),
+            sources: Sources::open_primary(target, primary_source, min_position, context),
             stream: None,
             point: LogPoint::default(),
             next_key: Bytes::new(),

@@ -52,10 +52,17 @@ struct OutgoingCopy {
     request_time: MonotonicTime,
 }
 
+/// A `CopyRequest::Open` that waits until the store is idle at a point that satisfies it.
+#[derive(Clone, Copy)]
+struct PendingOpen {
+    point: Option<LogPoint>,
+    min_position: LogPosition,
+    request_time: MonotonicTime,
+}
+
 #[derive(Default)]
 pub(crate) struct CopySender {
-    /// These wait until the store is idle at the requested point. The time is that of the request.
-    pending_opens: BTreeMap<CopyId, (Option<LogPoint>, MonotonicTime)>,
+    pending_opens: BTreeMap<CopyId, PendingOpen>,
     copies: BTreeMap<CopyId, OutgoingCopy>,
     retained_tables: BTreeSet<RetainedTable>,
     /// The pins of copies that have ended, with their expiry.
@@ -71,7 +78,7 @@ impl CopySender {
         let old_pins = self.expiring_pins.iter().filter(|pin| pin.0 == shard).map(|pin| pin.1);
         CopyDemands {
             retains_tables: copies.clone().any(|copy| copy.is_primary),
-            stop_position: opens.filter_map(|(_, &(point, _))| Some(point?.position)).min(),
+            stop_position: opens.map(|(_, open)| open.min_position).min(),
             pinned_position: copies.filter_map(|copy| copy.pinned_position).chain(old_pins).min(),
         }
     }
@@ -88,8 +95,9 @@ impl CopySender {
         context: &mut Context,
     ) {
         match request {
-            CopyRequest::Open { point } => {
-                self.pending_opens.insert(id, (point, context.now));
+            CopyRequest::Open { point, min_position } => {
+                let open = PendingOpen { point, min_position, request_time: context.now };
+                self.pending_opens.insert(id, open);
             }
             CopyRequest::Close => self.close_copies(|other| other == id, context),
             _ => {}
@@ -177,7 +185,8 @@ impl CopySender {
     }
 
     fn open_snapshots(&mut self, stores: &BTreeMap<ShardId, Store>, context: &mut Context) {
-        self.pending_opens.retain(|&id, &mut (requested_point, request_time)| {
+        self.pending_opens.retain(|&id, open| {
+            let PendingOpen { point: requested_point, min_position, request_time } = *open;
             let store = stores.get(&id.target.shard).filter(|store| {
                 !store.health.is_unusable
                     && requested_point.is_none_or(|it| it.position >= store.get_point().position)
@@ -188,7 +197,10 @@ impl CopySender {
                 return false;
             };
             let point = store.get_point();
-            if !store.is_idle() || requested_point.is_some_and(|requested| requested != point) {
+            if !store.is_idle()
+                || point.position < min_position
+                || requested_point.is_some_and(|requested| requested != point)
+            {
                 return true;
             }
             let copy = OutgoingCopy {

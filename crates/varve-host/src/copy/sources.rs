@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use varve_proto::{MetadataServerId, MonotonicTime};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime};
 use varve_replica::{LogPoint, ServerState};
 
 use super::{CopyRequest, KEEPALIVE_INTERVAL, RESPONSE_TIMEOUT};
@@ -47,10 +47,11 @@ impl Sources {
     pub(super) fn open_primary(
         target: StoreId,
         server: MetadataServerId,
+        min_position: LogPosition,
         context: &mut Context,
     ) -> Self {
         let mut sources = Self { target, sources: Vec::new(), keepalive_time: context.now };
-        sources.open_source(server, None, context);
+        sources.open_source(server, None, min_position, context);
         sources
     }
 
@@ -58,6 +59,7 @@ impl Sources {
         &mut self,
         server: MetadataServerId,
         point: Option<LogPoint>,
+        min_position: LogPosition,
         context: &mut Context,
     ) {
         let state = match context.is_connected(server) {
@@ -66,7 +68,7 @@ impl Sources {
         };
         let is_member = context.iterate_members(self.target.shard).any(|member| member == server);
         self.sources.push(Source { server, state, is_member, has_refused: false, gap: None });
-        self.send_request(server, CopyRequest::Open { point }, context);
+        self.send_request(server, CopyRequest::Open { point, min_position }, context);
     }
 
     pub(super) fn send_request(
@@ -121,7 +123,7 @@ impl Sources {
             let states = context.logs.replicator.get_map().servers.clone();
             for (other, state) in (0..).map(MetadataServerId).zip(states) {
                 if other != server && state != ServerState::Removed {
-                    self.open_source(other, Some(point), context);
+                    self.open_source(other, Some(point), point.position, context);
                 }
             }
         }

@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use varve_core::{FatalError, ShardStateMachine, StoreRequest, StoreResult};
-use varve_proto::{LogPosition, MonotonicTime, ShardId};
+use varve_proto::{LogPosition, MetadataServerId, MonotonicTime, ShardId};
 use varve_replica::Batch;
 use varve_txn::coverage::record_mark;
 
 use super::{Host, HostError};
 use crate::shard::Input;
 use crate::shard_logs::to_group;
-use crate::{Job, JobResult, Leadership, Notice, StoreId, TransferMessage, WriteFailure};
+use crate::{
+    CopyRequest, Job, JobResult, Leadership, Notice, StoreId, TransferMessage, WriteFailure,
+};
 
 /// How often per `HostSettings::pinned_log_bytes` the log is searched for segments to release.
 const TRIM_CHECK_COUNT: u64 = 8;
@@ -27,6 +29,22 @@ impl Host {
             storage_monitor.suspensions.end_suspension(shard, context.now);
             storage_monitor.request_check();
         }
+    }
+
+    pub(super) fn handle_transfer_message(
+        &mut self,
+        peer: MetadataServerId,
+        message: TransferMessage,
+    ) {
+        // A follower's own checkpoint may be ahead of the leader's, and an idle leader writes none.
+        if let TransferMessage::CopyRequest { target, request } = &message
+            && let CopyRequest::Open { min_position, .. } = *request
+            && let Some(led) = self.shards.find_shard(target.shard)
+            && self.stores.get_store(target.shard).get_point().position < min_position
+        {
+            led.input.push_message(Input::Call(Box::new(ShardStateMachine::request_checkpoint)));
+        }
+        self.stores.handle_message(peer, message, &mut self.context);
     }
 
     pub(super) fn get_store_deadline(&self) -> MonotonicTime {

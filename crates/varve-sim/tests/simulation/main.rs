@@ -26,5 +26,6 @@ mod requests;
 mod seeds;
 mod silent_nodes;
 mod storage;
+mod store_repair;
 mod support;
 mod verification;

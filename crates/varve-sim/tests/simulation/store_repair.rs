@@ -1,0 +1,66 @@
+//! The repair of a follower's store whose checkpoint differs from the leader's.
+
+use varve_core::StoreKey;
+use varve_host::StoreId;
+use varve_proto::{InodeId, LogPosition, MetadataServerId, ShardId};
+use varve_sim::{Cluster, ClusterConfig, Fault};
+
+use crate::support::{SECOND, Script};
+
+const SHARD: ShardId = ShardId(0);
+const CHECKPOINT_LOG_BYTES: u64 = 2000;
+
+fn get_checkpoint(cluster: &Cluster, server: MetadataServerId) -> (StoreId, LogPosition) {
+    cluster.get_host(server).unwrap().iterate_stores().find(|(id, _)| id.shard == SHARD).unwrap()
+}
+
+/// Creates files until the log of `SHARD` on `leader` reaches `end_position`.
+fn extend_log(cluster: &mut Cluster, leader: MetadataServerId, end_position: u64) {
+    loop {
+        let position = cluster.get_host(leader).unwrap().get_durable_position(SHARD).0;
+        if position >= end_position {
+            return;
+        }
+        cluster.run_task(0, async move |client| {
+            client.create(format!("/directory/{position}"), 0o644).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn follower_ahead_of_idle_leader_is_repaired_by_first_copy() {
+    for replica_count in [2, 3] {
+        let mut config = ClusterConfig { replica_count, ..ClusterConfig::new(4, 1) };
+        config.settings.checkpoint_interval = 3600 * SECOND;
+        config.settings.checkpoint_log_bytes = CHECKPOINT_LOG_BYTES;
+        config.host_settings.min_scrub_pause = SECOND / 10;
+        // Without shipped tables, the leader does not repeat its checkpoint announcements.
+        config.host_settings.ships_tables = false;
+        let mut cluster = Cluster::start_cluster(config);
+        cluster.wait_until_replicated();
+        cluster.create_directory("/directory", &[SHARD.0]);
+        let inode = cluster.run_task(0, async |client| {
+            client.create("/directory/file", 0o644).await.unwrap().handle.inode
+        });
+        let entry = cluster.get_map().groups[SHARD.to_index()].clone();
+        let leader = entry.leader;
+        let follower = entry.iterate_servers().find(|&server| server != leader).unwrap();
+
+        // The follower returns to a backlog of two intervals, so it writes its own checkpoint.
+        let base_position = get_checkpoint(&cluster, follower).1.0;
+        cluster.apply_fault(Fault::KillServer(follower));
+        extend_log(&mut cluster, leader, base_position + CHECKPOINT_LOG_BYTES * 3 / 2);
+        cluster.apply_fault(Fault::RequestCheckpoint(leader));
+        extend_log(&mut cluster, leader, base_position + CHECKPOINT_LOG_BYTES * 2);
+        cluster.apply_fault(Fault::StartServer(follower));
+        cluster.run_for(3 * SECOND);
+        assert!(get_checkpoint(&cluster, follower).1 > get_checkpoint(&cluster, leader).1);
+
+        let [start, end] = [0, 1].map(|it| StoreKey::Inode(InodeId(inode.0 + it)).encode());
+        cluster.add_bad_block(follower, SHARD, start..end);
+        cluster.run_for(3 * SECOND);
+        let (store, _) = get_checkpoint(&cluster, follower);
+        let is_intact = cluster.get_disk(follower).find_store(store).unwrap().is_intact();
+        assert!(is_intact, "{store} is not repaired with replica_count {replica_count}");
+    }
+}
