@@ -58,9 +58,21 @@ A caller in `lseek` holds the lock already, which `/proc/TID/syscall` shows. Any
 | A write races with an `fstat` or a `read` | 3 of 847 | 1 of 953 | 0 of 1,143 |
 | A page fault on the write's second buffer delays its WRITE | Not run | 3 of 3 | 0 of 39 |
 
-Two orders remain, and no run has shown either. A request by path needs a descriptor, which the mount looks for in the caller and in the
-latest opener with `O_RDWR`. Without one, it lets the kernel apply the reply: discarding all replies would keep an old size and mode indefinitely.
-And a caller can be preempted with its reply for the whole of the first such `open`, because FUSE does not report that a reply has been applied.
+One order remains, which no run has shown: a caller can be preempted with its reply for the whole of the first `open` with `O_RDWR`, because
+FUSE does not report that a reply has been applied.
+
+### When the opener has exited
+
+A request by path needs a descriptor. The first version looked only in the caller and in the latest opener with `O_RDWR`, and otherwise let the
+kernel apply the reply. With an opener thread that had exited, 6 writes were stored as zeros in 1,743 truncations.
+
+| Option | Result |
+|---|---|
+| Record the opener's thread group, or the senders of recent requests | Not built. It misses the first write of a process that inherited the descriptor |
+| Open a path through the mount point | Not built. The file may be renamed or unlinked, and the caller's lookup may hold the directory's lock |
+| `open_by_handle_at` | Not built. It needs `CAP_DAC_READ_SEARCH` and an open descriptor of the mount |
+| Only discard the reply | Not built. The kernel would keep an old mode for as long as an idle process has the file open or mapped |
+| **Search all descriptors and mappings in `/proc`, and discard the reply if that fails** | Built. The link is cached, and a failed search is repeated after 1 s at the earliest |
 
 ### Why a writer's node can still read padding
 

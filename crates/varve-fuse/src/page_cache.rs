@@ -21,6 +21,7 @@ mod page_read;
 mod readers;
 mod recent_sizes;
 mod size_reduction;
+mod writer_search;
 
 use std::sync::Arc;
 use std::time::Duration;

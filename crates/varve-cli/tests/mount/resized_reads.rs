@@ -96,20 +96,43 @@ fn write_that_has_filled_the_last_page_keeps_its_bytes_when_the_size_is_lowered(
     let Some(mounts) = MountedCluster::start() else { return };
     let output = mounts.run_python(
         r#"
-import mmap
+import mmap, socket, subprocess, sys
 from concurrent.futures import ThreadPoolExecutor
 executor = ThreadPoolExecutor()
-queries = {
-    "fstat": lambda: os.fstat(local),
-    "stat": lambda: os.stat("stat"),
-    "read": lambda: os.pread(local, 1, 1 << 20),
+def open_directly():
+    return os.open(name, os.O_RDWR)
+def open_in_thread():
+    with ThreadPoolExecutor(1) as opener:
+        return opener.submit(open_directly).result()
+def open_in_process():
+    sender, receiver = socket.socketpair()
+    program = f"import os, socket; socket.send_fds(socket.socket(fileno=0), [b'x'], [os.open({name!r}, os.O_RDWR)])"
+    subprocess.run([sys.executable, "-c", program], stdin=sender, check=True)
+    return socket.recv_fds(receiver, 1, 1)[1][0]
+def open_before_other_process():
+    descriptor = open_directly()
+    os.close(open_in_process())
+    return descriptor
+# This process has no descriptor of any test file.
+program = "import os, sys\nfor line in sys.stdin: print(os.stat(line.strip()).st_size, flush=True)"
+observer = subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+def stat_in_observer():
+    print(name, file=observer.stdin, flush=True)
+    assert int(observer.stdout.readline()) in (100, 4096, 8192)
+cases = {
+    "fstat": (open_directly, lambda: os.fstat(local)),
+    "stat": (open_directly, lambda: os.stat("stat")),
+    "read": (open_directly, lambda: os.pread(local, 1, 1 << 20)),
+    "thread_exit": (open_in_thread, stat_in_observer),
+    "process_exit": (open_in_process, stat_in_observer),
+    "last_opener_close": (open_before_other_process, stat_in_observer),
 }
-for name, query_size in queries.items():
+for name, (open_file, query_size) in cases.items():
     for path, byte in [(name, b"x"), (f"{name}-source", b"y")]:
         with open(f"{SECOND}/{path}", "wb") as file:
             file.write(byte * (1 << 20))
     source = mmap.mmap(os.open(f"{name}-source", os.O_RDONLY), 4096, prot=mmap.PROT_READ)
-    local = os.open(name, os.O_RDWR)
+    local = open_file()
     os.truncate(f"{SECOND}/{name}", 100)
     # With valid pages, `read` does not invalidate the page of the write.
     fcntl.flock(local, fcntl.LOCK_SH)
@@ -121,7 +144,45 @@ for name, query_size in queries.items():
         time.sleep(0.1)
     query.result()
     print(name, write.result(), open(f"{SECOND}/{name}", "rb").read().count(b"y"))
+observer.communicate()
 "#,
     );
-    assert_eq!(output, "fstat 8192 8192\nstat 8192 8192\nread 8192 8192\n");
+    let names = ["fstat", "stat", "read", "thread_exit", "process_exit", "last_opener_close"];
+    assert_eq!(output, names.map(|name| format!("{name} 8192 8192\n")).concat());
+}
+
+/// The mount can lock the inode through a mapping, but not through a descriptor in a socket's queue.
+#[test]
+fn stat_lowers_the_cached_size_only_if_the_mount_can_lock_the_inode() {
+    let Some(mounts) = MountedCluster::start() else { return };
+    let output = mounts.run_python(
+        r#"
+import mmap, socket
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE, SIZE_INDEX = 0x1000, 0x4000, 0x200, 5
+libc, (sender, receiver) = ctypes.CDLL(None), socket.socketpair()
+for name in ["queued", "mapped"]:
+    with open(f"{SECOND}/{name}", "wb") as file:
+        file.write(b"x" * 3000)
+    local = os.open(name, os.O_RDWR)
+    can_lock = False
+    if name == "mapped":
+        assert libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, local, ctypes.c_long(0)) != -1
+        # Following these links needs `CAP_SYS_ADMIN` or `CAP_CHECKPOINT_RESTORE`.
+        can_lock = os.path.exists("/proc/self/map_files/" + os.listdir("/proc/self/map_files")[0])
+    socket.send_fds(sender, [b"x"], [local])
+    os.close(local)
+    os.truncate(f"{SECOND}/{name}", 100)
+    def has_expected_cached_size():
+        assert os.stat(name).st_size == 100
+        local, status = socket.recv_fds(receiver, 1, 1)[1][0], (ctypes.c_uint64 * 32)()
+        assert libc.statx(local, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, status) == 0
+        socket.send_fds(sender, [b"x"], [local])
+        os.close(local)
+        return status[SIZE_INDEX] == (100 if can_lock else 3000)
+    # A search of `/proc` that exceeds its timeout serves a later `stat`.
+    wait_until(has_expected_cached_size)
+    print(os.lseek(socket.recv_fds(receiver, 1, 1)[1][0], 0, os.SEEK_END))
+"#,
+    );
+    assert_eq!(output, "100\n100\n");
 }

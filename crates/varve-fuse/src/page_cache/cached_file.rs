@@ -20,6 +20,7 @@ use super::kernel_size::CallerDescriptor;
 use super::notifier::KernelNotifier;
 use super::readers::Readers;
 use super::size_reduction::SizeReduction;
+use super::writer_search::WriterSearch;
 use crate::attributes::{ReplyAttributes, read_attributes};
 use crate::convert::convert_attributes;
 use crate::errno::report_stale_inode;
@@ -88,7 +89,7 @@ impl Drop for RunningChange<'_> {
 pub(crate) struct CachedFile {
     pub(super) number: INodeNo,
     client: Client,
-    notifier: Arc<KernelNotifier>,
+    pub(super) notifier: Arc<KernelNotifier>,
     pub(super) state: Mutex<FileState>,
     /// Acquired before `size_order`, as by `lseek`.
     pub(super) inode_lock: InodeLock,
@@ -104,6 +105,7 @@ pub(crate) struct CachedFile {
     is_refreshing: AtomicBool,
     /// For `HandleCaller`, if a request has no handle.
     pub(super) descriptor_hint: AtomicI32,
+    pub(super) writer_search: WriterSearch,
 }
 
 impl CachedFile {
@@ -126,6 +128,7 @@ impl CachedFile {
             running_reads: RwLock::default(),
             is_refreshing: AtomicBool::new(false),
             descriptor_hint: AtomicI32::new(-1),
+            writer_search: WriterSearch::default(),
         }
     }
 

@@ -4,6 +4,7 @@
 //! discarded. But `statx` can, through the descriptor of a caller that waits for the mount.
 
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
@@ -34,14 +35,7 @@ impl CallerDescriptor {
     ) -> Option<Self> {
         let open_descriptor = |descriptor: RawFd| {
             let path = format!("/proc/{thread_id}/fd/{descriptor}");
-            let file =
-                rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-            let candidate = Self(Arc::new(file));
-            let status = candidate.read_status(AtFlags::STATX_DONT_SYNC)?;
-            if (status.stx_dev_major, status.stx_dev_minor) != device || status.stx_ino != number.0
-            {
-                return None;
-            }
+            let candidate = Self::open_link(device, number, path.as_ref())?;
             descriptor_hint.store(descriptor, Relaxed);
             Some(candidate)
         };
@@ -49,6 +43,15 @@ impl CallerDescriptor {
             let mut entries = std::fs::read_dir(format!("/proc/{thread_id}/fd")).ok()?.flatten();
             entries.find_map(|entry| open_descriptor(entry.file_name().to_str()?.parse().ok()?))
         })
+    }
+
+    /// Returns `None` unless the link `path` in `/proc` refers to the inode `number` of `device`.
+    pub(super) fn open_link(device: (u32, u32), number: INodeNo, path: &Path) -> Option<Self> {
+        let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let candidate = Self(Arc::new(file));
+        let status = candidate.read_status(AtFlags::STATX_DONT_SYNC)?;
+        ((status.stx_dev_major, status.stx_dev_minor) == device && status.stx_ino == number.0)
+            .then_some(candidate)
     }
 
     /// All calls use this path, because the table of `run_on_own_thread` lacks the descriptor.

@@ -30,10 +30,12 @@ pub(super) struct SizeReduction<'a> {
 impl SizeReduction<'_> {
     /// Precedes the reply to a LOOKUP, or to a GETATTR without a handle.
     pub(super) async fn prepare_reply(self) {
-        let descriptor =
-            self.find_writer_descriptor().or_else(|| self.find_descriptor(self.thread_id));
-        // Only replies can then update the kernel's size and mode, so this one is not discarded.
-        let Some(descriptor) = descriptor else { return };
+        let descriptor = match self.find_descriptor(self.thread_id) {
+            None => self.find_writer_descriptor().await,
+            descriptor => descriptor,
+        };
+        // The mount cannot lock the inode. A `stat` still returns the attributes of the reply.
+        let Some(descriptor) = descriptor else { return self.file.discard_pending_attributes() };
         if descriptor.read_cached_size() > Some(self.size) {
             _ = tokio::time::timeout(STAT_DELAY_TIMEOUT, self.reduce_size(&descriptor)).await;
         }
@@ -69,7 +71,7 @@ impl SizeReduction<'_> {
 
     async fn lock_inode(&self, descriptor: &CallerDescriptor) -> Option<InodeGuard> {
         // A reader's `descriptor` may be below a read-only mount.
-        let descriptor = self.find_writer_descriptor().unwrap_or_else(|| descriptor.clone());
+        let descriptor = self.find_writer_descriptor().await.unwrap_or_else(|| descriptor.clone());
         let mut acquisition = std::pin::pin!(self.file.inode_lock.acquire_guard(descriptor));
         let is_changing = || self.file.get_change_start_time().is_some();
         loop {
@@ -82,9 +84,14 @@ impl SizeReduction<'_> {
         }
     }
 
-    fn find_writer_descriptor(&self) -> Option<CallerDescriptor> {
-        let thread_id = self.file.state.lock().writer_thread_id?;
-        self.find_descriptor(thread_id)
+    async fn find_writer_descriptor(&self) -> Option<CallerDescriptor> {
+        let file = self.file;
+        let opener_thread_id = file.state.lock().writer_thread_id?;
+        let descriptor = self.find_descriptor(opener_thread_id);
+        if descriptor.is_some() || !file.state.lock().may_have_dirty_pages() {
+            return descriptor;
+        }
+        file.writer_search.find_descriptor(file.notifier.get_device(), file.number).await
     }
 
     fn find_descriptor(&self, thread_id: u32) -> Option<CallerDescriptor> {
