@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use varve_proto::{Change, LogPosition, MonotonicTime, Query};
+use varve_proto::{Change, DataChange, LogPosition, MonotonicTime, Query};
 use varve_txn::SendPolicy;
 
 use crate::outbox::Outbox;
@@ -57,7 +57,10 @@ impl RequestTimer {
             Change::Unlink { .. } => Operation::Unlink,
             Change::Rmdir { .. } => Operation::Rmdir,
             Change::Rename { .. } | Change::Exchange { .. } => Operation::Rename,
-            Change::SetAttributes { .. } => Operation::SetAttributes,
+            Change::SetAttributes { .. }
+            | Change::Data { change: DataChange::SetAttributes { .. }, .. } => {
+                Operation::SetAttributes
+            }
             _ => Operation::OtherChange,
         };
         Self { operation, start_time }

@@ -437,8 +437,6 @@ impl Namespace {
         let client = caller.create_client(&self.client)?;
         let node = self.get_node(number);
         if changes != AttributeChanges::default() {
-            // A later commit of earlier writes would overwrite the time or the mode.
-            client.sync_file(node.get_inode()).await?;
             client.set_attributes_of(node, changes).await.map_err(report_stale_inode)?;
         }
         Ok(self.read_changed_attributes(caller, number).await?)

@@ -50,7 +50,9 @@ impl<'a> Planner<'a> {
                 self.plan_exchange((source_parent, source_name), (target_parent, target_name))
             }
             Change::Data { inode, change } => self.plan_change_data(*inode, change),
-            Change::SetAttributes { node, changes } => self.plan_set_attributes(node, changes),
+            Change::SetAttributes { node, changes } => {
+                self.plan_set_attributes(node, changes, None)
+            }
             Change::ChangeXattr { node, name, change } => {
                 self.plan_change_xattr(node, name, change)
             }

@@ -230,6 +230,10 @@ pub enum ChangeOutput {
         time: Timestamp,
         policy: DataPolicy,
     },
+    /// From `DataChange::SetAttributes`, with the new `DataState::time_floor`.
+    TimeReplaced {
+        time_floor: Timestamp,
+    },
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

@@ -4,9 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataLayout, DataStripe,
-    FileGeneration, InodeId, LayoutProposal, LockRequest, ObjectReference, RemovedCopy, Timestamp,
-    Truncation, get_size_after_truncations,
+    AttributeChanges, ClientId, CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataLayout,
+    DataStripe, FileGeneration, InodeId, LayoutProposal, LockRequest, ObjectReference, RemovedCopy,
+    Timestamp, Truncation, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -380,6 +380,13 @@ pub enum DataChange {
     SetCopyCount {
         copy_count: u8,
         is_default: bool,
+    },
+    /// Like `Change::SetAttributes` with a modification time, which also replaces the times of the
+    /// sender's buffered writes, up to `write_time`. Returns `TimeReplaced` if the file has an
+    /// exclusive lease.
+    SetAttributes {
+        changes: Box<AttributeChanges>,
+        write_time: Timestamp,
     },
 }
 

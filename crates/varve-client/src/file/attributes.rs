@@ -1,15 +1,18 @@
 //! Reads and changes the attributes of a file that may have uncommitted writes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use varve_proto::{
-    AttributeChanges, Attributes, Change, ChangeOutput, ContentState, DataState, Errno, FileIntent,
-    FileState, FileUse, MonotonicTime, Node, Sharing, Timestamp,
+    AttributeChanges, Attributes, Change, ChangeOutput, ContentState, DataChange, DataState, Errno,
+    FileIntent, FileState, FileUse, MODE_SETGID, MODE_SETUID, MonotonicTime, Node, Sharing,
+    Timestamp,
 };
 
 use super::home::{FileHome, get_data};
+use super::open_file::OpenFile;
 use super::sharing::{complete_barrier, query_file_use};
-use super::state::AccessMode;
+use super::state::{AccessMode, ExclusiveLease};
 use crate::{Changed, Client, Error};
 
 /// Bound on the wait of a lookup for uncommitted writes. It exceeds the wait for a silent holder.
@@ -118,20 +121,51 @@ pub(crate) async fn change_attributes(
     let inode = node.get_inode();
     let file = client.get_data_service().ok().and_then(|service| service.find_file(inode));
     if let Some(file) = &file
-        && (changes.mode.is_some() || changes.modify_time.is_some())
+        && changes.mode.is_some_and(|mode| mode & (MODE_SETUID | MODE_SETGID) != 0)
     {
-        // A later commit could clear the new setuid bit or replace the new time.
+        // A later commit could clear the new bits.
         Box::pin(file.wait_for_flush(client)).await.map_err(Error::into_not_applied)?;
     }
-    let result = client.change_until(Change::SetAttributes { node, changes }, deadline).await;
-    if let Some(file) = file.filter(|_| changes.modify_time.is_some()) {
-        // The next write needs the new `DataState::time_floor`.
-        file.expire_state();
-    }
-    let mut changed = result?;
+    let mut changed = match file.filter(|_| changes.modify_time.is_some()) {
+        Some(file) => Box::pin(file.replace_modify_time(client, node, changes, deadline)).await?,
+        None => client.change_until(Change::SetAttributes { node, changes }, deadline).await?,
+    };
     if changed.output == ChangeOutput::BarrierRaised {
         Box::pin(complete_barrier(FileHome::new(client, inode)?)).await?;
         changed.output = ChangeOutput::Done;
     }
     Ok(changed)
+}
+
+impl OpenFile {
+    /// Applies `changes`, which set the modification time. Buffered writes stay buffered, so that
+    /// one commit at `close` stores them and releases the lease.
+    async fn replace_modify_time(
+        self: &Arc<Self>,
+        client: &Client,
+        node: Node,
+        changes: AttributeChanges,
+        deadline: MonotonicTime,
+    ) -> Result<Changed, Error> {
+        let write_time = self.state.lock().get_lease().and_then(ExclusiveLease::get_write_time);
+        let change = if let Some(write_time) = write_time {
+            let change = DataChange::SetAttributes { changes: changes.into(), write_time };
+            Change::Data { inode: self.inode, change }
+        } else {
+            // Shared writes may await their commit or their fence.
+            self.wait_for_flush(client).await.map_err(Error::into_not_applied)?;
+            Change::SetAttributes { node, changes }
+        };
+        let mut result = client.change_until(change, deadline).await;
+        // The next write needs the new `DataState::time_floor`.
+        if let Ok(changed) = &mut result
+            && let ChangeOutput::TimeReplaced { time_floor } = changed.output
+        {
+            self.state.lock().record_time_floor(time_floor);
+            changed.output = ChangeOutput::Done;
+        } else {
+            self.expire_state();
+        }
+        result
+    }
 }

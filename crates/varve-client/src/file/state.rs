@@ -202,6 +202,12 @@ impl State {
         }
     }
 
+    /// Records that a modification time has replaced the times of all writes up to `time_floor`.
+    pub(super) fn record_time_floor(&mut self, time_floor: Timestamp) {
+        self.cache.raise_latest_time(time_floor);
+        self.lease.iter_mut().for_each(|lease| lease.forget_write_time(time_floor));
+    }
+
     pub(super) fn add_writer(&mut self) {
         self.writer_count += 1;
     }

@@ -3,8 +3,8 @@
 use varve_proto::{
     Barrier, ChangeOutput, ClientId, Credentials, DataChange, DataEpoch, DataLayout, DataState,
     Errno, FileGeneration, FileHandle, FileIntent, FileKind, FileState, FileUse, InodeId,
-    LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, PendingAppend,
-    Sharing, Timestamp, WriteSummary,
+    LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, Node,
+    PendingAppend, Sharing, Timestamp, WriteSummary,
 };
 
 use super::PlanResult;
@@ -77,6 +77,8 @@ impl Planner<'_> {
         let file = FileHandle { inode: id, kind: FileKind::Regular };
         if let DataChange::SetLock { holder, eviction_count, request } = *change {
             return self.plan_set_lock(file, holder, eviction_count, request);
+        } else if let DataChange::SetAttributes { ref changes, write_time } = *change {
+            return self.plan_set_attributes(&Node::File(file), changes, Some(write_time));
         }
         let mut inode = self.namespace.get_inode(file)?.clone();
         let extension = inode.extension.get_or_insert_default();
@@ -208,7 +210,9 @@ impl FileUpdate<'_> {
             DataChange::ReleaseMapping { holder } => {
                 self.data.mapping_holder.take_if(|it| *it == holder);
             }
-            DataChange::SetLock { .. } => unreachable!("`plan_set_lock` plans locks"),
+            DataChange::SetLock { .. } | DataChange::SetAttributes { .. } => {
+                unreachable!("{change:?} has its own planner")
+            }
             DataChange::ChangeCopies { epoch, ref changes } => {
                 change_copies(self.data, epoch, changes)?
             }
@@ -434,11 +438,22 @@ fn check_size(size: u64) -> Result<u64, Errno> {
 }
 
 /// Orders a modification time that is set at `time` after the file's uncommitted writes.
-pub(super) fn replace_write_times(data: &mut DataState, time: Timestamp) -> ChangeOutput {
-    data.time_floor = Some(time);
+/// `write_time` is that of the sender's latest buffered write, whose clock may be ahead.
+pub(super) fn replace_write_times(
+    data: &mut DataState,
+    time: Timestamp,
+    write_time: Option<Timestamp>,
+) -> ChangeOutput {
+    // The writes below the previous floor may still be buffered.
+    let previous_floor = data.time_floor.filter(|_| matches!(data.sharing, Sharing::Exclusive(_)));
+    let time_floor = [write_time, previous_floor].into_iter().flatten().fold(time, Timestamp::max);
+    data.time_floor = Some(time_floor);
     match data.sharing {
         // Fails an `AcquireLease` whose sender does not know `time_floor`.
         Sharing::None => data.generation = data.generation.get_next(),
+        Sharing::Exclusive(_) if write_time.is_some() => {
+            return ChangeOutput::TimeReplaced { time_floor };
+        }
         Sharing::Exclusive(_) => {}
         Sharing::Shared | Sharing::SharedAppend | Sharing::Ending => {
             data.raise_barrier(Barrier::ReplacesWriteTimes);

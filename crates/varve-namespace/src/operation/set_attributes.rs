@@ -2,7 +2,7 @@
 
 use varve_proto::{
     ACCESS_WRITE, AttributeChanges, CapabilitySet, ChangeOutput, Credentials, Errno, FileKind,
-    MODE_MASK, MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange,
+    MODE_MASK, MODE_SETGID, MODE_SETUID, Node, Permissions, TimeChange, Timestamp,
 };
 
 use super::PlanResult;
@@ -17,6 +17,7 @@ impl Planner<'_> {
         &mut self,
         node: &Node,
         changes: &AttributeChanges,
+        write_time: Option<Timestamp>,
     ) -> PlanResult {
         self.add_read(node.get_inode());
         let (caller, time) = (self.context.validation.caller, self.context.time);
@@ -45,7 +46,9 @@ impl Planner<'_> {
                 inode.times.modify = modify_time.unwrap_or(inode.times.modify);
                 inode.times.change = time;
                 let output = match inode.extension.as_mut().and_then(|it| it.data.as_mut()) {
-                    Some(data) if modify_time.is_some() => replace_write_times(data, time),
+                    Some(data) if modify_time.is_some() => {
+                        replace_write_times(data, time, write_time)
+                    }
                     _ => ChangeOutput::Done,
                 };
                 self.replace_inode(*file, inode)?;

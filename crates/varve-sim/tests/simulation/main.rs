@@ -6,6 +6,7 @@ mod crash_points;
 mod direct_ack;
 mod disks;
 mod exchange;
+mod file_attributes;
 mod file_support;
 mod files;
 mod full_data_disks;

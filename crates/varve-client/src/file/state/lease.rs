@@ -20,7 +20,7 @@ pub(crate) enum LeaseEnd {
 
 pub(crate) struct ExclusiveLease {
     generation: FileGeneration,
-    /// The modification time of the latest write under this lease.
+    /// The modification time of the latest write under this lease, or 0 if it has been replaced.
     write_time: Option<Timestamp>,
     /// Once this is set, the home may have ended the lease, so no read or write uses it.
     end: Option<LeaseEnd>,
@@ -54,6 +54,12 @@ impl ExclusiveLease {
 
     pub(crate) fn get_write_time(&self) -> Option<Timestamp> {
         self.write_time
+    }
+
+    pub(super) fn forget_write_time(&mut self, time_floor: Timestamp) {
+        if self.write_time.is_some_and(|time| time <= time_floor) {
+            self.write_time = Some(Timestamp::default());
+        }
     }
 
     pub(crate) fn get_end(&self) -> Option<LeaseEnd> {
