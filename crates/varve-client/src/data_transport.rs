@@ -43,8 +43,14 @@ pub(crate) fn create_data_engine(
         timer_task: OnceLock::new(),
     });
     let hold_term = connector.get_cluster_config().get_hold_term();
-    let config =
-        DataEngineConfig { holder, hold_term, min_staged_bytes: MIN_STAGED_BYTES, options };
+    let inline_file_bytes = connector.get_cluster_config().get_inline_file_bytes();
+    let config = DataEngineConfig {
+        holder,
+        hold_term,
+        inline_file_bytes,
+        min_staged_bytes: MIN_STAGED_BYTES,
+        options,
+    };
     let engine = DataEngine::new(config, driver.clone());
     driver.engine.get_or_init(|| Arc::downgrade(&engine));
     engine

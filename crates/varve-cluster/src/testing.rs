@@ -123,6 +123,13 @@ impl TestCluster {
         Self { cluster, specification, ports, temporary_directory }
     }
 
+    /// Makes the clients and mounts that start from now on write small files to the data servers.
+    pub fn disable_inline_files(&self) {
+        let mut config = self.load_config().unwrap();
+        config.inline_file_bytes = Some(0);
+        config.save_file(&self.get_config_path()).unwrap();
+    }
+
     pub fn get_base_port(&self) -> u16 {
         self.ports.base_port
     }

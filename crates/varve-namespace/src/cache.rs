@@ -213,7 +213,9 @@ implement_cache_key!(InodeKey, InodeId, Inode, inodes, Inode, |inode: &Inode| {
             + extension.symlink_target.len()
             + extension.xattrs.get_byte_count()
             + extension.data.as_ref().map_or(0, |data| {
-                size_of_val(&*data.layout.stripes) + size_of_val(data.copy_versions.list_versions())
+                data.contents.bytes.len()
+                    + size_of_val(&*data.layout.stripes)
+                    + size_of_val(data.copy_versions.list_versions())
             })
     })
 });

@@ -77,12 +77,12 @@ impl Inode {
         self.link_count > 0 && self.get_data().is_none_or(|data| data.sharing == Sharing::None)
     }
 
-    pub fn create_grant(&self, id: InodeId) -> Grant {
+    pub fn create_grant(&self, id: InodeId, includes_state: bool) -> Grant {
         let extension = self.extension.as_ref().map(|extension| {
             Box::new(LeasedFileExtension {
                 symlink_target: extension.symlink_target.clone(),
                 xattrs: copy_small_xattrs(&extension.xattrs),
-                state: extension.data.is_some().then(|| self.get_file_state()),
+                state: (includes_state && extension.data.is_some()).then(|| self.get_file_state()),
             })
         });
         Grant::File(LeasedFile { attributes: self.get_attributes(id), extension })

@@ -3,6 +3,7 @@
 mod change_copies;
 mod change_data;
 mod change_xattr;
+mod commit_contents;
 mod create;
 mod exchange;
 mod link;

@@ -1,6 +1,6 @@
 //! The last changes of a file without links.
 
-use varve_proto::{DataState, FileHandle, FileKind, InodeId, ReclaimStep};
+use varve_proto::{DataState, FileHandle, FileKind, InlineContents, InodeId, ReclaimStep, Sharing};
 
 use crate::{Action, Namespace, ReadError};
 
@@ -32,8 +32,11 @@ impl Namespace {
             (ReclaimStep::Finish, false) => ReclaimPlan::default(),
             _ if inode.link_count > 0 || self.holds.is_file_held(id) => ReclaimPlan::default(),
             _ if data.layout.is_empty() && data.removed_copies.is_empty() => removal,
+            // A move that did not commit has kept its lease, or has been fenced by a new epoch.
+            _ if data.is_inline() && data.sharing == Sharing::None && data.epoch.0 == 0 => removal,
             _ => {
                 data.is_reclaiming = true;
+                data.contents = InlineContents::default();
                 let closed_data = Some(data.clone());
                 ReclaimPlan {
                     action: Some(Action::PutInode { id, inode, is_new: false }),

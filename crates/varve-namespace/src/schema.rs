@@ -77,6 +77,13 @@ impl Inode {
         self.extension.as_ref()?.data.as_ref()
     }
 
+    /// Returns whether inline contents, if any, fit the size and the sharing mode.
+    pub fn has_valid_contents(&self) -> bool {
+        self.get_data().filter(|data| data.is_inline()).is_none_or(|data| {
+            data.contents.bytes.len() as u64 <= self.size && !data.sharing.is_shared()
+        })
+    }
+
     /// Returns the value that the inode's `StoreKey::Queue` must have.
     pub fn get_queue_reason(&self) -> Option<QueueReason> {
         let data = self.get_data()?;

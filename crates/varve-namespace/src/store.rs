@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use serde::Serialize;
 use varve_proto::codec::{append_encoded, decode_value};
-use varve_proto::{FilePage, InodeId, QueueReason};
+use varve_proto::{FilePage, InlineContents, InodeId, QueueReason};
 
 use crate::{Inode, StoreKey};
 
@@ -79,7 +79,7 @@ pub fn scan_queue(
 }
 
 /// Reads up to `max_inode_count` inodes from `start` on, as of the last checkpoint. It skips values
-/// that cannot be decoded, which fsck reports.
+/// that cannot be decoded, which fsck reports. It omits inline contents, to bound the page's size.
 pub fn scan_files(
     store: &dyn StoreReader,
     start: InodeId,
@@ -97,7 +97,10 @@ pub fn scan_files(
             return ControlFlow::Break(());
         }
         let inode = decode_value::<Inode>(value).ok().filter(|inode| inode.get_data().is_some());
-        page.files.extend(inode.map(|inode| (id, inode.get_file_state())));
+        if let Some(mut state) = inode.map(|inode| inode.get_file_state()) {
+            state.data.iter_mut().for_each(|data| data.contents = InlineContents::default());
+            page.files.push((id, state));
+        }
         ControlFlow::Continue(())
     })?;
     Ok(page)

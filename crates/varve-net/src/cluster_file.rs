@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use varve_proto::limits::{MAX_METADATA_SERVER_COUNT, MAX_SHARD_COUNT};
 use varve_proto::{
-    DirectoryHandle, MAX_DATA_COPY_COUNT, MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT,
-    MetadataServerId, ShardId,
+    DEFAULT_INLINE_FILE_BYTES, DirectoryHandle, MAX_DATA_COPY_COUNT, MAX_INLINE_FILE_BYTES,
+    MAX_REPLICA_COUNT, MIN_REPLICATED_SERVER_COUNT, MetadataServerId, ShardId,
 };
 
 use crate::{CredentialError, Role, ServerAddress, ServerKind, TlsCredentials};
@@ -115,6 +115,10 @@ pub struct ClusterConfig {
     /// Copies of the contents of a new file, unless its directory sets a count.
     #[serde(default = "get_single_replica_count", skip_serializing_if = "is_single_replica")]
     pub data_replica_count: usize,
+    /// Files up to this size keep their contents in their inode. 0 puts all on data servers. Only
+    /// clients use it, and they may have different values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inline_file_bytes: Option<u64>,
     /// Whether servers treat a client's root user as `nobody`.
     #[serde(default)]
     pub root_squash: bool,
@@ -173,6 +177,7 @@ impl ClusterConfig {
             added_shard_count: None,
             replica_count: 1,
             data_replica_count: 1,
+            inline_file_bytes: None,
             root_squash: false,
             hold_term_seconds: None,
             lease_term_milliseconds: None,
@@ -244,6 +249,10 @@ impl ClusterConfig {
         let to_duration =
             |seconds: std::num::NonZeroU16| std::time::Duration::from_secs(seconds.get().into());
         self.hold_term_seconds.map_or(varve_proto::limits::DEFAULT_HOLD_TERM, to_duration)
+    }
+
+    pub fn get_inline_file_bytes(&self) -> u64 {
+        self.inline_file_bytes.unwrap_or(DEFAULT_INLINE_FILE_BYTES)
     }
 
     pub fn get_lease_term(&self) -> std::time::Duration {
@@ -378,6 +387,11 @@ impl ClusterConfig {
         {
             return Err(format!(
                 "lease_term_milliseconds is {term}; expected {MIN_LEASE_TERM_MILLISECONDS} to {max_milliseconds}"
+            ));
+        }
+        if let Some(bytes) = self.inline_file_bytes.filter(|it| *it > MAX_INLINE_FILE_BYTES) {
+            return Err(format!(
+                "inline_file_bytes is {bytes}; expected 0 to {MAX_INLINE_FILE_BYTES}"
             ));
         }
         let max_copy_count = self.data_servers.len().clamp(1, MAX_DATA_COPY_COUNT.into());

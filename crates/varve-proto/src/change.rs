@@ -234,6 +234,14 @@ pub enum ChangeOutput {
     TimeReplaced {
         time_floor: Timestamp,
     },
+    /// Like `Leased`, for an inline file that is to become write-shared. The sender moves its
+    /// contents to the data servers, releases the lease and asks again.
+    LeasedForMove {
+        generation: FileGeneration,
+    },
+    /// The shard has no space for a commit's contents, and has raised the epoch. The sender writes
+    /// them to the data servers.
+    ContentsRefused,
 }
 
 /// The final result of a change. It is stored, and a retry receives it again.

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttributeChanges, ClientId, CopyChange, CopyId, CopyVersions, DataCopy, DataEpoch, DataLayout,
-    DataStripe, FileGeneration, InodeId, LayoutProposal, LockRequest, ObjectReference, RemovedCopy,
-    Timestamp, Truncation, get_size_after_truncations,
+    DataStripe, FileGeneration, InlineContents, InodeId, LayoutProposal, LockRequest,
+    ObjectReference, RemovedCopy, Timestamp, Truncation, get_size_after_truncations,
 };
 
 /// Truncations that an inode keeps.
@@ -85,6 +85,8 @@ pub struct DataState {
     pub eviction_count: u64,
     /// That of the latest exclusive lease that ended without its holder's commit.
     pub aborted_generation: Option<FileGeneration>,
+    /// A write-shared file has no bytes here.
+    pub contents: InlineContents,
 }
 
 /// A range that an append has reserved and may not have written yet.
@@ -96,6 +98,17 @@ pub struct PendingAppend {
 }
 
 impl DataState {
+    /// Returns whether the inode holds the file's contents.
+    pub fn is_inline(&self) -> bool {
+        !self.contents.bytes.is_empty()
+    }
+
+    /// Returns whether a file of the committed `size` has its contents on data servers. It then
+    /// keeps them there until it is truncated to 0.
+    pub fn uses_objects(&self, size: u64) -> bool {
+        size > 0 && !self.is_inline()
+    }
+
     /// Returns the most urgent background work that the file needs while it has links.
     pub fn get_queue_reason(&self) -> Option<QueueReason> {
         let stripes = &self.layout.stripes;
@@ -193,6 +206,8 @@ impl DataState {
 
     /// Starts an epoch in which the objects' bytes from file offset `size` on are discarded.
     pub fn truncate_objects(&mut self, size: u64) {
+        // The objects of an inline file may hold the bytes of an unfinished move.
+        let size = if self.is_inline() { 0 } else { size };
         self.truncations.retain(|truncation| truncation.size < size);
         while self.truncations.len() >= MAX_TRUNCATION_COUNT
             && self.truncations[0].epoch <= self.confirmed_epoch
@@ -285,6 +300,7 @@ pub enum DataChange {
     },
     /// Makes a file of `generation` writable. Returns `Leased` with an exclusive lease, or `Done`
     /// with `requires_sharing` or if another client has just used the file. It is then write-shared.
+    /// An inline file gives `LeasedForMove` in place of `Done`.
     AcquireLease {
         holder: ClientId,
         generation: FileGeneration,
@@ -293,11 +309,15 @@ pub enum DataChange {
     },
     /// Commits durable writes under the exclusive lease of `generation`. If there are writes and
     /// their `epoch` is old, it changes nothing and returns `StaleEpoch`.
+    ///
+    /// With `contents`, the writes are on no data server, and the file becomes or stays inline, or
+    /// the result is `ContentsRefused`. Without, the writes include all bytes of an inline file.
     CommitExclusive {
         holder: ClientId,
         generation: FileGeneration,
         epoch: DataEpoch,
         writes: Option<WriteSummary>,
+        contents: Option<Box<InlineContents>>,
         releases_lease: bool,
         releases_mapping: bool,
     },

@@ -148,6 +148,9 @@ impl Pass {
                 Ok(value) if value.link_count == 0 && value.get_data().is_none() => {
                     "the inode has neither links nor data".into()
                 }
+                Ok(value) if !value.has_valid_contents() => {
+                    "the inline contents exceed the size, or belong to a write-shared file".into()
+                }
                 Ok(value) => return self.check_file(store, inode, &value),
                 Err(error) => error.to_string(),
             },

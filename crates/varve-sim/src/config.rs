@@ -26,6 +26,8 @@ pub struct ClusterConfig {
     pub replica_count: usize,
     pub data_server_count: u16,
     pub data_replica_count: u8,
+    /// The default is 0, so that small writes reach the data servers.
+    pub inline_file_bytes: u64,
     pub settings: Settings,
     pub host_settings: HostSettings,
     /// One for each client.
@@ -56,6 +58,7 @@ impl ClusterConfig {
             replica_count: 1,
             data_server_count: 0,
             data_replica_count: 1,
+            inline_file_bytes: 0,
             settings: Settings::default(),
             host_settings: HostSettings::default(),
             client_options: vec![ClientOptions::default(); 2],

@@ -118,6 +118,7 @@ impl DataClient {
         let config = DataEngineConfig {
             holder: client.get_client_id(),
             hold_term: config.settings.hold_term,
+            inline_file_bytes: config.inline_file_bytes,
             // Most simulated writes are small. The clients cover both ways to send a payload.
             min_staged_bytes: if index.is_multiple_of(2) { 1 } else { usize::MAX },
             options: config.client_options[index].clone(),

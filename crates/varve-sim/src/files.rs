@@ -3,6 +3,7 @@
 mod caller;
 mod history;
 mod injector;
+mod inline;
 mod mirror;
 mod repair_worker;
 
@@ -18,6 +19,8 @@ use varve_proto::{DataServerId, Errno, STRIPE_UNIT_BYTES};
 use self::caller::{Caller, WINDOW_BYTES, Workload};
 use self::history::History;
 use self::injector::FileInjector;
+pub use self::inline::FIRST_INLINE_SEED;
+use self::inline::{draw_full_shard, draw_inline_limit};
 pub use self::mirror::FIRST_MIRROR_SEED;
 use self::mirror::{Mirroring, draw_mirroring};
 use self::repair_worker::SimulatedShardAccess;
@@ -100,11 +103,15 @@ impl FileRun {
     fn start_run(seed: u64, is_tracing: bool) -> Self {
         let mut random = Rng::with_seed(seed);
         let mut config = ClusterConfig { is_tracing, ..draw_config(&mut random) };
-        let is_mirrored = seed >= FIRST_MIRROR_SEED;
+        let mut is_mirrored = seed >= FIRST_MIRROR_SEED;
+        if seed >= FIRST_INLINE_SEED {
+            config.inline_file_bytes = draw_inline_limit(&mut random);
+            is_mirrored = random.bool();
+        }
         if is_mirrored {
             draw_mirroring(&mut config, &mut random);
         }
-        let workload = Rc::new(Workload::draw_workload(&mut random));
+        let workload = Rc::new(Workload::draw_workload(&mut random, config.inline_file_bytes));
         if is_tracing {
             println!("{config:#?}\n{workload:?}");
         }
@@ -219,6 +226,7 @@ impl FileRun {
                 if let Some(mirroring) = &mut self.mirroring {
                     mirroring.draw_event(&mut self.cluster, &mut self.injector);
                 }
+                draw_full_shard(&mut self.random, &self.cluster, &mut self.injector, &self.history);
                 remaining_count -= 1;
                 start_time = self.cluster.get_time();
             }

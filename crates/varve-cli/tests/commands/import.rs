@@ -36,6 +36,7 @@ fn interrupted_import_resumes_and_equals_its_source() {
         return;
     }
     let cluster = TestCluster::start(PROGRAM, 3, 1);
+    cluster.disable_inline_files();
     let [tree, mount] = ["tree", "mount"].map(|name| cluster.get_scratch_path(name));
     run_script(tree.parent().unwrap(), CREATE_TREE);
     let import_line = format!("cp -a {} varve:/copy", tree.display());
@@ -128,6 +129,7 @@ fn second_pass_restores_files_that_a_data_server_has_lost() {
     let Some(import) = Import::create_tree("head -c 3M /dev/urandom > a; echo b > b") else {
         return;
     };
+    import.cluster.disable_inline_files();
     import.run_pass("-a").expect_success();
     import.cluster.erase_disk(ServerAddress::from_data_index(0)).unwrap();
     import.cluster.start_all().unwrap();

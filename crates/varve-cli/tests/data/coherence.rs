@@ -41,7 +41,7 @@ fn create_runtime() -> tokio::runtime::Runtime {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unsynced_operations_of_three_clients_match_a_byte_array() {
-    let cluster = start_cluster(3);
+    let cluster = start_inline_cluster(3);
     let [first, second] = open_on_two_clients(&cluster).await;
     let third = connect_client(&cluster).await;
     let third_file = third.open("/file", OpenOptions::READ_WRITE).await.unwrap();
@@ -89,7 +89,7 @@ async fn unsynced_operations_of_three_clients_match_a_byte_array() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_stat_call_sees_a_buffered_write_whose_times_never_move() {
-    let cluster = start_cluster(2);
+    let cluster = start_inline_cluster(2);
     let [(writer, file), (other, _)] = open_on_two_clients(&cluster).await;
     let created = other.stat("/file").await.unwrap();
     file.write_at(5, b"abc").await.unwrap();
@@ -122,7 +122,7 @@ async fn every_stat_call_sees_a_buffered_write_whose_times_never_move() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn explicit_modify_time_is_ordered_with_other_clients_writes() {
-    let cluster = start_cluster(2);
+    let cluster = start_inline_cluster(2);
     let [(first, first_file), (second, second_file)] = open_on_two_clients(&cluster).await;
     let time = Timestamp(1_000_000_000);
     let changes =
@@ -140,7 +140,7 @@ async fn explicit_modify_time_is_ordered_with_other_clients_writes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn sole_writer_regains_its_lease_while_a_reader_has_the_file_open() {
-    let cluster = start_cluster(2);
+    let cluster = start_inline_cluster(2);
     let [(writer, file), (_, other_file)] = open_on_two_clients(&cluster).await;
     start_sharing(&writer, &file, &other_file).await;
     let mut expected = b"ab".to_vec();
@@ -155,7 +155,7 @@ async fn sole_writer_regains_its_lease_while_a_reader_has_the_file_open() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reader_at_the_end_of_a_growing_file_sees_each_write_and_no_gap() {
-    let cluster = start_cluster(3);
+    let cluster = start_inline_cluster(3);
     let [(_, writer), (_, reader)] = open_on_two_clients(&cluster).await;
     let expected = generate_bytes(1, 40 * MIB);
     let written_size = AtomicUsize::new(0);
@@ -240,7 +240,7 @@ fn suspended_client_cannot_write_after_its_lock_was_taken() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_client_at_a_time_may_map_a_file() {
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let [(first, first_file), (_, second_file)] = open_on_two_clients(&cluster).await;
     assert!(first_file.claim_mapping().await.unwrap());
     assert_eq!(read_contents(&second_file).await.unwrap(), b"");
@@ -275,7 +275,7 @@ async fn flush_reports_a_lost_write_and_each_sync_consumes_it_once() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn write_without_a_data_server_fails_at_once_and_loses_nothing() {
-    let cluster = start_cluster(0);
+    let cluster = start_inline_cluster(0);
     let client = create_client(&cluster);
     let file = client.create_and_open("/file", 0o644).await.unwrap();
     assert_eq!(file.write_at(0, b"data").await.unwrap_err(), Errno::ENOSPC);

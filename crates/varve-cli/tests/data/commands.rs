@@ -10,7 +10,7 @@ use crate::support::*;
 
 #[test]
 fn cp_copies_into_within_and_out_of_the_cluster() {
-    let cluster = start_cluster(3);
+    let cluster = start_inline_cluster(3);
     let get_path = |name| cluster.get_scratch_path(name).into_os_string().into_string().unwrap();
     let (large, small, output) = (get_path("large"), get_path("small"), get_path("output"));
     let contents = generate_bytes(1, 20 * MIB + 17);
@@ -58,7 +58,7 @@ fn cp_refuses_a_file_and_its_own_path_on_a_mount() {
     if !require_fuse() {
         return;
     }
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let mount_point = cluster.get_scratch_path("mount");
     cluster.mount_cluster(&mount_point).unwrap();
     let get_path = |name| mount_point.join(name).into_os_string().into_string().unwrap();

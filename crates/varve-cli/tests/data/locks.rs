@@ -21,7 +21,7 @@ const LOCK: LockRequest = LockRequest {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lock_serializes_read_modify_write_across_clients() {
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let client = connect_client(&cluster).await;
     write_file(&client, "/counter", &0u64.to_le_bytes()).await.unwrap();
     let increment_counter = async |_| {
@@ -40,7 +40,7 @@ async fn lock_serializes_read_modify_write_across_clients() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lock_survives_a_server_crash_and_ends_with_its_file() {
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let holder = create_client(&cluster).create_and_open("/file", 0o644).await.unwrap();
     let waiter = create_client(&cluster).open("/file", OpenOptions::READ_WRITE).await.unwrap();
     holder.set_lock(LOCK).await.unwrap();
@@ -63,7 +63,7 @@ async fn lock_survives_a_server_crash_and_ends_with_its_file() {
 #[tokio::test(flavor = "multi_thread")]
 async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() {
     const OWNER_COUNT: u64 = 40_000;
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let file = create_client(&cluster).create_and_open("/file", 0o644).await.unwrap();
     let home = file.get_handle().inode.get_home();
     let create_request = |owner, mode| LockRequest { owner, mode, ..LOCK };
@@ -96,7 +96,7 @@ async fn forty_thousand_shared_locks_cost_linear_writes_and_survive_a_restart() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cycle_over_three_clients_and_two_homes_fails_only_its_last_wait() {
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let paths = ["/0/a", "/1/b", "/0/c"];
     for server in ["0", "1"] {
         cluster.run_successfully(["mkdir", "--servers", server, &format!("/{server}")]);
@@ -127,7 +127,7 @@ async fn cycle_over_three_clients_and_two_homes_fails_only_its_last_wait() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lock_and_unlock_that_time_out_leave_no_lock() {
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let client = create_client(&cluster);
     write_file(&client, "/file", b"").await.unwrap();
     let file = client.open("/file", OpenOptions::READ).await.unwrap();

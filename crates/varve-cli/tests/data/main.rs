@@ -8,6 +8,7 @@ mod damage;
 mod disk_faults;
 mod fsck;
 mod full_disk;
+mod inline_files;
 mod locks;
 mod loop_disk;
 mod mirroring;

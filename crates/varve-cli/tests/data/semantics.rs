@@ -8,7 +8,7 @@ use crate::support::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn random_operations_match_a_byte_array() {
-    let cluster = start_cluster(3);
+    let cluster = start_inline_cluster(3);
     let clients = [connect_client(&cluster).await, connect_client(&cluster).await];
     let mut file = clients[0].create_and_open("/file", 0o644).await.unwrap();
     let (mut random, mut expected) = (fastrand::Rng::with_seed(1), Vec::new());
@@ -68,7 +68,7 @@ async fn check_interleaved_writers(
     records_per_writer: usize,
 ) {
     const WRITER_COUNT: usize = 8;
-    let cluster = start_cluster(server_count);
+    let cluster = start_inline_cluster(server_count);
     let expected = &generate_bytes(2, records_per_writer * WRITER_COUNT * record_bytes);
     let client = connect_client(&cluster).await;
     client.create("/shared", 0o644).await.unwrap();
@@ -92,7 +92,7 @@ async fn check_interleaved_writers(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn appends_from_many_clients_are_disjoint_and_complete() {
-    let cluster = start_cluster(2);
+    let cluster = start_inline_cluster(2);
     let client = connect_client(&cluster).await;
     client.create("/log", 0o644).await.unwrap();
     let append_records = async |writer: u64| {
@@ -114,7 +114,7 @@ async fn appends_from_many_clients_are_disjoint_and_complete() {
 #[tokio::test(flavor = "multi_thread")]
 async fn appends_that_race_with_truncations_leave_whole_records() {
     const RECORD_BYTES: usize = 1000;
-    let cluster = start_cluster(2);
+    let cluster = start_inline_cluster(2);
     let client = connect_client(&cluster).await;
     let file = client.create_and_open("/log", 0o644).await.unwrap();
     let append_records = async |writer: u8| {
@@ -155,7 +155,7 @@ async fn truncated_bytes_do_not_return_after_an_extension() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn sparse_file_reaches_the_size_limit() {
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let file = connect_client(&cluster).await.create_and_open("/sparse", 0o644).await.unwrap();
     file.write_at(MAX_FILE_BYTES - 1, b"x").await.unwrap();
     file.sync().await.unwrap();
@@ -168,7 +168,7 @@ async fn sparse_file_reaches_the_size_limit() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn open_checks_permissions_and_a_write_clears_setuid() {
-    let cluster = start_cluster(1);
+    let cluster = start_inline_cluster(1);
     let client = connect_client(&cluster).await;
     let create_user = |uid| client.with_credentials(Credentials::new(uid, uid, Vec::new()));
     let (owner, other_user) = (create_user(1000), create_user(1001));
@@ -189,7 +189,7 @@ async fn open_checks_permissions_and_a_write_clears_setuid() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cluster_without_data_servers_keeps_empty_files_only() {
-    let cluster = start_cluster(0);
+    let cluster = start_inline_cluster(0);
     let client = create_client(&cluster);
     write_file(&client, "/empty", b"").await.unwrap();
     assert_eq!(write_file(&client, "/full", b"abc").await.unwrap_err(), Errno::ENOSPC);
@@ -254,7 +254,7 @@ async fn abandoned_append_becomes_a_hole_after_the_hold_term() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn closing_a_client_flushes_its_dropped_and_open_files() {
-    let cluster = start_cluster(2);
+    let cluster = start_inline_cluster(2);
     let (client, expected) = (connect_client(&cluster).await, generate_bytes(1, 3 * MIB));
     let dropped_file = client.create_and_open("/dropped", 0o644).await.unwrap();
     let open_file = client.create_and_open("/open", 0o644).await.unwrap();

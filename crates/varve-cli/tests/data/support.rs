@@ -15,13 +15,27 @@ pub(crate) const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const SHORT_HOLD_TERM_SECONDS: u16 = 3;
 
 /// Creates a cluster of two metadata servers, with a short hold term, without starting it.
-pub(crate) fn create_cluster(data_server_count: usize) -> TestCluster {
+fn create_inline_cluster(data_server_count: usize) -> TestCluster {
     let specification =
         ClusterSpecification { metadata_server_count: 2, data_server_count, ..Default::default() };
     let cluster = TestCluster::create(env!("CARGO_BIN_EXE_varve"), specification);
     let mut config = cluster.load_config().unwrap();
     config.hold_term_seconds = SHORT_HOLD_TERM_SECONDS.try_into().ok();
     config.save_file(&cluster.get_config_path()).unwrap();
+    cluster
+}
+
+/// Starts a cluster with the default `inline_file_bytes`.
+pub(crate) fn start_inline_cluster(data_server_count: usize) -> TestCluster {
+    let cluster = create_inline_cluster(data_server_count);
+    cluster.start_all().unwrap();
+    cluster
+}
+
+/// Like [`create_inline_cluster`], but files of all sizes use the data servers.
+pub(crate) fn create_cluster(data_server_count: usize) -> TestCluster {
+    let cluster = create_inline_cluster(data_server_count);
+    cluster.disable_inline_files();
     cluster
 }
 

@@ -272,6 +272,20 @@ async fn undecodable_value_is_reported_and_blocks_repair() {
 }
 
 #[tokio::test]
+async fn inline_contents_beyond_the_size_are_reported() {
+    let fixture = Fixture::start().await;
+    fixture.change_stores(|stores| {
+        let key = StoreKey::Inode(fixture.get_inode("/two/file"));
+        stores.change_value(2, &key, |inode: &mut Inode| {
+            let data = inode.extension.get_or_insert_default().data.get_or_insert_default();
+            data.contents.bytes = "bytes".into();
+        })
+    });
+    let expected_faults = ["dangling_entry /two/file", "invalid_key -"];
+    assert_eq!(list_faults(&run_fsck(&fixture.cluster, &[])), expected_faults);
+}
+
+#[tokio::test]
 async fn repair_refuses_a_lost_and_found_of_another_user() {
     let fixture = Fixture::start().await;
     fixture.change_stores(|stores| stores.set_entry(2, "/two", "file", None));

@@ -33,6 +33,16 @@ impl MountedCluster {
         require_fuse().then(|| Self::mount_cluster(start_cluster(), options))
     }
 
+    /// Files of all sizes use the data servers.
+    pub(crate) fn start_without_inline_files(options: &[&str]) -> Option<Self> {
+        require_fuse().then(|| {
+            let program = env!("CARGO_BIN_EXE_varve");
+            let cluster = TestCluster::start(program, METADATA_SERVER_COUNT, DATA_SERVER_COUNT);
+            cluster.disable_inline_files();
+            Self::mount_cluster(cluster, options)
+        })
+    }
+
     pub(crate) fn mount_cluster(cluster: TestCluster, options: &[&str]) -> Self {
         let [first, second] = ["first", "second"].map(|name| {
             let path = cluster.get_scratch_path(name);

@@ -61,7 +61,9 @@ print(os.stat(f"{SECOND}/file").st_mtime, open(f"{SECOND}/file").read())
 
 #[test]
 fn lookup_without_an_exact_size_keeps_mapped_pages() {
-    let Some(mounts) = MountedCluster::start_with_timeout("3") else { return };
+    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "3"]) else {
+        return;
+    };
     for (shard, path) in [("3", "/staging"), ("2", "/final")] {
         mounts.cluster.run_successfully(["mkdir", "--servers", shard, path]);
     }

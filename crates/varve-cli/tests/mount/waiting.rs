@@ -11,7 +11,7 @@ use crate::permissions::NON_MEMBER;
 
 /// Has `faulty` on shard 3, `striped` on shards 2 and 3, and `source` and `target` on two others.
 fn start_waiting_mounts() -> Option<MountedCluster> {
-    let mounts = MountedCluster::start_with_options(&[])?;
+    let mounts = MountedCluster::start_without_inline_files(&[])?;
     for (shards, path) in
         [("3", "/faulty"), ("2,3", "/striped"), ("1", "/source"), ("2", "/target")]
     {

@@ -60,7 +60,10 @@ impl Value {
         1 + match self {
             Self::Entry { .. } | Self::File(LeasedFile { extension: None, .. }) => 0,
             Self::File(LeasedFile { extension: Some(extension), .. }) => {
-                (extension.symlink_target.len() + count_bytes(&extension.xattrs)) / BYTES_PER_ENTRY
+                let data = extension.state.as_ref().and_then(|state| state.data.as_ref());
+                let content_bytes = data.map_or(0, |data| data.contents.bytes.len());
+                (extension.symlink_target.len() + count_bytes(&extension.xattrs) + content_bytes)
+                    / BYTES_PER_ENTRY
             }
             Self::Directory { xattrs, .. } => count_bytes(xattrs) / BYTES_PER_ENTRY,
             Self::Stripe(stripe) => stripe.entries.len(),

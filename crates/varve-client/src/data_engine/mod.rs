@@ -77,6 +77,8 @@ pub struct DataEngineConfig {
     pub holder: ClientId,
     /// The cluster's `hold_term_seconds`.
     pub hold_term: Duration,
+    /// The cluster's `inline_file_bytes`.
+    pub inline_file_bytes: u64,
     /// A shared write of this size or more sends its payload to all copies at once.
     pub min_staged_bytes: usize,
     pub options: ClientOptions,

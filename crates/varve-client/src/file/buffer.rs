@@ -1,11 +1,12 @@
 //! Writes that are not committed yet.
 
 use std::collections::BTreeMap;
+use std::iter::once;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use varve_proto::DataLayout;
+use varve_proto::DataState;
 
 pub(super) use crate::data_engine::{ObjectWrite, SpaceReservation, split_into_units};
 
@@ -90,10 +91,23 @@ impl WriteBuffer {
         })
     }
 
-    /// Returns the requests for each stripe of the non-empty `layout`.
-    pub(super) fn plan_writes(&self, layout: &DataLayout) -> Vec<Vec<ObjectWrite>> {
+    /// Returns the first `length` bytes of a file of `contents` and zeros, after these writes.
+    pub(super) fn overlay_contents(&self, contents: &[u8], length: u64) -> Bytes {
+        let mut bytes = contents.to_vec();
+        bytes.resize(length as usize, 0);
+        for (offset, extent) in self.find_extents(0, length) {
+            bytes[offset as usize..][..extent.len()].copy_from_slice(&extent);
+        }
+        bytes.into()
+    }
+
+    /// Returns the requests for each stripe of the non-empty layout of `data`. They include the
+    /// contents of an inline file.
+    pub(super) fn plan_writes(&self, data: &DataState) -> Vec<Vec<ObjectWrite>> {
+        let (layout, inline_end) = (&data.layout, data.contents.bytes.len() as u64);
+        let inline_extent = (0, self.overlay_contents(&data.contents.bytes, inline_end));
         let mut stripes = vec![Vec::<ObjectWrite>::new(); layout.stripes.len()];
-        for (&start, extent) in &self.extents {
+        for (start, extent) in once(inline_extent).chain(self.find_extents(inline_end, u64::MAX)) {
             for (offset, length) in split_into_units(start, start + extent.len() as u64) {
                 let (stripe_index, object_offset) = layout.locate_offset(offset);
                 let data = extent.slice((offset - start) as usize..).slice(..length);

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use varve_proto::{
-    ChangeOutput, CopyVersions, DataChange, DataEpoch, DataState, Errno, MonotonicTime, Sharing,
-    Timestamp, WriteSummary,
+    ChangeOutput, CopyVersions, DataChange, DataEpoch, DataState, Errno, InlineContents,
+    MonotonicTime, Sharing, Timestamp, WriteSummary,
 };
 
 use super::buffer::{ObjectWrite, WriteBuffer};
@@ -59,6 +59,8 @@ struct Batch<'a> {
     is_write_through: bool,
     /// The disks of all copies of a stripe have failed the write, or have lost the object.
     has_failed_stripe: bool,
+    /// The whole file after these writes, while they are to be committed inline.
+    contents: Option<InlineContents>,
     epoch: DataEpoch,
     /// The versions of the stripes that have received their part of the batch in `epoch`.
     copy_versions: CopyVersions,
@@ -85,6 +87,7 @@ impl<'a> Batch<'a> {
             copy_versions: CopyVersions::default(),
             layout_change: None,
             has_failed_stripe: false,
+            contents: state.plan_inline_commit(file.service.engine.get_config().inline_file_bytes),
             may_have_released: false,
         })
     }
@@ -169,7 +172,7 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    /// Returns false if the file's copies have changed since the buffer was written.
+    /// Returns false if the epoch has changed since the buffer was written.
     async fn try_commit_exclusive(&mut self) -> Result<bool, Error> {
         let file = self.file;
         let writes = self.write_buffer().await?;
@@ -187,6 +190,7 @@ impl<'a> Batch<'a> {
                     holder,
                     generation,
                     epoch: self.epoch,
+                    contents: writes.as_ref().and(self.contents.clone()).map(Box::new),
                     writes,
                     releases_lease,
                     releases_mapping,
@@ -199,7 +203,8 @@ impl<'a> Batch<'a> {
         let is_release = matches!(change, DataChange::CommitExclusive { releases_lease: true, .. });
         let is_repetition = std::mem::replace(&mut self.may_have_released, is_release);
         let result = file.change_data(&self.writer, change.clone()).await;
-        if result == Ok(ChangeOutput::StaleEpoch) {
+        if let Ok(output @ (ChangeOutput::StaleEpoch | ChangeOutput::ContentsRefused)) = result {
+            self.contents.take_if(|_| output == ChangeOutput::ContentsRefused);
             self.may_have_released = false;
             return Ok(false);
         } else if let Err(error) = result {
@@ -219,6 +224,9 @@ impl<'a> Batch<'a> {
             state.cache.expire_state();
             return Ok(true);
         };
+        if writes.is_some() {
+            state.cache.record_contents(generation, self.contents.take());
+        }
         state.cache.record_commit(self.epoch, &writes.unwrap_or_default());
         state.finish_batch();
         if releases_mapping {
@@ -231,7 +239,8 @@ impl<'a> Batch<'a> {
         Ok(true)
     }
 
-    /// Makes the buffer durable on the data servers. Returns `None` if there is no buffer.
+    /// Makes the buffer durable on the data servers, unless it is committed inline. Returns `None`
+    /// if there is no buffer.
     async fn write_buffer(&mut self) -> Result<Option<WriteSummary>, Error> {
         let file = self.file;
         if self.get_buffer().is_none() {
@@ -260,7 +269,13 @@ impl<'a> Batch<'a> {
                 (buffer, data, state.cache.get_size())
             };
             let size = buffer.get_end_offset();
-            if self.may_have_released || self.place_buffer(&buffer, &data, committed_size).await? {
+            if self.contents.is_some() {
+                self.epoch = data.epoch;
+            }
+            if self.contents.is_some()
+                || self.may_have_released
+                || self.place_buffer(&buffer, &data, committed_size).await?
+            {
                 let copy_versions = self.copy_versions.clone();
                 return Ok(Some(WriteSummary { size, time: self.write_time, copy_versions }));
             }
@@ -305,7 +320,7 @@ impl<'a> Batch<'a> {
             self.copy_versions = CopyVersions::default();
         }
         let io = StripeIo::new(self.file.get_home(&self.writer), data, MonotonicTime::NEVER);
-        let stripes = buffer.plan_writes(&data.layout).into_iter().enumerate();
+        let stripes = buffer.plan_writes(data).into_iter().enumerate();
         let stripes = stripes.filter(|(index, writes)| {
             let primary = data.layout.stripes[*index].get_primary().get_id();
             !writes.is_empty() && self.copy_versions.get_version(primary).is_none()

@@ -158,7 +158,7 @@ impl OpenFile {
 
     /// Tries to make the file of `data` writable. The caller checks the state again.
     pub(super) async fn acquire_lease(
-        &self,
+        self: &Arc<Self>,
         client: &Client,
         data: &DataState,
         is_append: bool,
@@ -173,7 +173,7 @@ impl OpenFile {
         {
             return self.change_layout(client, change).await;
         }
-        let _order = self.lease_order.write().await;
+        let order = self.lease_order.write().await;
         let holder = self.service.holder;
         let generation = {
             let state = self.state.lock();
@@ -188,13 +188,27 @@ impl OpenFile {
             is_append,
             requires_sharing: self.requires_sharing(),
         };
+        let lock_granted_state = |granted_generation| {
+            let mut state = self.state.lock();
+            if granted_generation == generation.get_next() {
+                state.cache.apply_transition(generation, Sharing::Exclusive(holder));
+            }
+            state
+        };
         match self.change_data(client, change).await {
-            Ok(ChangeOutput::Leased { generation: granted_generation }) => {
-                let mut state = self.state.lock();
-                if granted_generation == generation.get_next() {
-                    state.cache.apply_transition(generation, Sharing::Exclusive(holder));
+            Ok(ChangeOutput::Leased { generation }) => {
+                lock_granted_state(generation).accept_lease(generation);
+            }
+            Ok(ChangeOutput::LeasedForMove { generation }) => {
+                let (caller, usage) = (&client.credentials, &self.service.buffer_usage);
+                let now = self.get_time();
+                let error = lock_granted_state(generation)
+                    .accept_lease_for_move(generation, caller, now, usage);
+                drop(order);
+                self.wait_for_release(client).await.map_err(Error::into_not_applied)?;
+                if let Some(error) = error.and_then(|cell| cell.get().cloned()) {
+                    return Err(error.into_not_applied());
                 }
-                state.accept_lease(granted_generation);
             }
             Err(error) if error != Errno::ESTALE => return Err(error.into_not_applied()),
             _ => self.expire_state(),

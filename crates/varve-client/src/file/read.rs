@@ -222,7 +222,11 @@ impl OpenFile {
         let mut parts = Vec::new();
         let is_buffered =
             plan.buffered_parts.iter().any(|(_, part)| part.len() as u64 == end - start);
-        if !is_buffered && !plan.data.layout.is_empty() {
+        if plan.data.is_inline() {
+            let bytes = &plan.data.contents.bytes;
+            let limit_offset = |offset: u64| bytes.len().min(offset as usize);
+            parts.push((start, bytes.slice(limit_offset(start)..limit_offset(end))));
+        } else if !is_buffered && !plan.data.layout.is_empty() {
             let Some((stored_parts, _)) = self.fetch_units(client, &plan, deadline).await? else {
                 return Ok(None);
             };

@@ -9,13 +9,13 @@ mod mapping;
 mod open_lease;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use varve_proto::{
-    ClientId, Credentials, DataState, Errno, FileGeneration, FileIntent, FileState, MonotonicTime,
-    Sharing, Timestamp, WriteReport,
+    ClientId, Credentials, DataState, Errno, FileGeneration, FileIntent, FileState, InlineContents,
+    MonotonicTime, Sharing, Timestamp, WriteReport,
 };
 
 pub(super) use self::errors::ErrorSequence;
@@ -263,7 +263,45 @@ impl State {
 
     pub(super) fn try_reserve_space(&mut self, engine: &DataEngine, range: Range<u64>) -> bool {
         let data = self.cache.get_data();
-        self.lease.as_mut().is_some_and(|lease| lease.try_reserve_space(engine, data, range))
+        // A running batch may be committed inline, and another client may have had a larger limit.
+        let max_bytes = engine.get_config().inline_file_bytes.max(data.contents.bytes.len() as u64);
+        let uses_objects = data.uses_objects(self.cache.get_size());
+        let inline_end = if uses_objects { 0 } else { self.get_size().min(max_bytes) };
+        self.lease.as_mut().is_some_and(|it| it.try_reserve_space(engine, data, range, inline_end))
+    }
+
+    /// Returns the file's contents after the current batch, if they belong in the inode.
+    pub(super) fn plan_inline_commit(&self, max_bytes: u64) -> Option<InlineContents> {
+        let batch = self.lease.as_ref().filter(|lease| !lease.is_for_move())?.get_batch()?;
+        let (data, size) = (self.get_data(), self.cache.get_size());
+        let InlineContents { revision, bytes } = &data.contents;
+        let length = batch.get_end_offset().max(bytes.len() as u64);
+        // With a layout, a move needs no change of the inode but its commit.
+        let is_inline =
+            size.max(length) <= max_bytes && !data.uses_objects(size) && !data.layout.is_empty();
+        is_inline.then(|| InlineContents {
+            revision: revision + 1,
+            bytes: batch.overlay_contents(bytes, length),
+        })
+    }
+
+    /// Like [`Self::accept_lease`], and queues the move of the inline contents and the release.
+    /// Returns the cell for the move's error, or `None` if this lease cannot be used.
+    pub(super) fn accept_lease_for_move(
+        &mut self,
+        generation: FileGeneration,
+        caller: &Arc<Credentials>,
+        now: MonotonicTime,
+        usage: &Arc<BufferUsage>,
+    ) -> Option<Arc<OnceLock<Error>>> {
+        self.accept_lease(generation);
+        let (lease, data) = (self.lease.as_mut()?, self.cache.get_data());
+        let error = (lease.get_end().is_none() && data.generation == generation).then(|| {
+            self.flush_queue.add_write(caller, now);
+            lease.start_move(data.contents.bytes.clone(), usage)
+        });
+        lease.start_release();
+        error
     }
 
     pub(super) fn buffer_write(

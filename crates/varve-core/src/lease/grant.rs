@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use varve_namespace::{Action, Inode, ReadError, Stripe, get_entry_lock, get_inode_lock};
 use varve_proto::{
-    ClientId, Credentials, DirectoryHandle, FileHandle, FileKind, Grant, GrantId, InodeId,
-    LeaseKey, LeaseScope, LeaseTarget, LeaseUpdate, LeasedFile, Name, Node, Query, ShardId,
+    ClientId, Credentials, DataState, DirectoryHandle, FileHandle, FileKind, Grant, GrantId,
+    InodeId, LeaseKey, LeaseScope, LeaseTarget, LeaseUpdate, Name, Node, Query, ShardId,
     ShardMessage, Sharing,
 };
 use varve_txn::coverage::record_mark;
@@ -25,6 +25,8 @@ pub(crate) struct GrantBuilder<'a> {
     holder: HolderIndex,
     client: ClientId,
     scope: LeaseScope,
+    /// The client opens or reads the granted file.
+    includes_contents: bool,
     grants: Vec<Grant>,
     /// The keys whose state `grants` show.
     read_locks: LockSet,
@@ -32,18 +34,20 @@ pub(crate) struct GrantBuilder<'a> {
 
 /// A file with a writer is granted only to the holder of its exclusive lease, which adds its own
 /// writes to the attributes. That client keeps the data state itself.
-fn create_file_grant(id: InodeId, inode: &Inode, client: ClientId) -> Option<Grant> {
+///
+/// The state of an inline file has its contents, so only a grant that `includes_contents` has it.
+fn create_file_grant(
+    id: InodeId,
+    inode: &Inode,
+    client: ClientId,
+    includes_contents: bool,
+) -> Option<Grant> {
     if inode.is_leasable() {
-        return Some(inode.create_grant(id));
+        let is_inline = inode.get_data().is_some_and(DataState::is_inline);
+        return Some(inode.create_grant(id, includes_contents || !is_inline));
     }
-    if inode.link_count == 0 || inode.get_data()?.sharing != Sharing::Exclusive(client) {
-        return None;
-    }
-    let mut grant = inode.create_grant(id);
-    if let Grant::File(LeasedFile { extension: Some(extension), .. }) = &mut grant {
-        extension.state = None;
-    }
-    Some(grant)
+    let is_writer = inode.link_count > 0 && inode.get_data()?.sharing == Sharing::Exclusive(client);
+    is_writer.then(|| inode.create_grant(id, false))
 }
 
 impl<'a> GrantBuilder<'a> {
@@ -57,7 +61,16 @@ impl<'a> GrantBuilder<'a> {
         let holder = context.leases.find_holder(connection)?;
         let client = context.leases.holders.get_holder(holder)?.client;
         let read_locks = LockSet::default();
-        Some(Self { context, connection, holder, client, scope, grants: Vec::new(), read_locks })
+        Some(Self {
+            context,
+            connection,
+            holder,
+            client,
+            scope,
+            includes_contents: false,
+            grants: Vec::new(),
+            read_locks,
+        })
     }
 
     /// Like `new`, for a request that another shard has received.
@@ -99,6 +112,7 @@ impl<'a> GrantBuilder<'a> {
                 self.add_current_file(*file)
             }
             Query::GetFileState { inode, .. } => {
+                self.includes_contents = true;
                 self.add_current_file(FileHandle { inode: *inode, kind: FileKind::Regular })
             }
             Query::GetAttributes { node: Node::Directory(directory) }
@@ -332,13 +346,18 @@ impl<'a> GrantBuilder<'a> {
         if self.admit_file(file.inode)
             && let Ok(inode) = self.context.database.namespace.get_inode(file)
         {
-            self.grants.extend(create_file_grant(file.inode, inode, self.client));
+            self.grants.extend(create_file_grant(
+                file.inode,
+                inode,
+                self.client,
+                self.includes_contents,
+            ));
         }
     }
 
     fn add_file(&mut self, id: InodeId, inode: &Inode) {
         if self.admit_file(id) {
-            self.grants.extend(create_file_grant(id, inode, self.client));
+            self.grants.extend(create_file_grant(id, inode, self.client, self.includes_contents));
         }
     }
 

@@ -6,9 +6,11 @@ use varve_proto::{
     LayoutProposal, MAX_FILE_BYTES, MAX_TRUNCATION_COUNT, MODE_SETGID, MODE_SETUID, Node,
     PendingAppend, Sharing, Timestamp, WriteSummary,
 };
+use varve_txn::coverage::record_mark;
 
 use super::PlanResult;
 use super::change_copies::{change_copies, finish_repair, forget_copies, set_copy_count};
+use super::commit_contents::commit_contents;
 use super::set_attributes::MODE_GROUP_EXECUTE;
 use crate::file_usage::FileUsage;
 use crate::planner::Planner;
@@ -96,11 +98,13 @@ impl Planner<'_> {
             data: &mut data,
             caller: self.context.validation.caller,
             time: self.context.time,
+            is_full: self.context.validation.is_full,
             open_leases: &mut self.namespace.holds,
             usage: &mut self.namespace.file_usage,
         };
         let output = update.apply_change(change)?;
         assert!(data.barrier.is_none() || data.sharing.is_shared(), "{id} has a stray barrier");
+        assert!(!data.is_inline() || !data.sharing.is_shared(), "{id} is inline and write-shared");
         inode.extension.get_or_insert_default().data = Some(data);
         self.replace_inode(file, inode)?;
         Ok(output)
@@ -127,6 +131,7 @@ struct FileUpdate<'a> {
     data: &'a mut DataState,
     caller: &'a Credentials,
     time: Timestamp,
+    is_full: bool,
     open_leases: &'a mut OpenFileLeases,
     usage: &'a mut FileUsage,
 }
@@ -158,6 +163,7 @@ impl FileUpdate<'_> {
                 generation,
                 epoch,
                 ref writes,
+                ref contents,
                 releases_lease,
                 releases_mapping,
             } => {
@@ -165,6 +171,10 @@ impl FileUpdate<'_> {
                 if let Some(writes) = writes {
                     if epoch != self.data.epoch {
                         return Ok(ChangeOutput::StaleEpoch);
+                    }
+                    let (contents, size) = (contents.as_deref(), self.inode.size);
+                    if !commit_contents(self.data, contents, size, writes.size, self.is_full)? {
+                        return Ok(ChangeOutput::ContentsRefused);
                     }
                     self.commit_writes(writes)?;
                     self.clear_privilege_bits();
@@ -278,6 +288,10 @@ impl FileUpdate<'_> {
         self.clear_privilege_bits();
         if !(requires_sharing || self.is_contended(holder)) || self.data.layout.is_empty() {
             return Ok(self.grant_lease(holder));
+        } else if self.data.is_inline() {
+            record_mark("inline_file_contended");
+            self.grant_lease(holder);
+            return Ok(ChangeOutput::LeasedForMove { generation: self.data.generation });
         }
         self.usage.record_use(self.id, holder, FileIntent::Write, self.open_leases.get_time());
         self.data.reserved_size = 0;
@@ -340,6 +354,7 @@ impl FileUpdate<'_> {
         let is_shared = self.data.sharing.is_shared();
         // A failed exclusive writer may have left bytes beyond `old_size`, which must not appear.
         self.data.truncate_objects(if is_shared { size } else { size.min(old_size) });
+        self.data.contents.bytes.truncate(size as usize);
         if self.data.truncations.len() > MAX_TRUNCATION_COUNT {
             return Err(Errno::EBUSY);
         } else if is_shared {

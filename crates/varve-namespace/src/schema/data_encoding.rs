@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use varve_proto::{
     Barrier, ClientId, CopyId, CopyVersions, DataCopy, DataEpoch, DataPolicy, DataServerId,
-    DataState, DataStripe, FileGeneration, LayoutSegment, PendingAppend, RemovedCopy, Sharing,
-    Timestamp, Truncation,
+    DataState, DataStripe, FileGeneration, InlineContents, LayoutSegment, PendingAppend,
+    RemovedCopy, Sharing, Timestamp, Truncation,
 };
 
 /// Stripes as they are created: all copies are in sync, and on servers that hold a primary.
@@ -118,4 +118,5 @@ define_fields! {
     EvictionCount(u64) = eviction_count,
     AbortedGeneration(Option<FileGeneration>) = aborted_generation,
     PromotedCopies(Vec<CopyId>) = promoted_copies,
+    Contents(InlineContents) = contents,
 }

@@ -56,6 +56,7 @@ impl Fixture {
             generation: FileGeneration(0),
             epoch: DataEpoch(epoch),
             writes,
+            contents: None,
             releases_lease: true,
             releases_mapping: false,
         };

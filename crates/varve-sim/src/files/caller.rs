@@ -40,6 +40,8 @@ enum CallKind {
 pub(super) struct Workload {
     pub paths: Vec<String>,
     unit_count: u64,
+    /// At most [`WINDOW_BYTES`]. A smaller window keeps files inline for longer.
+    window_bytes: u64,
     /// Each occurs in proportion to its frequency.
     kinds: Vec<CallKind>,
     timeouts: Vec<Option<Duration>>,
@@ -50,7 +52,7 @@ pub(super) struct Workload {
 }
 
 impl Workload {
-    pub(super) fn draw_workload(random: &mut Rng) -> Self {
+    pub(super) fn draw_workload(random: &mut Rng, inline_file_bytes: u64) -> Self {
         let weights: [(_, &[usize]); _] = [
             (CallKind::Write, &[4, 12]),
             (CallKind::Append, &[0, 2, 12]),
@@ -70,16 +72,25 @@ impl Workload {
         let short_timeout = random
             .draw_one_in(3)
             .then(|| random.draw_duration(Duration::from_millis(10), Duration::from_secs(2)));
-        Self {
+        let mut workload = Self {
             paths: (0..random.draw_from(&[1, 1, 2, 4]))
                 .map(|index| format!("/file-{index}"))
                 .collect(),
             unit_count: random.u64(1..=4),
+            window_bytes: WINDOW_BYTES,
             kinds,
             timeouts: vec![None, short_timeout],
             cancels_calls: random.draw_one_in(4),
             has_sole_writer: random.draw_one_in(8),
+        };
+        if inline_file_bytes > 0 {
+            workload.unit_count = random.draw_from(&[1, 1, 1, 1, 1, 2]);
+            workload.window_bytes = WINDOW_BYTES.min(inline_file_bytes >> random.u8(..3));
+            workload.has_sole_writer |= random.draw_one_in(8);
+            // Many truncations are to 0, after which a file can be inline again.
+            workload.kinds.extend([CallKind::Truncate; 2]);
         }
+        workload
     }
 }
 
@@ -165,14 +176,15 @@ impl Caller {
             Some(open_file) if self.random.draw_one_in(4) => open_file.file.get_size(),
             _ => self.random.u64(..self.workload.unit_count) * STRIPE_UNIT_BYTES,
         };
-        (center + self.random.u64(..WINDOW_BYTES)).saturating_sub(WINDOW_BYTES / 2)
+        let window_bytes = self.workload.window_bytes;
+        (center + self.random.u64(..window_bytes)).saturating_sub(window_bytes / 2)
     }
 
     fn draw_length(&mut self) -> u64 {
         if self.random.bool() {
-            self.random.u64(1..=WINDOW_BYTES)
+            self.random.u64(1..=self.workload.window_bytes)
         } else {
-            self.random.draw_log_uniform(1, WINDOW_BYTES)
+            self.random.draw_log_uniform(1, self.workload.window_bytes)
         }
     }
 
@@ -189,6 +201,7 @@ impl Caller {
     }
 
     fn check_name_error(&self, client: &Client, error: Option<Error>) {
+        let error = error.filter(|it| *it != Errno::ENOSPC || !self.history.has_filled_shard.get());
         if let Some(error) =
             error.filter(|error| *error != Errno::ENOENT && *error != Errno::EEXIST)
         {

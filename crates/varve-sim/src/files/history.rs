@@ -35,6 +35,8 @@ pub(super) struct History {
     modify_times: RefCell<BTreeMap<InodeId, BTreeMap<usize, Timestamp>>>,
     silences: RefCell<Vec<FileCall>>,
     pub has_filled_disk: Cell<bool>,
+    /// A create may give `ENOSPC`, but no call on an open file.
+    pub has_filled_shard: Cell<bool>,
     /// A buffered write may have to wait for space.
     pub may_have_lost_grant: Cell<bool>,
 }

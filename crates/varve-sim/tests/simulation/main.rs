@@ -11,6 +11,7 @@ mod file_support;
 mod files;
 mod full_data_disks;
 mod fuzzing;
+mod inline_files;
 mod isolation;
 mod leader_changes;
 mod leases;

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use varve_proto::{
-    DataEpoch, DataState, FileGeneration, FileIntent, FileState, MonotonicTime, Sharing, Timestamp,
-    WriteSummary,
+    DataEpoch, DataState, FileGeneration, FileIntent, FileState, InlineContents, MonotonicTime,
+    Sharing, Timestamp, WriteSummary,
 };
 
 /// A client that uses a write-shared file tells its home this often. Safety does not depend on it.
@@ -74,7 +75,8 @@ impl InodeCache {
     }
 
     /// Replies may arrive out of order, but the generation and the epoch only grow, and so do the
-    /// size and the versions within an epoch.
+    /// size and the versions within an epoch. Within a generation, inline contents advance by
+    /// revision, and their move to the data servers is final.
     pub(super) fn merge_file_state(&mut self, file_state: FileState, start: QueryStart) {
         let Some(mut data) = file_state.data else { return };
         self.refreshed_count = self.refreshed_count.max(start.expiration_count);
@@ -82,6 +84,11 @@ impl InodeCache {
         let known = &self.data;
         if (data.generation, data.epoch) < (known.generation, known.epoch) {
             return;
+        }
+        if data.generation == known.generation
+            && (known.uses_objects(self.size) || known.contents.revision > data.contents.revision)
+        {
+            data.contents = known.contents.clone();
         }
         if data.epoch == known.epoch {
             self.size = self.size.max(file_state.size);
@@ -122,11 +129,47 @@ impl InodeCache {
             && versions.all(|&(copy, it)| Some(it) <= self.data.copy_versions.get_version(copy))
     }
 
+    /// Records a commit under the lease of `generation`: of `contents`, or else of objects.
+    pub(crate) fn record_contents(
+        &mut self,
+        generation: FileGeneration,
+        contents: Option<InlineContents>,
+    ) {
+        if self.data.generation == generation {
+            let known = &mut Arc::make_mut(&mut self.data).contents;
+            *known = contents.unwrap_or(InlineContents { bytes: Bytes::new(), ..*known });
+        }
+    }
+
     /// Records that the home has committed `writes` in `epoch`.
     pub(crate) fn record_commit(&mut self, epoch: DataEpoch, writes: &WriteSummary) {
         if self.data.epoch == epoch {
             self.size = self.size.max(writes.size);
             Arc::make_mut(&mut self.data).copy_versions.merge_versions(&writes.copy_versions);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_replies_restore_neither_old_nor_moved_contents() {
+        let mut cache = InodeCache::default();
+        for (revision, bytes, expected) in
+            [(2, "new", "new"), (1, "old", "new"), (2, "", ""), (2, "new", "")]
+        {
+            let contents = InlineContents { revision, bytes: bytes.into() };
+            let state = FileState {
+                size: 3,
+                link_count: 1,
+                modify_time: Timestamp(0),
+                change_time: Timestamp(0),
+                data: Some(DataState { contents, ..DataState::default() }),
+            };
+            cache.merge_file_state(state, QueryStart::default());
+            assert_eq!(cache.get_data().contents.bytes, expected);
         }
     }
 }

@@ -8,7 +8,7 @@ use varve_proto::{DataState, FileGeneration, Timestamp};
 
 use crate::Error;
 use crate::data_engine::DataEngine;
-use crate::file::buffer::{BufferUsage, WriteBuffer};
+use crate::file::buffer::{BufferUsage, SpaceReservation, WriteBuffer};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LeaseEnd {
@@ -33,6 +33,8 @@ pub(crate) struct ExclusiveLease {
     write_through_error: Option<Arc<OnceLock<Error>>>,
     /// The next write gets no reservation.
     requires_write_through: bool,
+    /// The lease serves only to move inline contents to the data servers.
+    is_for_move: bool,
 }
 
 impl ExclusiveLease {
@@ -45,6 +47,7 @@ impl ExclusiveLease {
             batch: None,
             write_through_error: None,
             requires_write_through: false,
+            is_for_move: false,
         }
     }
 
@@ -90,15 +93,42 @@ impl ExclusiveLease {
     }
 
     /// Reserves the space of a write to `range`, which may be buffered only if this succeeds.
+    /// Its batch may have to move the bytes below `inline_end` too.
     pub(super) fn try_reserve_space(
         &mut self,
         engine: &DataEngine,
         data: &DataState,
         range: Range<u64>,
+        inline_end: u64,
     ) -> bool {
-        !self.requires_write_through
-            && !self.is_writing_through()
-            && self.active.reservation.try_extend(engine, data, range)
+        if self.requires_write_through || self.is_writing_through() {
+            return false;
+        } else if inline_end == 0 || self.get_active_bytes() > 0 {
+            return self.active.reservation.try_extend(engine, data, range);
+        }
+        let mut reservation = SpaceReservation::default();
+        let is_reserved = reservation.try_extend(engine, data, 0..inline_end)
+            && reservation.try_extend(engine, data, range);
+        if is_reserved {
+            self.active.reservation = reservation;
+        }
+        is_reserved
+    }
+
+    pub(super) fn is_for_move(&self) -> bool {
+        self.is_for_move
+    }
+
+    /// Writes the inline `contents` through to the data servers, without a modification time.
+    pub(super) fn start_move(
+        &mut self,
+        contents: Bytes,
+        usage: &Arc<BufferUsage>,
+    ) -> Arc<OnceLock<Error>> {
+        let error = self.start_write_through().expect("a new lease has no buffered writes");
+        self.is_for_move = true;
+        self.active.insert_data(0, contents, usage);
+        error
     }
 
     /// Admits one write without a reservation, unless other writes are buffered.
