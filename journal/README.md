@@ -67,6 +67,7 @@ those of the time; [docs/](../README.md#documentation) has the current ones.
 | | [baseline](baseline.md) | How fast was the first complete version? |
 | | [server-speed](server-speed.md) | Why is the rate half the target, and where does the tail come from? |
 | | [round-trips](round-trips.md) | Which requests can a job do without? |
+| | [small-files](small-files.md) | What does a small file cost, and up to which size does its inode hold it? |
 | | [trade-offs](trade-offs.md) | Would another design of commit or storage be faster? |
 | | [cephfs-comparison](cephfs-comparison.md) | How much faster is Varve than CephFS on one machine? |
 | | [load-generator](load-generator.md) | How does one machine stand for 40,000 processes? |

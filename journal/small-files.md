@@ -1,0 +1,56 @@
+# Small files
+
+## Problem
+
+`tar -x` on a mount took 11 ms per file, where one commit takes 1.5 ms. The shards' counters, per file of a tree with one
+directory per 10 files (`scripts/measure-small-files programs`, 100 files):
+
+| | Commits | Queries | Durable writes on data servers, in sequence |
+|---|---|---|---|
+| `tar -x` as root, before | 6.5 | 6.5 | 2 |
+| With writes buffered across attribute changes | 5.5 | 0.5 | 2 |
+| With inline contents too | 5.5 | 0.5 | 0 up to the limit |
+| `git checkout`, before; after both | 2.1; 2.1 | 0.2; 0.0 | 2; 0 up to the limit |
+| A `climate` result's calls: create, close, rename, link, two unlinks | 6.0 | 0 to 0.9 | 0 up to the limit |
+
+The last column follows from the protocol, with two copies. `tar` needs create, `utimens`, `chown`, `chmod` and `close`. Each is
+an acknowledged change, at least of the change time, so none can go. Its sixth commit stored the size before `utimens`, only to
+order the times. `DataChange::SetAttributes` now carries the latest write's time, and the home sets `time_floor` above it. Using the
+home's clock alone would be wrong if the writer's is ahead. The release of an empty file's lease is a commit too, but
+no caller waits for it.
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Layout of an inline file | Chosen at create, as before | None until the move: every large file would need one more commit |
+| Who moves it | The lease holder, with an ordinary batch and commit | A separate change, with its own fencing and retries |
+| Write-sharing | `AcquireLease` returns `LeasedForMove` | Refusing contents of a contended file: a lease that is recalled before its first write commits nothing, and a repeated shared write has no buffer |
+| Location | A field of the inode | A separate key. It would spare `chmod` and checkpoints the bytes, but add a store read to a cold `open`. Not measured |
+| Leases | Only the grant for `GetFileState` has the contents | In every grant: `ls -l`, `link` and `rename` would ship them |
+
+**Space.** The design has shards grant space. They grant none here, and the promise still holds: a buffered write reserves
+the data servers' space for itself and the inline bytes, and a shard below its reserve answers `ContentsRefused`. That
+reservation is needed anyway, because one appended byte can move the whole file. The refusal raises the epoch, or a delayed copy of
+the refused commit could release the lease while the client writes objects.
+
+**Repeated commits** used to be harmless, because sizes and versions only grow. Contents needed a revision, in the home and in the client's cache.
+
+## The limit
+
+3,000 files of random bytes, with log-normal sizes (median 4 KB, mean 10.6 KB), copied to one metadata server:
+
+| `inline_file_bytes` | 0 | 4,096 | 16,384 | 65,536 |
+|---|---|---|---|---|
+| Inline files | 0% | 51% | 85% | 98% |
+| Store per file and replica, in bytes | 80 | 1,060 | 3,862 | 7,944 |
+
+## Checks
+
+3,000 seeds each from 2e12, 3e12 and 4e12 passed. In the last range, 2,396 seeds committed contents, 1,710 moved a file, 1,395 asked
+for a move for write-sharing, 163 met a full shard, 592 a silent holder, and only 8 repeated a commit. Of 11 seeded bugs, the seeds catch 6 within 83 seeds,
+and scripted tests the others. The seeds did not report the two that need a silent holder (at most 500 seeds or 130 s), and were not run on the other three.
+
+## Left alone
+
+The reply to `GetFileState` and its grant each carry the contents. An inline file whose layout lacks a copy counts as degraded until it is repaired.
