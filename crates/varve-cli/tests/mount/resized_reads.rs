@@ -5,7 +5,9 @@ use crate::fixture::MountedCluster;
 /// A `sendfile` without a GETATTR also stands for a `read` whose GETATTR precedes the truncation.
 #[test]
 fn short_reads_that_end_out_of_order_show_no_padding() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
+        return;
+    };
     let output = mounts.run_python(
         r#"
 from concurrent.futures import ThreadPoolExecutor
@@ -36,7 +38,9 @@ for size in [5, 4096, 200005, (1 << 20) + 5]:
 
 #[test]
 fn write_that_waits_for_the_page_of_a_short_read_keeps_its_bytes() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
+        return;
+    };
     let output = mounts.run_python(
         r#"
 import threading
@@ -63,7 +67,9 @@ for index, query_size in enumerate([lambda _: None, os.fstat, lambda it: os.prea
 
 #[test]
 fn seek_returns_the_truncated_size_while_another_descriptor_is_closed() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
+        return;
+    };
     let output = mounts.run_python(
         r#"
 from concurrent.futures import ThreadPoolExecutor
@@ -93,7 +99,9 @@ for size in [4096, 5000, 12071]:
 
 #[test]
 fn write_that_has_filled_the_last_page_keeps_its_bytes_when_the_size_is_lowered() {
-    let Some(mounts) = MountedCluster::start() else { return };
+    let Some(mounts) = MountedCluster::start_without_inline_files(&["--timeout", "120"]) else {
+        return;
+    };
     let output = mounts.run_python(
         r#"
 import mmap, socket, subprocess, sys
