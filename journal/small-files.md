@@ -45,6 +45,27 @@ the refused commit could release the lease while the client writes objects.
 | Inline files | 0% | 51% | 85% | 98% |
 | Store per file and replica, in bytes | 80 | 1,060 | 3,862 | 7,944 |
 
+Timings on an idle 32-core machine with one disk, 16 metadata servers and 500 files: the median and range of three runs, which alternated with the
+earlier code (4.3 core-hours). The limits always ran in increasing order.
+
+| Milliseconds per file | Before | 0 | 4,096 | 16,384 | 65,536 |
+|---|---|---|---|---|---|
+| `tar -x` | 8.9 (7.3–9.1) | 8.4 (6.2–8.6) | 6.5 (5.5–7.0) | 5.4 (5.4–6.3) | 5.6 (5.2–5.7) |
+| `git checkout` | 5.1 (3.6–5.3) | 4.7 (3.7–5.0) | 3.5 (3.4–4.0) | 3.0 (2.9–3.0) | 2.8 (2.7–2.9) |
+| Cold `diff -r` | 1.5 (1.4–1.5) | 1.4 (1.3–1.5) | 1.3 (1.3–1.5) | 1.4 (1.4–1.5) | 1.3 (1.2–1.6) |
+
+Buffering across attribute changes gains no more than the noise by itself; the commit that it saves was one that no caller waited for. It
+does make `tar` log inline contents once, not five times. Reads gain nothing, since a query replaces the data server's reply. Five
+sequential commits keep `tar` above the target of 3.3 ms per file.
+
+| `climate --file-size`, at 4,000 per second for 2 s | 0 | 4,096 | 16,384 | 65,536 |
+|---|---|---|---|---|
+| Cross-server p99 in ms, on data servers | 7.9 (7.4–8.4) | 10.8 (7.6–15.0) | 16.2 (10.2–27.4) | 34.0 (33.8–41.7) |
+| Inline | | 9.6 (7.7–13.2) | 9.5 (8.9–14.3) | 11.2 (10.9–12.5) |
+
+All servers share the disk here, which favors inline files. The runs are too short for compactions, and the lab's rate was not measured.
+16 KiB is the default: 64 KiB doubles the space for 7% in `git` and nothing in `tar`.
+
 ## Checks
 
 3,000 seeds each from 2e12, 3e12 and 4e12 passed. In the last range, 2,396 seeds committed contents, 1,710 moved a file, 1,395 asked
