@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use varve_net::{Faults, LinkDelay};
 use varve_proto::{MetadataServerId, MetadataServerSet};
 
-pub use self::machines::{Machines, cut_disk_power};
+pub use self::machines::{Machines, cut_disk_power, unmount_disk};
 pub use self::schedule::{FaultKind, FaultSchedule, ScheduleOptions};
 use crate::LocalCluster;
 

@@ -86,10 +86,7 @@ impl LoopDisk {
     pub(crate) fn cut_power(&self) {
         let path = &self.mount.0;
         varve_cluster::faults::cut_disk_power(path).unwrap();
-        // Another test's child process may briefly hold a copy of the descriptor.
-        varve_cluster::testing::wait_until("the disk is unmounted", || {
-            CommandOutput::capture(Command::new("umount").arg(path)).exit_code == Some(0)
-        });
+        varve_cluster::faults::unmount_disk(path).unwrap();
         // Each mount namespace that was created meanwhile has a copy of the mount, whose shut-down
         // superblock the next mount would share. Removing the mount point detaches those copies.
         fs::remove_dir(path).unwrap();

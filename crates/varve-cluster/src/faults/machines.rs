@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use rustix::process::Signal;
@@ -156,7 +157,7 @@ impl Machines {
             .try_for_each(|&it| cut_disk_power(&self.cluster.get_server_directory(it)))?;
         self.cluster.kill_servers(&servers)?;
         servers.into_iter().try_for_each(|server| {
-            run_command(Command::new("umount").arg(self.cluster.get_server_directory(server)))?;
+            unmount_disk(&self.cluster.get_server_directory(server))?;
             self.mount_disk(server)
         })
     }
@@ -179,5 +180,17 @@ impl Machines {
         self.cluster.kill_servers(&servers)?;
         let get_image = |server| self.cluster.get_server_directory(server).with_extension("image");
         Ok(servers.into_iter().map(get_image).try_for_each(fs::remove_file)?)
+    }
+}
+
+/// Retries, because a killed process's last thread, or a child that another thread has just forked,
+/// may briefly hold a descriptor.
+pub fn unmount_disk(mount_point: &Path) -> anyhow::Result<()> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        match run_command(Command::new("umount").arg(mount_point)) {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(20)),
+            result => return result,
+        }
     }
 }
