@@ -10,6 +10,7 @@ use crate::cluster::Cluster;
 use crate::seeds::{Run, TEMPORARY_FAULT_KIND_COUNT, run_seeds};
 
 const SECOND: Duration = Duration::from_secs(1);
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(100);
 
 fn draw_interval(random: &mut Rng) -> Duration {
     (3 * SECOND).mul_f32(random.f32().powi(3))
@@ -81,9 +82,17 @@ fn lose_disks(cluster: &mut Cluster, random: &mut Rng) {
         cluster.start_server(server);
         cluster.run_for(5 * draw_interval(random));
     }
-    cluster.run_for(10 * SECOND);
-    for (group, entry) in map.iterate_groups() {
+    cluster.run_for(10 * SECOND - HANDOVER_TIMEOUT);
+    let served_flags =
+        Vec::from_iter(map.iterate_groups().map(|(group, _)| cluster.is_served(group)));
+    cluster.run_for(HANDOVER_TIMEOUT);
+    for ((group, entry), was_served) in map.iterate_groups().zip(served_flags) {
         let is_lost = entry.members.iter().all(|member| empty_servers.contains(&member.server));
+        assert!(!(is_lost && was_served), "group {group} served without its records");
+        // A group that has recovered in time may now be returning to its preferred leader.
+        if was_served && !cluster.is_served(group) {
+            cluster.run_for(HANDOVER_TIMEOUT);
+        }
         assert_eq!(
             cluster.is_served(group),
             !is_lost,
