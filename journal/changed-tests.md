@@ -1,7 +1,7 @@
 # Did a changed test become less strict?
 
 A fault test may change only if it is wrong, and its replacement must be as strict. This review, made apart from the changes,
-covers tests, checkers and fault injectors from d7b9d99 to f166ea1, and new tests that were changed after they had failed.
+covers tests, checkers and fault injectors from d7b9d99 to fef37e8, and new tests that were changed after they had failed.
 Where the first version of a new test was never committed, the verdict rests on its description. An asterisk marks a change that
 only the diff showed. Rules are those of the design. The seeded bugs were read, but not run.
 
@@ -11,6 +11,7 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 |---|---|
 | Simulator, `restarted-server`* | It misses its limit of 500 ms ([0.52 to 0.79 s](leader-change.md)), so no test runs it. Its checks of errors and leader changes therefore do not run either |
 | `varve chaos --administration` | It restores unread bad blocks before the `recover` round, which failed in about 1 run of 60. Two lost copies and a damaged third are beyond every promise, but `recover` still does not verify its copy. The manual says so |
+| Data suite and inline files | Each test runs in one configuration. Those that fault, fence or inspect a data server set `inline_file_bytes = 0`, and the others use the default. Faults during a move to the data servers are left to the simulator and the independent check |
 | A cut in one direction between a client and a data server | Only the [independent check](independent-check-files.md) has it |
 
 ## Weaker without need, and restored
@@ -28,6 +29,7 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 | Simulator, `KilledServer` and `HungDisk` | No test ran them, and they missed their limit of 2 s with 2,025 and 2,022 ms | Tests run them. The system was [fixed](leader-change.md): 1,479 and 1,611 ms |
 | Simulator, `OverloadWithLostServer` | The minimum rate fell from 75% to 70% of the peak | 75%. Seeds 1 to 4 keep 90% to 93% |
 | Client engine, `one_slow_round_trip_*` | A retry could wait 10 ms | It cannot wait. Only two slow round trips in succession delay a retry |
+| Data suite, `create_cluster` | Turned inline files off for all tests, so that one test had the default configuration | Tests of semantics, locks, commands and coherence use the default |
 | Simulator, `draw_bounds`* | Half of the seeds started with an admission limit of 1, which leaves fewer concurrent changes per shard | One seed in 8 has that limit |
 
 ## Weaker, but forced
@@ -70,8 +72,16 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 | `check_deposed_leader` | Stricter: the reader can reach only the deposed leader, and reads for 4 s instead of once* |
 | `file_handles_for_nfs_*`, `fanotify_needs_read_permission` | Stricter: older kernels must give one exact error, and nothing is skipped |
 | File seeds, `EXPECTED_MARKS`* | Stricter: two more kinds of fault, both ways to send a payload, and six more marks |
-| Seeded bugs* | Three follow the new source text, with the same defects |
+| Seeded bugs* | Five follow the new source text, with the same defects |
 | `data/loop_disk.rs`, `commands/support.rs`, ports of test clusters*, `bench_cluster.rs`* | Fix a shared superblock, a full pipe and a port conflict, and keep a failed run's logs |
+| Simulator, `replica_audit.rs` | Stricter: a record also counts as durable once an early frame is delivered for it, and no later leader may replace it |
+| `direct_ack.rs` | A count of hops ignored the simulator's jitter. Two tests now assert that records and votes do not wait for acknowledgements to their leader |
+| `resized_reads.rs` | `sendfile` runs in a thread, because on Linux 6.1 it waits for the paused servers. Stricter: three more kinds of opener* |
+| `resized_reads.rs`, `waiting.rs`, `lookup_without_an_exact_size_*`, two tests of the import; the simulator's default | `inline_file_bytes = 0` keeps their small files on the data servers that they fault. Earlier seeds draw the same workloads |
+| Seeds with inline files | Only these fill a metadata disk in a file run, and only then may a call by name give `ENOSPC` |
+| Simulator, `inline_files.rs` | Two set-ups now reach `ENOSPC` and avoid the grants' backoff |
+| Load generator | Averages its cross-server fraction over more operations, which removes [bursts of its own](load-generator.md). Runs with `--faulty-servers` keep the old window. Latencies from before and after are not comparable |
+| Simulated log writes*, `Machines::cut_power`* | The first report their duration; the second retries a busy unmount after the power is cut |
 | Client engine's harness | Records `RestoreLeases` apart from other messages |
 | `varve-replica`'s harness*, simulated clients* | A verification succeeds at once, since those stores have no bad blocks; a connection to a server that does not exist fails |
 | `file_support.rs`, `runtime/full_disk.rs`* | Share their set-up, with the same values |
