@@ -9,11 +9,11 @@ populated clusters were clean. Cells list the runs in order. A bold ratio marks 
 
 ## With direct acknowledgements and inline files
 
-MEASURED_COMMIT adds [direct acknowledgements](direct-acknowledgements.md), [cheaper shards](cost-of-shards.md), [inline files](small-files.md) and
+0bcdf4a adds [direct acknowledgements](direct-acknowledgements.md), [cheaper shards](cost-of-shards.md), [inline files](small-files.md) and
 [a mount that polls](mount-speed.md) to the commit of the next section. It was measured before a rebase added two fixes:
 one to the repair of damaged stores, and one to reads on a mount during truncations. The comparison took about 7 core-hours.
 
-| Figure | d7b9d99 | MEASURED_COMMIT | Ratio of medians |
+| Figure | d7b9d99 | 0bcdf4a | Ratio of medians |
 |---|---|---|---|
 | `climate`, thousands of cross-server operations per second | 326, 330, 333 | 250, 248, 251 | **0.76** |
 | Their p99, ms | 55.0, 51.7, 50.9 | 66.6, 65.0, 64.8 | **1.26** |

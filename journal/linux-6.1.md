@@ -38,4 +38,20 @@ three CPUs could not even start a cluster, because each CPU waited for the host 
 | Failed, twice | 1 | 3,000 creates through the socket did not end before other calls timed out. Emulation is the likely cause |
 | Not run to their end | 65 | With the byte model, the races between mounts, MPI-IO and the real programs, again |
 
-A guest with KVM should run the remaining tests. Linux 5.14 was not run.
+## Third run
+
+Four emulated guests of two CPUs ran 8f8177c for an hour at a high scheduling priority, the slowest tests first. They passed 115 tests, and did not reach
+7 that the second run had passed. The other six failed:
+
+| Tests | Cause | Result of a separate run |
+|---|---|---|
+| Three of MPI-IO | The guest had no host name | Pass, now that the script sets one |
+| 3,000 creates through the socket | **A defect**: each call beyond the mount's limit of 1,024 polled it | Passes, now that such calls wait in the caller |
+| Random faults | Only 19 calls on mounts completed, with no violation; the test needs 50 | Passes with eight CPUs |
+| `fsx`, 100,000 operations | Did not finish in 900 s | Passes in 2,357 s |
+
+So each of the 128 tests has passed on this kernel.
+
+**Wrong guess.** The creates' timeout was blamed on emulation. It failed with six CPUs too, which led to the polling.
+
+Of the tests and changes after 8f8177c, only the queue of those calls and part of `resized_reads` ran on this kernel. Linux 5.14 was not run.
