@@ -1,7 +1,7 @@
 # Did a changed test become less strict?
 
 A fault test may change only if it is wrong, and its replacement must be as strict. This review, made apart from the changes,
-covers tests, checkers and fault injectors from d7b9d99 to fef37e8, and new tests that were changed after they had failed.
+covers tests, checkers and fault injectors from d7b9d99 to 33f8c81, and new tests that were changed after they had failed.
 Where the first version of a new test was never committed, the verdict rests on its description. An asterisk marks a change that
 only the diff showed. Rules are those of the design. The seeded bugs were read, but not run.
 
@@ -52,10 +52,12 @@ only the diff showed. Rules are those of the design. The seeded bugs were read, 
 | Comparison of copies | Skips units that no file offset maps to | No read can see them |
 | `SlowNetwork` | A fifth of the peers' bytes need not fall with the rate | Heartbeats are periodic. The bound is unchanged at the usual rate |
 | `varve-replica`, `administration.rs` | Restarts exited servers before it empties all disks but one | The check needs one current disk. A sole outdated survivor is no longer covered there |
+| The same, `lose_disks` | A shard that is served 100 ms before the deadline, but not at it, gets 100 ms more | One seed's sample fell in a planned handover of 15 ms, 10 s after the recovery. A lost shard is now checked twice |
 | `buffered_write_waits_for_space_*` | Lost its cases of removal and truncation | Buffered bytes are never discarded for lack of space |
 | `lookup_without_an_exact_size_*` | Stores before the pause | The refresh may drop a page, and a fault that then times out gives `SIGBUS`, as documented |
 | Independent check of silent mounts | A silence ends when a change of that node returns | A node is silent until its packets arrive. A new case checks that boundary |
 | Independent check, waits for a healthy status | They ignore `slow` | On an overloaded machine, log writes do take 100 ms. Every other problem counts |
+| Independent check, a data disk that another program fills | Frees the space 8 s after a write has succeeded on the full disk | That write is buffered, and other nodes wait for it, as documented. The first version waited forever. Its author made this change, and nobody else has reviewed it |
 | `mount/byte_model.rs` | A history with at most 10% exact observations no longer fails the test | That share measures the scheduling, not the system. Such a history is still checked, and 12 of at most 24 must exceed it |
 | `unknown_disk_versions_*` | The log header's checksum changes with its version | A header that differs only in its version byte is a damaged one, and is restored |
 | Simulator, `check_replicas` | Also waits until no server reports a slow disk | That report starts a handover. The assertions are unchanged |

@@ -3,7 +3,9 @@
 Mirroring, space grants, waiting mounts and the import had only the tests that were written with them. This check was written from
 the design and the manual. It uses system calls on mounts and the `varve` command. Its scripts are not in the repository.
 
-It began at 12f0e8e. **The last full run was at f97cfb5, where 80 of 82 cases passed.** The two failures are findings 3 and 5.
+**The [latest full run](#repeat-at-fef37e8) was at fef37e8, where 120 of 123 cases passed.**
+
+The check began at 12f0e8e. The next sections describe the run at f97cfb5, where 80 of 82 cases passed. The two failures are findings 3 and 5.
 Two cases added afterwards, which drop the packets to or from a data server for 20 s under load, pass at that commit too.
 
 ## Promises
@@ -32,7 +34,7 @@ Two cases added afterwards, which drop the packets to or from a data server for 
 | Directed | 35 | The other rows above; only a stale copy is up; different bad blocks in both copies; dead writers; unlinked files |
 | `scripts/run-audit` with two copies | 1 | 70 s of faults on six hosts |
 
-The load is 21 processes on three mounts: sole writers, shared writers, appenders and readers. The 26 records of the last run have
+The load is 21 processes on three mounts: sole writers, shared writers, appenders and readers. The 26 records of that run have
 106,558 entries and no violation. Every case has four metadata servers and two to four data servers, except the audit and the reproductions.
 
 ## Findings
@@ -65,9 +67,49 @@ The load is 21 processes on three mounts: sole writers, shared writers, appender
 | `sendfile` after another node's truncation and a `flock` | It sent 1,966,080 bytes of a file of 1,048,581 | [Fixed](reads-during-resizing.md#zeros-after-a-truncation) |
 | A read after a returned node's later `symlink` was visible | One read missed that node's earlier write | [Fixed](silent-nodes.md#a-change-that-overtakes-the-end-of-a-silence), except across shards after a partition |
 
+## Repeat at fef37e8
+
+120 of 123 cases passed: 81 of the 84 above, and all 39 new ones. No data was lost. The run shared 10 cores with the metadata check
+and other tests, at load averages of up to 250. The 17 cases whose files are now inline passed again with `inline_file_bytes = 0`.
+
+| Failed case | Observation | State |
+|---|---|---|
+| The audit | A `mkdir` in the set-up of `climate` failed on its timeout of 120 s: `not applied: metadata server 3 is unreachable: no reply within 3s`. So it began before the first fault, and lasted 34 s after all shards served again. The record had no violation, and fsck was clean | **Open.** It resembles finding 5. The other 5 audits and 3 repetitions passed. The watchdog logged nothing: it skips suspect shards, and a link that is opening waits without a bound. Neither is a proven cause |
+| A cached read beside an extending write | It showed 8 KiB of an aligned 64 KiB write, and then the end of the file | **Open**, and documented. See below |
+| Programs across an outage of 75 s | `tar` had extracted about 600 of 790 entries at the case's timeout. The record and fsck were right | Probably a lack of CPU time. It also failed at bed66c9, and passed once unchanged under less load. In 5 s, `tar` extracted 163 to 190 entries before such an outage, and 321 to 375 after it, with the load falling from 250 to 190 |
+
+The new cases cover what the manual has promised since 75b2977. Their records have 168,835 entries.
+
+| Promise | Cases | Check |
+|---|---|---|
+| A lower count or a drain first verifies the remaining copies | 7 | Different unread bad blocks on every server; also with kills, and with two drains at once |
+| A disk that another program fills gives `ENOSPC`, and keeps its copies | 4 | Two nodes' writes against a model; then the other disk is lost |
+| A hung disk fails no call | 3 | One or both disks frozen; then a lost disk, or only the stale copy. Writes with `fsync` took 2.6 and 2.7 s |
+| Writes and sizes are right after another node's truncation | 9 | A sequential model on an `O_RDWR` descriptor, while other processes stat, open, seek, read or splice |
+| An inline file moves atomically, and has its shard's replicas | 8 | Models of files near 16 KiB on three mounts, under kills and pauses; killed writers; then lost disks |
+| A paused or cut-off mount shows no old name | 7 | Six kinds of versioned query; also with failovers, and with `--kernel-cache guarded` |
+| A cached read that starts after an extending write shows all of it | 1 | Beside two appenders |
+
+One case of each of the first two rows was also run on a build from before its fix, and failed there.
+
+**The truncation cases found two losses**, both without any fault. Returned writes were stored as zeros. The manual had listed each as a limit of FUSE.
+
+| Version | Condition | Lost writes | Fixed in |
+|---|---|---|---|
+| d7b9d99 | Other processes call `fstat` and `pread` | 4 in 30 s | |
+| After 9fff198 | The same | 2 in 678 truncations | 2fc9d39 |
+| After 2fc9d39 | The thread that opened the file has exited, and other processes call `stat` | 6 in 1,743 truncations | 0301e5c |
+
+The manual still lists [narrower conditions](../docs/mount.md#limits-of-fuse) under which such a write may store zeros. They contradict P6, and no case tries them.
+
+**The cached read** is outside P6, as [argued](reads-during-resizing.md#a-part-of-an-extending-write): it starts before the write returns. It did
+break the manual's atomicity rule, which now excepts it. The limit is one of cached reads, not of FUSE as a whole, since direct reads pass.
+ext4 shares it on Linux 6.1, but did not show it on 7.3. The case is unchanged, and counts as failed.
+
 ## Not covered
 
 - Time limits and rates. The machine was overloaded: the longest entry in the early runs with one lost server took 2.3 s, and in the last run, entries of several calls took up to 13 s.
 - Separate machines, older kernels, clock skew, and files with more than about 75 MB of data.
+- `--kernel-cache timeout`, inline files on a full shard, and a rebalancing with unread damage.
 - The rebuild after 600 s, failure domains, the counts that a directory sets, and format 1.
 - The recorded load keeps its files in the root, and so on one shard. Only the audit spreads them, and only it cuts the power of metadata servers.

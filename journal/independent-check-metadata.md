@@ -2,6 +2,7 @@
 
 The check was written from the manual, without reading the implementation first. It ran on `f97cfb5`, with real processes on one
 machine and four shards per server. It found one loss of data, one kind of wrong answer, and one server that did not start.
+**The [latest full run](#repeat-at-fef37e8) was at fef37e8, where all 107 cases passed.**
 
 ## Promises and results
 
@@ -56,3 +57,19 @@ The cases that passed ran 13,425 such commands, and their trees had 727,841 path
 
 97 of 98 cases passed. The other failed in its set-up: the fix for drained servers also let `mkdir --servers` succeed for a server that
 was listed but had never started. The command now counts only servers whose shards exist, and that script passes again.
+
+## Repeat at fef37e8
+
+All 107 cases passed: the 98 above, which include those of findings 3 and 4, and 9 new ones. But in the audit of the
+[check of file contents](independent-check-files.md#repeat-at-fef37e8), **one `mkdir` stalled for 120 s**, for an unknown reason.
+
+| New promise | Cases | Check |
+|---|---|---|
+| A lower count or a drain first verifies the remaining copies | 5 | A bad block in each large table of every server; then `set-replicas` 1 or 2, a drain or a removal, once with kills. About 35,000 paths each |
+| A damaged log header is restored, also without replicas | 2 | Flipped, truncated and missing headers on all four servers, three times under load |
+| Replicas restore tables whose damage overlaps | 2 | Each equal table is damaged on one or two of its three servers |
+
+The new cases' set-up was corrected three times before this run. One copy needs one shard per server; the overlap needs more than one table
+per shard; and the wait for leaders before the command rose from 25 s to the usual 75 s, after it timed out at a load average near 300.
+
+A run at bed66c9 passed 106 of 107. One audit stopped because its injector could not unmount a busy disk, which it now retries.
