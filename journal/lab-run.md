@@ -66,3 +66,8 @@ change per turn and has 13 or 14 processes, which collect at the slowest shard. 
 | The limit's increment counts up to 16 changes per client instead of one | Chosen, because the shard with the queue should get a larger share of its server. No effect in the simulator, which forms no such queue |
 
 In run 4 the longest call took 2.5 s. No queue formed there, so **that run does not show that the change works**.
+
+## Machine time
+
+All runs on separate machines since d7b9d99 used 798 core-hours. The last 264 were about 195 for failover, 26 for file data, 28 for direct
+acknowledgements and 15 for pacing.

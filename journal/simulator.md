@@ -95,3 +95,20 @@ The administration seeds had three causes:
   empty, and neither could take over. The leader now proposes nothing for a new shard until its own record is durable.
 - In 273, 1136 and 2851, a client expected a shard of `set-shards` on an added server. The simulated network now fails that connection.
 - In 4541, a server had reported a hung disk 0.8 s before, and its handover was pending. Such a cluster no longer counts as settled.
+
+## 1,047,000 seeds after direct acknowledgements and inline files
+
+Replicated (6,000), administration (3,000) and storage seeds (4,000) ran at df14093. Only storage seed 1223 failed, which 76ecb13 fixes.
+The others ran on 0bcdf4a without 76ecb13: 8,000 with file contents, 8,000 with several copies and 10,000 with inline files passed.
+
+Of the first million plain seeds, which took about 7 core-hours, **five fail, also at fef37e8**. 3bd7983 had passed all five. None reports
+lost data or a wrong answer, and none is diagnosed yet.
+
+| Seed | Failure |
+|---|---|
+| 47112 | A striped mkdir on live shards has an unknown outcome while a server is dead |
+| 815390, 856877 | A query on a live shard gets no answer. In 856877, that shard refuses it because the other one is unavailable |
+| 440482 | A transaction whose participants are all alive is undecided after 5 s |
+| 528640 | The simulator uses a server that is not running |
+
+A build with thin LTO, full optimization and `target-cpu=native` took 26 ms per plain seed, against 47 ms for an incremental build at level 2.
