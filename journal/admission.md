@@ -121,3 +121,6 @@ So the scale exaggerates the iterations: one chunk of a table costs as much as 3
 A server cannot limit what arrives on its link, so clients space their packets by the round trip that they measure.
 
 **Rejected.** A longer event loop period, to fill packets between servers: 90,000 against 90,600 in run 2, and no gain above.
+
+**Open.** At fef37e8, `varve-sim overload slow-network` fails at its default size, with recoveries, changes of the map and too low a rate.
+The scripted tests pass. The cause is not diagnosed.
