@@ -226,3 +226,45 @@ pub fn require_fuse() -> bool {
     let session = fuser::Session::new(EmptyFileSystem, mount_point.path(), &Default::default());
     session.inspect_err(|error| report_skip(&format!("FUSE is unavailable: {error}"))).is_ok()
 }
+
+/// Marks a test as the expected failure of the open bug `bug_id`, which the README lists.
+///
+/// `test` returns an error if it observes the bug. It panics if its set-up fails, which fails the
+/// test as usual. So does `Ok`: remove the mark when the bug is fixed.
+#[track_caller]
+pub fn expect_failure(bug_id: &str, test: impl FnOnce() -> anyhow::Result<()>) {
+    let Err(error) = test() else {
+        panic!("{bug_id} did not occur: remove its `expect_failure` mark if it is fixed");
+    };
+    report_expected_failure(bug_id, &error);
+}
+
+/// Like [`expect_failure`], for a race: `test` may also return `Ok`.
+pub fn expect_intermittent_failure(bug_id: &str, test: impl FnOnce() -> anyhow::Result<()>) {
+    if let Err(error) = test() {
+        report_expected_failure(bug_id, &error);
+    }
+}
+
+/// Writes past the test harness's capture.
+fn report_expected_failure(bug_id: &str, error: &anyhow::Error) {
+    let line = format!("EXPECTED FAILURE {bug_id}: {error:#}\n");
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "example-1 did not occur")]
+    fn expected_failure_that_passes_fails_the_test() {
+        expect_failure("example-1", || Ok(()));
+    }
+
+    #[test]
+    #[should_panic(expected = "no cluster")]
+    fn failed_set_up_is_not_the_expected_failure() {
+        expect_intermittent_failure("example-1", || panic!("no cluster"));
+    }
+}
