@@ -217,7 +217,7 @@ fn an_image_of_this_version_opens() {
     }
 }
 
-const LAST_RELEASED_DISK_VERSION: u32 = 2;
+const LAST_RELEASED_DISK_VERSION: u32 = 3;
 
 fn get_fixture_path(disk_version: u32) -> PathBuf {
     format!("{FIXTURE_DIRECTORY}/disk-version-{disk_version}.tar.gz").into()
@@ -231,13 +231,19 @@ fn the_image_of_every_released_version_opens() {
 
 #[test]
 fn replicated_image_with_an_outdated_server_opens() {
-    let image_path = Path::new(FIXTURE_DIRECTORY).join("disk-version-2-replicated.tar.gz");
-    let cluster = unpack_image(&image_path, 5);
-    cluster.start_all().unwrap();
-    wait_until("all copies are in sync", || {
-        cluster.fetch_redundancy().unwrap().is_some_and(|redundancy| redundancy.has_all_copies())
-    });
-    check_contents(cluster);
+    for disk_version in 2..=LAST_RELEASED_DISK_VERSION {
+        let image_path = Path::new(FIXTURE_DIRECTORY)
+            .join(format!("disk-version-{disk_version}-replicated.tar.gz"));
+        let cluster = unpack_image(&image_path, 5);
+        cluster.start_all().unwrap();
+        wait_until("all copies are in sync", || {
+            cluster
+                .fetch_redundancy()
+                .unwrap()
+                .is_some_and(|redundancy| redundancy.has_all_copies())
+        });
+        check_contents(cluster);
+    }
 }
 
 #[test]
