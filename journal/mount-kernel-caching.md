@@ -67,7 +67,8 @@ would change the source and the type by which tools recognize a network file sys
 
 ## The two designs, built
 
-Both are options of `--kernel-cache`, and cache only directories, for 20 ms. [mount-speed.md](mount-speed.md) has the measurements.
+In 0.2.0, both were options of `--kernel-cache`, and cached only directories, for 20 ms. Neither could be made exact, so both
+were removed. [mount-speed.md](mount-speed.md) has the measurements.
 
 | | Default | `guarded` | `timeout` |
 |---|---|---|---|

@@ -14,7 +14,7 @@ use varve_proto::{
 use crate::backend::{Backend, CallFuture, CallHandle, InProcess};
 use crate::engine::{CallRequest, CallResponse, ClientCounters, Engine, PendingCall};
 use crate::file::pause::report_pause;
-use crate::{ConfirmationHandler, EntryRevocationListener, Error, PendingConfirmation};
+use crate::{EntryRevocationListener, Error};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -230,22 +230,6 @@ impl Client {
     /// Sets the function that is called when a server revokes a cached entry or stripe.
     pub fn set_entry_revocation_listener(&self, listener: EntryRevocationListener) {
         self.get_engine().set_entry_revocation_listener(listener);
-    }
-
-    /// Passes each revocation to `handler` instead of confirming it. Another client's change then
-    /// waits for [`Self::confirm_revocation`].
-    pub fn set_confirmation_handler(&self, handler: ConfirmationHandler) {
-        self.get_engine().set_confirmation_handler(handler);
-    }
-
-    /// Confirms a revocation, and all earlier ones of its shard.
-    pub fn confirm_revocation(&self, confirmation: &PendingConfirmation) {
-        self.get_engine().confirm_revocation(confirmation);
-    }
-
-    /// Returns whether the leases of one of `shards` are valid now, but for less than `margin`.
-    pub fn has_expiring_leases(&self, shards: ShardSet, margin: Duration) -> bool {
-        self.get_engine().has_expiring_timer(shards, margin)
     }
 
     /// Flushes the buffered writes of all files, for at most this handle's timeout, or 30 s if it

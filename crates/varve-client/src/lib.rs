@@ -44,7 +44,7 @@ mod status;
 mod transport;
 mod walk;
 
-pub use cache::{ConfirmationHandler, EntryRevocationListener, InodeLease, PendingConfirmation};
+pub use cache::{EntryRevocationListener, InodeLease};
 pub use client::{Changed, Client, ClientOptions, Created};
 pub use error::{Cause, Error};
 pub use file::{

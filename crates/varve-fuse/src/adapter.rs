@@ -7,7 +7,6 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::time::Duration;
 
 use fuser::{
     AccessFlags, FileAttr, FileHandle as HandleNumber, FileType, Filesystem, INodeNo, InitFlags,
@@ -34,7 +33,7 @@ use crate::inode_table::DentryKey;
 use crate::lock::convert_lock_type;
 use crate::own_thread::is_own_thread;
 use crate::page_cache::{AttributeRequest, RequestType};
-use crate::reply::{CachedReply, Reply, XattrReply};
+use crate::reply::{Reply, XattrReply};
 use crate::socket::connect_caller;
 use crate::usage::{read_usage, wait_for_usage};
 use crate::xattr::{change_xattr, convert_xattr_change, get_xattr, list_xattrs};
@@ -181,17 +180,6 @@ impl Filesystem for Adapter {
             Ok(key) => key,
             Err(errno) => return reply.send_errno(errno),
         };
-        let (namespace, thread_id) = (&self.file_system.namespace, request.pid());
-        let cache = namespace.kernel_cache.as_ref().inspect(|cache| cache.record_request(thread_id));
-        let cached_name = cache.map(|cache| (cache, key.name.clone()));
-        let get_timeout = move |attributes: &FileAttr| {
-            let timeout = cached_name.and_then(|(cache, name)| {
-                let parent = namespace.get_directory(parent).ok()?;
-                Some(cache.grant_entry(thread_id, parent, name, namespace.get_node(attributes.ino)))
-            });
-            timeout.unwrap_or_default()
-        };
-        let reply = CachedReply { reply, get_timeout };
         let operation = self.file_system.look_up_entry(request.into(), key);
         self.run_attribute_query(request, RequestType::Lookup, parent, reply, operation);
     }
@@ -206,7 +194,6 @@ impl Filesystem for Adapter {
     ) {
         let FileSystem { namespace, files, .. } = self.file_system;
         let thread_id = request.pid();
-        let cache = namespace.kernel_cache.as_ref().inspect(|cache| cache.record_request(thread_id));
         // The kernel names a handle before a read, a write or a seek.
         if let Some(handle) = handle {
             let operation = files.get_attributes(handle, thread_id);
@@ -216,19 +203,7 @@ impl Filesystem for Adapter {
         if let Some(monitor) = &self.file_system.outage_monitor {
             monitor.record_thread(thread_id);
         }
-        let cached_directory = cache.and_then(|cache| Some((cache, namespace.get_directory(number).ok()?)));
-        let caller = Caller::from(request);
-        let operation = async move {
-            if let Some((cache, directory)) = cached_directory {
-                cache.guard_entries(directory).await;
-            }
-            namespace.get_attributes(caller, number).await
-        };
-        let get_timeout = move |attributes: &FileAttr| match cached_directory {
-            Some((cache, directory)) => cache.grant_attributes(thread_id, directory, attributes),
-            None => Duration::ZERO,
-        };
-        let reply = CachedReply { reply, get_timeout };
+        let operation = namespace.get_attributes(request.into(), number);
         self.run_attribute_query(request, RequestType::GetAttributes, number, reply, operation);
     }
 

@@ -206,15 +206,6 @@ pub(crate) fn waits_for_nested_lock(thread_id: u32) -> bool {
     read_stack(thread_id, is_nested_wait).unwrap_or(false)
 }
 
-/// Returns whether `thread_id` is in one of the kernel's `functions`, or `None` if it is on a CPU.
-/// A thread that has exited is in none.
-pub(crate) fn is_in_function(thread_id: u32, functions: &[&str]) -> Option<bool> {
-    let find_function = |stack: &str| {
-        classify_stack(stack).map(|_| functions.iter().any(|name| stack.contains(name)))
-    };
-    read_stack(thread_id, find_function).unwrap_or(Some(false))
-}
-
 /// The kernel truncates the stack of a thread that runs, which gives `None`.
 fn classify_stack(stack: &str) -> Option<KernelCall> {
     let functions = list_functions(stack);

@@ -13,7 +13,6 @@ use tokio::runtime::{Builder, Runtime};
 use varve_client::{Client, ClientOptions, Connector};
 use varve_proto::Node;
 
-use crate::kernel_cache::KernelCacheMode;
 use crate::session::{Session, SessionOptions};
 
 /// Bound on the wait for the cluster at the start, and for unsynced data at the end.
@@ -56,10 +55,6 @@ pub struct MountArgs {
     /// Refuse to execute files
     #[arg(long)]
     noexec: bool,
-    /// What the kernel may cache for 20 ms. Caching speeds up path walks, and weakens consistency
-    /// between nodes in rare races
-    #[arg(long, value_name = "MODE", value_enum, default_value_t = KernelCacheMode::None)]
-    kernel_cache: KernelCacheMode,
     /// An existing directory
     #[arg(value_name = "PATH")]
     mount_point: PathBuf,
@@ -133,7 +128,6 @@ fn serve_mount(args: &MountArgs) -> anyhow::Result<()> {
         SessionOptions {
             is_shared,
             has_explicit_timeout: args.timeout.is_some(),
-            kernel_cache_mode: args.kernel_cache,
             flags: flags.into_iter().flatten().collect(),
         },
     )?;

@@ -21,7 +21,6 @@ mod file_system;
 mod handle_table;
 mod inode_table;
 mod job_id;
-mod kernel_cache;
 mod lock;
 mod lookup;
 mod mount_point;

@@ -22,7 +22,6 @@ use crate::caller::Caller;
 use crate::convert::get_file_type;
 use crate::errno::report_stale_inode;
 use crate::inode_table::{DentryKey, InodeTable};
-use crate::kernel_cache::{EntryMove, KernelCache, KernelCacheMode};
 use crate::lookup::{EntryContents, RenameShortcut, find_rename_shortcut, read_entry};
 use crate::mount_point::MountPoint;
 use crate::prefetch::Prefetcher;
@@ -50,7 +49,6 @@ pub struct Namespace {
     inodes: Arc<Mutex<InodeTable>>,
     recent_lookups: Mutex<RecentLookups>,
     pub(crate) prefetcher: Prefetcher,
-    pub(crate) kernel_cache: Option<Arc<KernelCache>>,
     /// Set once the file system is mounted.
     relocator: OnceLock<Arc<Relocator>>,
     protects_dentries: AtomicBool,
@@ -70,7 +68,6 @@ impl Namespace {
             classifier,
             inodes,
             recent_lookups: Mutex::default(),
-            kernel_cache: None,
             relocator: OnceLock::new(),
             protects_dentries: AtomicBool::new(false),
         }
@@ -209,8 +206,7 @@ impl Namespace {
                 return Ok(ReplyAttributes::from(attributes).with_number(ino));
             }
             (Some(RenameShortcut::TypeMismatch { source }), PermissionMode::KernelAndServers)
-                if !self.caches_attributes()
-                    && self.has_rename_source_moved(caller, &source, &entry).await? =>
+                if self.has_rename_source_moved(caller, &source, &entry).await? =>
             {
                 return Err(Errno::ENOENT.into());
             }
@@ -219,25 +215,6 @@ impl Namespace {
         let inode = RecentInode { attributes, link_time, awaits_creation_check: false };
         self.recent_lookups.lock().record_lookup(caller.thread_id, entry, inode);
         Ok(self.register_entry(key, contents))
-    }
-
-    /// Returns whether the kernel may omit the GETATTR between the lookups of two system calls.
-    fn caches_attributes(&self) -> bool {
-        self.kernel_cache.as_ref().is_some_and(|cache| cache.mode == KernelCacheMode::Timeout)
-    }
-
-    /// Notes that the kernel will move each source in `moves` to its target, or drop it.
-    fn record_moves<const N: usize>(
-        &self,
-        caller: Caller,
-        moves: [(&DentryKey, Option<&DentryKey>); N],
-    ) {
-        let Some(cache) = &self.kernel_cache else { return };
-        let get_inode = |key: &DentryKey| self.get_node(key.parent).get_inode();
-        let moves: [EntryMove<'_>; N] = moves.map(|(source, target)| {
-            ((get_inode(source), &source.name), target.map(|key| (get_inode(key), &key.name)))
-        });
-        cache.record_moves(caller.thread_id, &moves);
     }
 
     async fn read_entry_as(
@@ -579,8 +556,7 @@ impl Namespace {
         key: DentryKey,
     ) -> Result<(), Error> {
         let client = caller.create_client(&self.client)?;
-        client.rmdir_at(self.get_directory(key.parent)?, key.name.clone()).await?;
-        self.record_moves(caller, [(&key, None)]);
+        client.rmdir_at(self.get_directory(key.parent)?, key.name).await?;
         Ok(())
     }
 
@@ -597,7 +573,6 @@ impl Namespace {
             .create_client(&self.client)?
             .rename_at(source_entry, target_entry, no_replace)
             .await?;
-        self.record_moves(caller, [(&source, Some(&target)), (&target, None)]);
         self.inodes.lock().move_entry(&source, target);
         Ok(())
     }
@@ -611,7 +586,6 @@ impl Namespace {
         let source_entry = (self.get_directory(source.parent)?, source.name.clone());
         let target_entry = (self.get_directory(target.parent)?, target.name.clone());
         caller.create_client(&self.client)?.exchange_at(source_entry, target_entry).await?;
-        self.record_moves(caller, [(&source, Some(&target)), (&target, Some(&source))]);
         self.inodes.lock().exchange_entries(source, target);
         Ok(())
     }

@@ -15,7 +15,7 @@ use varve_proto::{Errno, FileLock, LockMode};
 use crate::errno::RequestKind;
 use crate::usage::Usage;
 
-/// How long the kernel may cache any reply but a `CachedReply`. A timeout starts when the caller next
+/// How long the kernel may cache any reply. A timeout starts when the caller next
 /// runs, which no lease can bound. See journal/mount-kernel-caching.md.
 const CACHE_TIMEOUT: Duration = Duration::ZERO;
 /// Inode numbers are never reused.
@@ -104,37 +104,6 @@ implement_replies! {
             BLOCK_BYTES,
         )
     };
-}
-
-/// A reply whose entry, or else whose attributes, the kernel may cache for `get_timeout`.
-pub(crate) struct CachedReply<R, F> {
-    pub(crate) reply: R,
-    pub(crate) get_timeout: F,
-}
-
-impl<F: FnOnce(&FileAttr) -> Duration + Send + 'static> Reply for CachedReply<ReplyEntry, F> {
-    type Value = FileAttr;
-
-    fn send_value(self, attributes: FileAttr) {
-        let entry_timeout = (self.get_timeout)(&attributes);
-        self.reply.entry_with_ttls(&CACHE_TIMEOUT, &entry_timeout, &attributes, GENERATION);
-    }
-
-    fn send_errno(self, errno: Errno) {
-        self.reply.send_errno(errno);
-    }
-}
-
-impl<F: FnOnce(&FileAttr) -> Duration + Send + 'static> Reply for CachedReply<ReplyAttr, F> {
-    type Value = FileAttr;
-
-    fn send_value(self, attributes: FileAttr) {
-        self.reply.attr(&(self.get_timeout)(&attributes), &attributes);
-    }
-
-    fn send_errno(self, errno: Errno) {
-        self.reply.send_errno(errno);
-    }
 }
 
 /// A reply to `getxattr` or `listxattr`. A `buffer_size` of 0 asks for the size alone.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use fuser::{MountOption, SessionACL, SessionUnmounter};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -19,7 +19,6 @@ use crate::directory::OpenDirectories;
 use crate::dispatch::Dispatcher;
 use crate::file::OpenFiles;
 use crate::file_system::FileSystem;
-use crate::kernel_cache::{KernelCache, KernelCacheMode};
 use crate::mount_point::MountPoint;
 use crate::namespace::{Namespace, PermissionMode};
 use crate::outage::OutageMonitor;
@@ -29,7 +28,6 @@ pub(crate) struct SessionOptions {
     /// The mount serves all users.
     pub(crate) is_shared: bool,
     pub(crate) has_explicit_timeout: bool,
-    pub(crate) kernel_cache_mode: KernelCacheMode,
     pub(crate) flags: Vec<MountOption>,
 }
 
@@ -49,11 +47,7 @@ impl Session {
         mount_point: &Path,
         options: SessionOptions,
     ) -> anyhow::Result<Self> {
-        let SessionOptions { is_shared, has_explicit_timeout, kernel_cache_mode, flags } = options;
-        ensure!(
-            kernel_cache_mode == KernelCacheMode::None || StackClassifier::is_available(),
-            "--kernel-cache reads /proc/TID/stack, which needs CAP_SYS_ADMIN"
-        );
+        let SessionOptions { is_shared, has_explicit_timeout, flags } = options;
         let permission_mode = if is_shared || StackClassifier::is_available() {
             PermissionMode::KernelAndServers
         } else {
@@ -66,8 +60,7 @@ impl Session {
             Box::new(move |inode| page_cache.record_socket_write(convert_inode(inode)));
         let proxy_server = ProxyServer::new(client.clone(), connector, write_listener)
             .context("cannot read the client credentials")?;
-        let mut namespace = Namespace::new(client.clone(), permission_mode, classifier.clone());
-        namespace.kernel_cache = KernelCache::start(client.clone(), kernel_cache_mode);
+        let namespace = Namespace::new(client.clone(), permission_mode, classifier.clone());
         // Requests borrow the file system for the life of the process.
         let file_system = &*Box::leak(Box::new(FileSystem {
             namespace,

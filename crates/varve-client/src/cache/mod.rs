@@ -4,7 +4,6 @@
 //! with the connection to that shard, with its eviction, and when this client sends a change that
 //! affects it.
 
-mod confirmation;
 mod lost;
 mod policy;
 mod reader;
@@ -22,7 +21,6 @@ use varve_proto::{
     Node, Query, Revocation, ShardId, ShardSet, TimerRenewal,
 };
 
-pub use self::confirmation::{ConfirmationHandler, PendingConfirmation};
 use self::lost::LostLeases;
 pub(crate) use self::policy::GrantOrigin;
 use self::policy::RequestPolicy;
@@ -67,7 +65,6 @@ pub(crate) struct Cache {
     clock_hand: usize,
     last_generation: LeaseGeneration,
     listener: Option<EntryRevocationListener>,
-    pub(crate) confirmation_handler: Option<ConfirmationHandler>,
 }
 
 #[inline]
@@ -101,7 +98,6 @@ impl Cache {
             clock_hand: 0,
             last_generation: LeaseGeneration(0),
             listener: None,
-            confirmation_handler: None,
         }
     }
 

@@ -49,9 +49,7 @@ use self::dispatcher::Dispatcher;
 pub(crate) use self::pending_call::PendingCall;
 pub use self::receive::ProtocolError;
 use crate::cache::CacheReader;
-use crate::{
-    Cause, ClientOptions, ConfirmationHandler, EntryRevocationListener, Error, PendingConfirmation,
-};
+use crate::{Cause, ClientOptions, EntryRevocationListener, Error};
 
 /// The engine's only source of time. It must keep running while the process is suspended.
 pub trait Clock: Send + Sync + 'static {
@@ -315,23 +313,6 @@ impl Engine {
 
     pub(crate) fn set_entry_revocation_listener(&self, listener: EntryRevocationListener) {
         self.dispatcher.lock().cache.set_listener(listener);
-    }
-
-    pub(crate) fn set_confirmation_handler(&self, handler: ConfirmationHandler) {
-        self.dispatcher.lock().cache.confirmation_handler = Some(handler);
-    }
-
-    pub(crate) fn confirm_revocation(&self, confirmation: &PendingConfirmation) {
-        let message = ClientMessage::ConfirmRevocation { sequence: confirmation.sequence };
-        self.update_state(|state| {
-            if state.cache.can_confirm(confirmation) {
-                state.send_message(confirmation.shard, &message, self.get_time());
-            }
-        });
-    }
-
-    pub(crate) fn has_expiring_timer(&self, shards: ShardSet, margin: Duration) -> bool {
-        self.dispatcher.lock().cache.has_expiring_timer(shards, self.get_time(), margin)
     }
 
     pub(crate) fn start_close(&self) {

@@ -163,9 +163,7 @@ impl Receiver<'_> {
             ShardMessage::Revoke(revocation) => {
                 self.dispatcher.counters.revocation_count += 1;
                 self.dispatcher.cache.apply_revocation(shard, &revocation);
-                if revocation.needs_confirmation
-                    && !self.dispatcher.cache.defer_confirmation(shard, &revocation)
-                {
+                if revocation.needs_confirmation {
                     let message =
                         ClientMessage::ConfirmRevocation { sequence: revocation.sequence };
                     self.dispatcher.send_message(shard, &message, now);

@@ -38,7 +38,7 @@ async def forward_connections(listeners):
 
 
 @contextlib.contextmanager
-def start_observer(program, mode):
+def start_observer(program):
     """Yields the mount's path, its process ID and that of its proxy to the metadata servers."""
     config = open(f"{os.environ['CLUSTER']}/cluster.toml").read()
     addresses = [server["address"] for server in tomllib.loads(config)["metadata_servers"]]
@@ -50,7 +50,7 @@ def start_observer(program, mode):
         file.write(config)
     os.mkdir(root)
     with run_in_background(lambda: asyncio.run(forward_connections(listeners))) as proxy_id:
-        mount = subprocess.Popen([program, "mount", "--config", config_path, "--foreground", "--kernel-cache", mode, root])
+        mount = subprocess.Popen([program, "mount", "--config", config_path, "--foreground", root])
         try:
             wait_until(lambda: os.path.ismount(root))
             yield root, mount.pid, proxy_id
@@ -90,12 +90,12 @@ def check_locally_moved_name(root):
         assert not os.path.exists(f"{root}/target-{index}/moved/child")
 
 
-def check_change_during_pause(root, process_id, has_concurrent_caller):
+def check_change_during_pause(root, process_id):
     path = f"{root}/paused-{process_id}/old/child"
     os.makedirs(f"paused-{process_id}/old/child")
 
     def walk_path():
-        while has_concurrent_caller:
+        while True:
             os.path.exists(path)
 
     with run_in_background(walk_path):
