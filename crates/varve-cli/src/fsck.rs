@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::{Value, json};
-use varve_client::{Client, ObjectClient};
+use varve_client::{Client, Connector, ObjectClient};
 use varve_fsck::{
     Cluster, DataCheckOptions, DataCounts, Finding, FsckReport, Progress, RepairSummary,
     repair_cluster, retire_disk,
@@ -200,7 +200,10 @@ pub(crate) fn run_fsck(mut args: FsckArgs) -> Result<ExitCode> {
     // The scan needs the server credentials anyway, and root squash must not apply to a repair.
     args.client.admin = true;
     let config = ClusterConfig::load_file(&args.client.config)?;
-    args.client.run_with_client(async |client| check_and_repair(&args, &config, client).await)
+    let connector = args.client.create_connector()?;
+    let check_cluster =
+        async |client: &Client| check_and_repair(&args, &config, &connector, client).await;
+    args.client.run_with_connector(&connector, check_cluster)
 }
 
 /// Returns once each data server that is up has finished a new pass of its scrub.
@@ -230,10 +233,16 @@ async fn scrub_data_servers(client: &Client) -> Result<()> {
 async fn check_and_repair(
     args: &FsckArgs,
     config: &ClusterConfig,
+    connector: &Connector,
     client: &Client,
 ) -> Result<ExitCode> {
     let (start_time, output, max_fault_count) =
         (Instant::now(), Output::new(args.json), args.max_faults as usize);
+    // This also makes `client` use the data servers that the cluster file lacks.
+    let count_data_servers = async || {
+        connector.get_server_table().refresh_config(Duration::ZERO).await.data_servers.len()
+    };
+    let data_server_count = count_data_servers().await;
     if args.scrub {
         scrub_data_servers(client).await?;
     }
@@ -299,6 +308,10 @@ async fn check_and_repair(
             data_counts.unchecked_file_count
         )));
     }
+    anyhow::ensure!(
+        count_data_servers().await == data_server_count,
+        "data servers were added during the check: run it again"
+    );
     output.print_text(|| format_summary(&report, seconds))?;
     if args.json {
         write_json(&json!({

@@ -89,9 +89,12 @@ pub(crate) fn reclaim_files(
     let mut batch = ReclaimBatch::default();
     for &inode in inodes {
         match context.database.namespace.plan_reclaim(inode, step) {
-            Ok(ReclaimPlan { action, closed_data }) => {
+            Ok(ReclaimPlan { action, queue_action, closed_data }) => {
                 match action.map(|action| attempt_repair(context, &action)) {
                     None | Some(RepairStatus::Applied) => {
+                        if let Some(action) = queue_action {
+                            attempt_repair(context, &action);
+                        }
                         batch.closed_files.extend(closed_data.map(|data| (inode, data)))
                     }
                     Some(RepairStatus::Pending) => batch.pending_inodes.push(inode),

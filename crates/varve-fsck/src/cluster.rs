@@ -161,6 +161,13 @@ impl Cluster {
         .map(drop)
     }
 
+    /// Fails if the cluster has gained shards.
+    pub(crate) async fn confirm_shard_count(&self) -> Result<()> {
+        // The present connections may have ended while they were idle.
+        Self::connect_shards(&self.config, self.excluded, self.timeout).await?;
+        Ok(())
+    }
+
     /// Connects to the current leaders if one has changed, which may have caused `error`. Otherwise
     /// returns `error`. The new connections have no snapshots.
     pub(crate) async fn reconnect_after_failover(

@@ -97,6 +97,8 @@ impl Cluster {
         report.fault_count += (findings.len() - object_count) as u64;
         report.findings.extend(findings.into_iter().take(max_fault_count));
         parts.extend(try_join_all(up_servers.iter().map(|it| checker.check_objects(*it))).await?);
+        // The objects of shards that were added meanwhile only appear to be orphans.
+        self.confirm_shard_count().await?;
 
         let mut counts = DataCounts { down_servers: down_servers.clone(), ..DataCounts::default() };
         for part in parts {
@@ -122,9 +124,14 @@ impl Checker<'_> {
         }
     }
 
+    /// A shard beyond `shard_count` may have been added since the check began.
+    fn has_home(&self, inode: InodeId) -> bool {
+        inode.get_home().to_index() < self.shard_count
+    }
+
     /// Returns the present data state of `inode`, if it has one.
     async fn read_data_state(&self, inode: InodeId) -> Result<Option<DataState>> {
-        if inode.get_home().to_index() >= self.shard_count {
+        if !self.has_home(inode) {
             return Ok(None);
         }
         match self.client.get_file_state(inode, 0).await {
@@ -248,7 +255,7 @@ impl Checker<'_> {
                 None | Some(Suspicion::LacksEpoch(_)) => {}
                 // A deleted copy leaves its epoch, and one that has joined since has a later one.
                 Some(Suspicion::Unlisted(epoch)) if object.size == 0 || object.epoch > epoch => {}
-                Some(_) if !self.options.deletes_orphans => {
+                Some(_) if !self.options.deletes_orphans || !self.has_home(object.id.inode) => {
                     self.add_fault(results, Fault::OrphanObject { server, object })
                 }
                 Some(Suspicion::NoInode) => orphans.push(object.id),

@@ -125,6 +125,10 @@ fn create_orphan_name(inode: InodeId) -> Name {
     Name::new(format!("#{inode}")).expect("the name is short and has no separator")
 }
 
+fn get_entry_key(entry: &StoredEntry) -> (InodeId, &Name, InodeId) {
+    (entry.directory.inode, &entry.name, entry.node.get_inode())
+}
+
 fn plan_repair(shard: ShardId, repair: Repair) -> (ShardId, Action) {
     (shard, Action::Repair(Box::new(repair)))
 }
@@ -271,6 +275,16 @@ impl Repairer<'_> {
     }
 
     async fn repair_faults(&mut self, faults: &[&Fault]) -> Result<()> {
+        // An entry that is removed from one copy of the root must not be added to the other.
+        let removed_entries = BTreeSet::from_iter(faults.iter().filter_map(|fault| match fault {
+            Fault::DuplicateEntry { entry } | Fault::Cycle { entry, .. } => {
+                Some(get_entry_key(entry))
+            }
+            _ => None,
+        }));
+        let faults = &Vec::from_iter(faults.iter().copied().filter(|fault| {
+            !matches!(fault, Fault::RootCopiesDiffer { entry } if removed_entries.contains(&get_entry_key(entry)))
+        }));
         let root_conflicts = (faults.iter())
             .filter_map(|fault| match fault {
                 Fault::RootCopiesDiffer { entry } if entry.shard == InodeId::ROOT.get_home() => {

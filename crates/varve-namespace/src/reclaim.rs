@@ -4,10 +4,12 @@ use varve_proto::{DataState, FileHandle, FileKind, InlineContents, InodeId, Recl
 
 use crate::{Action, Namespace, ReadError};
 
-/// Both parts are `None` for a file that must stay as it is.
+/// All parts are `None` for a file that must stay as it is.
 #[derive(Default)]
 pub struct ReclaimPlan {
     pub action: Option<Action>,
+    /// Updates the queue entry after `action`.
+    pub queue_action: Option<Action>,
     /// Lists the objects to delete once `action` is durable.
     pub closed_data: Option<DataState>,
 }
@@ -19,15 +21,17 @@ impl Namespace {
         step: ReclaimStep,
     ) -> Result<ReclaimPlan, ReadError> {
         let mut inode = self.get_inode(FileHandle { inode: id, kind: FileKind::Regular })?.clone();
+        let old_reason = inode.get_queue_reason();
         let Some(data) = inode.extension.as_mut().and_then(|extension| extension.data.as_mut())
         else {
             return Ok(ReclaimPlan::default());
         };
-        let removal = ReclaimPlan { action: Some(Action::RemoveInode { id }), closed_data: None };
+        let removal =
+            ReclaimPlan { action: Some(Action::RemoveInode { id }), ..Default::default() };
         Ok(match (step, data.is_reclaiming) {
             (ReclaimStep::Finish, true) => removal,
             (ReclaimStep::Begin, true) => {
-                ReclaimPlan { action: None, closed_data: Some(data.clone()) }
+                ReclaimPlan { closed_data: Some(data.clone()), ..Default::default() }
             }
             (ReclaimStep::Finish, false) => ReclaimPlan::default(),
             _ if inode.link_count > 0 || self.holds.is_file_held(id) => ReclaimPlan::default(),
@@ -38,7 +42,10 @@ impl Namespace {
                 data.is_reclaiming = true;
                 data.contents = InlineContents::default();
                 let closed_data = Some(data.clone());
+                let reason = inode.get_queue_reason();
                 ReclaimPlan {
+                    queue_action: (reason != old_reason)
+                        .then_some(Action::SetQueueEntry { id, reason }),
                     action: Some(Action::PutInode { id, inode, is_new: false }),
                     closed_data,
                 }

@@ -1,6 +1,7 @@
 //! Clusters with two copies of file contents.
 
 mod administration;
+mod checks;
 mod faults;
 mod load;
 

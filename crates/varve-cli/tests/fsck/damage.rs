@@ -217,6 +217,13 @@ async fn directory_with_two_entries() {
 }
 
 #[tokio::test]
+async fn second_entry_of_a_directory_in_one_copy_of_the_root() {
+    let plant = |stores: &Stores<'_>| stores.set_entry(0, "/", "alias", Some("/one/a"));
+    let expected_faults = ["duplicate_entry /alias", "root_copies_differ /alias"];
+    plant_and_repair(plant, &expected_faults).await.assert_tree_is_unchanged();
+}
+
+#[tokio::test]
 async fn wrong_stripe_counts() {
     let plant = |stores: &Stores<'_>| {
         stores.change_stripe(1, "/large", |stripe| stripe.entry_count += 1);

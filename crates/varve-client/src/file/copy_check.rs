@@ -44,7 +44,7 @@ struct ListedCopy {
 
 impl CopyChecker<'_> {
     /// `data` may be outdated: a finding counts only if the inode is the same before and after it.
-    /// A file that changes during each attempt has an empty report.
+    /// A file that changes during each attempt has an empty report, unless each finds lost bytes.
     pub async fn check_file(
         self,
         inode: InodeId,
@@ -52,18 +52,21 @@ impl CopyChecker<'_> {
     ) -> Result<CopyReport, Error> {
         const ATTEMPT_COUNT: usize = 4;
         let home = FileHome::new(self.client, inode)?;
-        for _ in 0..ATTEMPT_COUNT {
+        let mut is_always_losing = true;
+        for attempt_index in 1..=ATTEMPT_COUNT {
             let result = self.check_stripes(home, &data).await;
             if result == Ok(CopyReport::default()) {
                 break;
             }
+            is_always_losing &= result.as_ref().is_ok_and(|it| !it.losing_servers.is_empty());
             let current = match home.get_state().await.and_then(|it| Ok(get_data(&it)?.clone())) {
                 Err(Error::Errno(Errno::ENOENT | Errno::ESTALE)) => break,
                 current => current?,
             };
             let get_revisions = |it: &DataState| (it.generation, it.epoch, it.layout.revision);
-            if get_revisions(&current) == get_revisions(&data)
-                && result != Err(Errno::ESTALE.into())
+            if (get_revisions(&current) == get_revisions(&data)
+                && result != Err(Errno::ESTALE.into()))
+                || (is_always_losing && attempt_index == ATTEMPT_COUNT)
             {
                 return result;
             }
@@ -94,6 +97,10 @@ impl CopyChecker<'_> {
             for copy in &mut listed_copies {
                 copy.units.retain(|unit| data.layout.is_unit_reachable(stripe_index, unit.index));
             }
+            let mut differing_servers = BTreeSet::new();
+            if self.compares_bytes {
+                differing_servers = compare_bytes(home, &mut listed_copies).await?;
+            }
             let list_bad_units = |copy: &ListedCopy| {
                 BTreeSet::from_iter(
                     copy.units.iter().filter(|it| it.has_bad_blocks).map(|it| it.index),
@@ -110,35 +117,34 @@ impl CopyChecker<'_> {
                     .extend(copies.iter().filter(|_| down_copies.is_empty()).map(|it| it.server));
             }
             if data.sharing == Sharing::None && !data.may_differ {
-                for pair @ [left, right] in listed_copies.array_windows() {
-                    if !self.compare_copies(home, pair).await? {
-                        report.differing_servers.insert([left.server, right.server]);
+                let get_stamp = |unit: &UnitSummary| (unit.index, unit.stamp);
+                for [left, right] in listed_copies.array_windows() {
+                    if left.units.iter().map(get_stamp).ne(right.units.iter().map(get_stamp)) {
+                        differing_servers.insert([left.server, right.server]);
                     }
                 }
+                report.differing_servers.append(&mut differing_servers);
             }
         }
         Ok(report)
     }
+}
 
-    /// Returns whether the copies are equal, except in units with bad blocks.
-    async fn compare_copies(
-        self,
-        home: FileHome<'_>,
-        [left, right]: &[ListedCopy; 2],
-    ) -> Result<bool, Error> {
-        let get_stamp = |unit: &UnitSummary| (unit.index, unit.stamp);
-        if left.units.iter().map(get_stamp).ne(right.units.iter().map(get_stamp)) {
-            return Ok(false);
-        }
-        for unit in left.units.iter().filter(|_| self.compares_bytes) {
-            let (left_bytes, right_bytes) =
-                futures::try_join!(read_unit(home, left, unit), read_unit(home, right, unit))?;
-            if left_bytes.zip(right_bytes).is_some_and(|(left, right)| left != right) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+/// Reads all units of `copies`, and marks those that cannot be read as having bad blocks. Returns
+/// the pairs of servers that have different bytes.
+async fn compare_bytes(
+    home: FileHome<'_>,
+    copies: &mut [ListedCopy],
+) -> Result<BTreeSet<[DataServerId; 2]>, Error> {
+    let mut differing_servers = BTreeSet::new();
+    let units = copies.iter().flat_map(|copy| &copy.units);
+    for unit_index in BTreeSet::from_iter(units.map(|unit| unit.index)) {
+        let reads = copies.iter_mut().map(|copy| read_unit(home, copy, unit_index));
+        let units = Vec::from_iter(try_join_all(reads).await?.into_iter().flatten());
+        let pairs = units.array_windows().filter(|[left, right]| left.1 != right.1);
+        differing_servers.extend(pairs.map(|[left, right]| [left.0, right.0]));
     }
+    Ok(differing_servers)
 }
 
 /// Returns `None` if the server has lost data, and gives `ESTALE` if the epoch is old.
@@ -178,12 +184,19 @@ async fn list_units(
     Ok(Some(copy))
 }
 
+/// Returns `None` if `copy` lacks the unit, or cannot read it.
 async fn read_unit(
     home: FileHome<'_>,
-    copy: &ListedCopy,
-    unit: &UnitSummary,
-) -> Result<Option<Bytes>, Error> {
+    copy: &mut ListedCopy,
+    unit_index: u64,
+) -> Result<Option<(DataServerId, Bytes)>, Error> {
+    let Ok(index) = copy.units.binary_search_by_key(&unit_index, |unit| unit.index) else {
+        return Ok(None);
+    };
+    let unit = &mut copy.units[index];
     let range = ObjectRange { offset: unit.index * STRIPE_UNIT_BYTES, length: unit.stamp.length };
     let request = DataRequest::Read { object: copy.object.clone(), range };
-    Ok(send_request(home, copy.server, request).await?.map(|(_, bytes)| bytes))
+    let reply = send_request(home, copy.server, request).await?;
+    unit.has_bad_blocks |= reply.is_none();
+    Ok(reply.map(|(_, bytes)| (copy.server, bytes)))
 }
