@@ -97,6 +97,7 @@ impl PrepareTask {
     ) {
         let id = self.record.header.id;
         if !context.database.engine.is_vote_open(id) {
+            context.database.engine.report_known_outcome(id, &mut context.outbox);
             return record_mark("late_prepare_ignored");
         }
         let mut locks = LockSet::default();

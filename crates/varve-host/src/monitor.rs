@@ -36,6 +36,8 @@ pub(crate) struct ShardMonitor {
     /// The replicator's values at the last check.
     heartbeat_time: MonotonicTime,
     next_tick_time: MonotonicTime,
+    /// The last check was so late that it left the reachability as it was.
+    was_late: bool,
 }
 
 impl ShardMonitor {
@@ -50,10 +52,18 @@ impl ShardMonitor {
         if self.next_tick_time == replicator.get_next_deadline() {
             return;
         }
-        self.next_tick_time = replicator.get_next_deadline();
+        let failure_timeout = context.config.settings.replication.failure_timeout;
+        let has_resumed = !self.was_late
+            && self.next_tick_time != MonotonicTime::default()
+            && context.now - self.next_tick_time >= failure_timeout / 2;
+        (self.next_tick_time, self.was_late) = (replicator.get_next_deadline(), has_resumed);
         if self.heartbeat_time != replicator.get_heartbeat_time() {
             self.heartbeat_time = replicator.get_heartbeat_time();
             send_progress(shards, context);
+        }
+        // After a pause of this server, the heartbeats of its peers may still be unread.
+        if has_resumed {
+            return;
         }
         let reachability = compute_reachability(peers, context);
         for (_, led) in shards.iterate_running() {

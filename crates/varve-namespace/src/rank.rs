@@ -1,14 +1,13 @@
 //! What a rename does when the moved directory's rank is not above its new parent's: it walks up
 //! from the new parent, and then either proves a cycle or lowers the ranks on that chain.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use varve_proto::{DirectoryHandle, InodeId, Name, ShardId};
 use varve_txn::coverage::record_mark;
 
 use crate::ParentLink;
-
-/// Concurrent renames can lead a walk in circles, so it restarts after this many directories.
-const MAX_CHAIN_LENGTH: usize = 1 << 16;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RankRequest {
@@ -73,6 +72,8 @@ pub struct RankRepair {
     entry: Option<(DirectoryHandle, Name)>,
     /// The new parent and its ancestors.
     chain: Vec<(InodeId, ParentLink)>,
+    /// Concurrent renames can lead the walk in a circle.
+    visited: BTreeSet<InodeId>,
     phase: Phase,
 }
 
@@ -83,8 +84,14 @@ impl RankRepair {
         parent: InodeId,
         entry: Option<(DirectoryHandle, Name)>,
     ) -> (Self, RankProgress) {
-        let mut repair =
-            Self { moved, moved_rank, entry, chain: Vec::new(), phase: Phase::Walk(parent) };
+        let mut repair = Self {
+            moved,
+            moved_rank,
+            entry,
+            chain: Vec::new(),
+            visited: BTreeSet::new(),
+            phase: Phase::Walk(parent),
+        };
         let progress = repair.visit_directory(parent);
         (repair, progress)
     }
@@ -107,9 +114,16 @@ impl RankRepair {
             Phase::Walk(_) if position.rank <= self.get_target_rank(self.chain.len()) => {
                 self.lower_next(position.rank)
             }
-            Phase::Walk(_) if self.chain.len() == MAX_CHAIN_LENGTH => restart_rename(),
+            Phase::Walk(directory) if self.visited.contains(&directory) => restart_rename(),
             Phase::Walk(directory) => {
                 self.chain.push((directory, position));
+                self.visited.insert(directory);
+                // The bound proves that the parent ranks low enough, so its home is not needed.
+                if position.parent != self.moved
+                    && position.parent_rank_bound <= self.get_target_rank(self.chain.len())
+                {
+                    return self.lower_next(position.parent_rank_bound);
+                }
                 self.visit_directory(position.parent)
             }
             Phase::Confirm(index) if position.move_count == self.chain[index].1.move_count => {
@@ -169,4 +183,38 @@ impl RankRepair {
 fn restart_rename() -> RankProgress {
     record_mark("rank_repair_restarted");
     RankProgress::Retry { parent_rank: None }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Answers the calls for a chain of `depth` directories that are all newer than the moved one.
+    /// The topmost is in the root, or with `is_circular` in the lowest.
+    fn run_repair(depth: u64, is_circular: bool) -> RankProgress {
+        let lowest = InodeId(1000 + depth);
+        let (mut repair, mut progress) = RankRepair::start(InodeId(999), 0, lowest, None);
+        while let RankProgress::Call(request) = progress {
+            let (directory, rank) = match request {
+                RankRequest::Read { directory } => (directory, directory.0 as i64),
+                RankRequest::Lower { directory, target_rank, .. } => (directory, target_rank),
+                RankRequest::CheckEntry { .. } => unreachable!("the rename is no exchange"),
+            };
+            let top_parent = if is_circular { lowest } else { InodeId::ROOT };
+            let parent = if directory.0 == 1001 { top_parent } else { InodeId(directory.0 - 1) };
+            let position = ParentLink::with_highest_bound(parent, rank, 0);
+            progress = repair.handle_response(RankResponse::Position(position));
+        }
+        progress
+    }
+
+    #[test]
+    fn repair_ends_at_any_depth() {
+        assert_eq!(run_repair(70_000, false), RankProgress::Retry { parent_rank: Some(-1) });
+    }
+
+    #[test]
+    fn walk_in_a_circle_restarts_the_rename() {
+        assert_eq!(run_repair(5, true), RankProgress::Retry { parent_rank: None });
+    }
 }

@@ -55,9 +55,9 @@ impl Cluster {
         });
     }
 
-    /// With replicas, a shard has no state machine while its leader changes.
+    /// A shard has no state machine while its leader changes, or while its disk is new.
     fn check_running(&self, id: ShardId) -> Result<(), String> {
-        self.find_leader(id).map(drop).ok_or_else(|| format!("shard {id} has no leader"))
+        self.get_state_machine(id).map(drop).ok_or_else(|| format!("shard {id} has no leader"))
     }
 
     /// Waits until each shard has all its replicas in sync, and is served by its preferred leader.

@@ -117,6 +117,15 @@ impl<P> Engine<P> {
         }
     }
 
+    /// Answers a record whose vote is closed. Its coordinator may have been unreachable when recovery
+    /// decided it, and would otherwise wait for a vote that never comes.
+    pub fn report_known_outcome(&mut self, id: TransactionId, effects: &mut impl Effects) {
+        if let Some(Transaction { phase: Phase::Decided(outcome), .. }) = self.get_transaction(id) {
+            let message = EngineMessage::Outcome { id, outcome: *outcome };
+            effects.send_engine_message(id.coordinator.into(), message, SendPolicy::AfterSync);
+        }
+    }
+
     /// Logs a refusal. The caller reports it with [`SendPolicy::DeliverAfterSync`].
     pub fn log_refusal(&mut self, id: TransactionId, effects: &mut impl Effects) {
         self.log_record(EngineRecord::Outcome { id, outcome: Outcome::Abort }, effects);

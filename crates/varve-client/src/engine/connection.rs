@@ -59,6 +59,9 @@ pub(super) struct Connection {
     /// The shards whose channel has output, which take turns.
     ready_shards: VecDeque<ShardId>,
     probe: Probe,
+    /// When to probe a server that may have died unnoticed, or `NEVER`. Any frame cancels that.
+    check_time: MonotonicTime,
+    receive_time: MonotonicTime,
     /// From when on the next request carries a renewal request.
     renewal_time: MonotonicTime,
     pub(super) latency: Latency,
@@ -86,6 +89,8 @@ impl Connection {
             headers: VecDeque::new(),
             ready_shards: VecDeque::new(),
             probe: Probe::Absent,
+            check_time: MonotonicTime::NEVER,
+            receive_time: now,
             renewal_time: now,
             latency: Latency::new(lease_term),
             has_received_frame: false,
@@ -98,7 +103,7 @@ impl Connection {
 
     /// Returns when [`Self::release_due_output`] has work.
     pub(super) fn get_output_deadline(&self) -> MonotonicTime {
-        self.pause_end.unwrap_or(MonotonicTime::NEVER).min(self.flush_time)
+        self.pause_end.unwrap_or(MonotonicTime::NEVER).min(self.flush_time).min(self.check_time)
     }
 
     pub(super) fn release_due_output(&mut self, now: MonotonicTime, driver: &mut Driver) {
@@ -107,6 +112,23 @@ impl Connection {
         }
         if now >= self.flush_time {
             self.wake_sender(driver);
+        }
+        if now >= self.check_time {
+            self.check_time = MonotonicTime::NEVER;
+            self.send_probe(now, driver);
+        }
+    }
+
+    /// Sends a probe after `delay`, unless a frame arrives between `now` and then.
+    pub(super) fn expect_frame(
+        &mut self,
+        delay: Duration,
+        now: MonotonicTime,
+        driver: &mut Driver,
+    ) {
+        if self.receive_time < now {
+            self.check_time = self.check_time.min(now + delay);
+            driver.schedule_tick(self.check_time);
         }
     }
 
@@ -261,6 +283,7 @@ impl Connection {
     #[inline]
     pub(super) fn record_frame(&mut self, now: MonotonicTime, driver: &mut Driver) {
         self.has_received_frame = true;
+        (self.receive_time, self.check_time) = (now, MonotonicTime::NEVER);
         self.restart_silence_timer(now, driver);
     }
 

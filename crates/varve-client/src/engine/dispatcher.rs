@@ -505,7 +505,8 @@ impl Dispatcher {
             return;
         }
         let reason = self.router.describe_silence();
-        if link.get_state() == LinkState::Opening {
+        // An attempt that waits for a handshake continues. Any other is replaced, in case it is lost.
+        if link.get_state() == LinkState::Opening && !self.router.has_working_connection(shard) {
             self.end_channel(shard, Some(Disconnection::Failed(reason.into())), now);
             self.links.get_or_create_link(shard).continue_opening(now, &mut self.router);
         } else {

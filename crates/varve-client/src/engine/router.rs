@@ -117,6 +117,11 @@ impl Router {
         route.is_some_and(|route| !matches!(route.state, ChannelState::Closed))
     }
 
+    /// Returns whether the server that leads `shard` has ever answered on the present connection.
+    pub(super) fn has_working_connection(&self, shard: ShardId) -> bool {
+        self.find_connection(self.get_leader(shard)).is_some_and(|it| it.has_received_frame)
+    }
+
     fn get_route(&mut self, shard: ShardId) -> &mut Route {
         while self.routes.len() <= shard.to_index() {
             let leader =
@@ -464,11 +469,17 @@ impl Router {
         if hint.epoch <= route.leader.epoch {
             return false;
         }
-        let has_moved = route.leader.server != hint.server;
+        let former_server = route.leader.server;
+        let has_moved = former_server != hint.server;
         let is_opening = matches!(route.state, ChannelState::Opening | ChannelState::Failed { .. });
         if has_moved {
             // The former leader closes all its channels itself, so it needs no packet from each client.
             self.remove_channel(shard);
+            // If its machine has lost power, the connection must end before the shard returns there.
+            let delay = self.lease_term.mul_f64(1.0 + 2.0 * self.random.f64());
+            if let Some(Some(connection)) = self.connections.get_mut(former_server.to_index()) {
+                connection.expect_frame(delay, now, &mut self.driver);
+            }
         }
         self.is_replicated = true;
         let takeover_end = now + self.lease_term;

@@ -136,6 +136,8 @@ pub(crate) struct Harness {
     pub(crate) silent: MetadataServerSet,
     /// Shards whose server reports no valid leader lease.
     pub(crate) unserved_shards: ShardSet,
+    /// The count of further `Open` sections that get no answer.
+    pub(crate) ignored_open_count: usize,
     /// By server: the probe that it has received while silent.
     pub(crate) unanswered_probes: BTreeMap<u8, RenewalRequest>,
     pub(crate) queue_delay_milliseconds: u16,
@@ -177,6 +179,7 @@ impl Harness {
             down: MetadataServerSet::EMPTY,
             silent: MetadataServerSet::EMPTY,
             unserved_shards: ShardSet::EMPTY,
+            ignored_open_count: 0,
             unanswered_probes: BTreeMap::new(),
             queue_delay_milliseconds: 0,
             last_revocation: 0,
@@ -215,6 +218,7 @@ impl Harness {
         let (header, mut body) = ChannelHeader::split_frame(frame).unwrap();
         let leader = self.leaders[header.shard.to_index()];
         match header.kind {
+            SectionKind::Open if self.ignored_open_count > 0 => self.ignored_open_count -= 1,
             SectionKind::Open if leader.server.0 == server => {
                 self.channels.insert(header.shard.0, (server, header.channel));
                 self.send_section(

@@ -164,3 +164,29 @@ fn client_connects_only_to_the_next_leaders_of_shards_that_it_uses() {
     assert_eq!(Vec::from_iter(harness.connections.keys().copied()), [2, 3]);
     assert_eq!(harness.channels[&2].0, 2);
 }
+
+#[test]
+fn connection_to_a_former_leader_that_has_lost_power_ends() {
+    let mut harness = create_replicated_harness();
+    for shard in [2, 3] {
+        let task = harness.start_change(create_unlink(shard));
+        let (tag, _) = harness.expect_change(shard);
+        harness.send_done(shard, tag);
+        task.take_output().unwrap();
+    }
+    harness.silent.insert(MetadataServerId(2));
+    harness.advance_milliseconds(600);
+    harness.move_shard(2, 3);
+    harness.send_map(3, SHARD_COUNT);
+    harness.advance_milliseconds(10_000);
+    assert_eq!(Vec::from_iter(harness.connections.keys().copied()), [3]);
+}
+
+#[test]
+fn attempt_to_open_a_channel_is_repeated_if_a_working_server_ignores_it() {
+    let mut harness = create_replicated_harness();
+    harness.ignored_open_count = 1;
+    let _task = harness.start_change(create_unlink(2));
+    harness.advance_milliseconds(5000);
+    harness.expect_change(2);
+}

@@ -20,6 +20,7 @@ mod lost_disk;
 mod mirrored_io;
 mod mirroring;
 mod overload;
+mod progress;
 mod races;
 mod regressions;
 mod renewals;

@@ -1,0 +1,68 @@
+//! Calls on healthy servers succeed after pauses, late records and the death of other servers.
+
+use varve_proto::{MetadataServerId, ShardId};
+use varve_sim::{Cluster, Fault};
+
+use crate::support::*;
+
+#[test]
+fn resumed_server_counts_no_live_peer_as_down() {
+    let mut cluster = start_cluster(3);
+    for pause_milliseconds in (600..900).step_by(20) {
+        cluster.apply_fault(Fault::PauseServer(MetadataServerId(1)));
+        cluster.run_for(MILLISECOND * pause_milliseconds);
+        cluster.apply_fault(Fault::ResumeServer(MetadataServerId(1)));
+        let has_down_peer =
+            |cluster: &Cluster| !cluster.get_status(ShardId(1)).unreachable_peers.is_empty();
+        assert!(!cluster.run_until(SECOND, has_down_peer), "after {pause_milliseconds} ms");
+    }
+}
+
+#[test]
+fn coordinator_learns_of_an_abort_that_preceded_its_record() {
+    let mut cluster = start_cluster(3);
+    let parent = cluster.create_directory("/parent", &[0]);
+    cluster.wait_until_settled();
+    cluster.set_blocked(get_machine(0), get_machine(1), true);
+    let _mkdir = cluster.spawn_change(build_mkdir(parent, "striped", &[0, 1, 2]));
+    cluster.run_for(MILLISECOND * 20);
+    // The coordinator still hears both participants, which abort the mkdir without it.
+    cluster.set_blocked(get_machine(0), get_machine(2), true);
+    cluster.run_for(MILLISECOND * 800);
+    for index in [1, 2] {
+        cluster.set_blocked(get_machine(0), get_machine(index), false);
+    }
+    cluster.wait_until_unlocked(collect_servers(&[0, 1, 2]), MILLISECOND * 150);
+    cluster.finish_scenario();
+}
+
+/// Moves a directory into a newer one on its own server, whose parent's home is dead. Returns
+/// whether that has succeeded.
+fn move_below_dead_ancestor(is_ancestor_newer: bool) -> bool {
+    let mut cluster = start_cluster(5);
+    let scratch = cluster.create_directory("/scratch", &[2]);
+    let mut paths = [("/archive", 3), ("/scratch/run", 2)];
+    paths.rotate_left(is_ancestor_newer.into());
+    for (path, server) in paths {
+        cluster.create_directory(path, &[server]);
+    }
+    let year = cluster.create_directory("/archive/year", &[2]);
+    cluster.apply_fault(Fault::KillServer(MetadataServerId(3)));
+    cluster.wait_until_down(collect_servers(&[3]));
+    let is_moved = cluster.run_change(build_rename((scratch, "run"), (year, "run"))).is_ok();
+    cluster.finish_scenario();
+    is_moved
+}
+
+#[test]
+fn move_into_a_newer_directory_does_not_need_the_home_of_an_older_ancestor() {
+    assert!(move_below_dead_ancestor(false));
+}
+
+#[test]
+fn move_into_a_newer_directory_does_not_need_the_home_of_a_newer_ancestor() {
+    varve_cluster::testing::expect_failure("shards-4", || {
+        anyhow::ensure!(move_below_dead_ancestor(true), "the rename needs the dead server");
+        Ok(())
+    });
+}
