@@ -13,7 +13,7 @@ use varve_proto::{
 };
 
 /// After a data server's restart, a small cluster's scans end within this time.
-const SCAN_TIMEOUT: Duration = Duration::from_secs(3);
+const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Serialize)]
@@ -101,7 +101,12 @@ impl DataRedundancy {
 
     pub(crate) fn find_problem(&self) -> Option<String> {
         let count = HumanCount(self.degraded_file_count);
-        (count.0 > 0).then(|| format!("{count} files lack a copy of their contents"))
+        if count.0 > 0 {
+            return Some(format!("{count} files lack a copy of their contents"));
+        }
+        let count = self.unscanned_shard_count;
+        (count > 0)
+            .then(|| format!("{count} shards have not checked the copies of their files yet"))
     }
 
     pub(crate) fn format_progress(&self) -> String {

@@ -84,6 +84,8 @@ pub(crate) fn run_data_replication_command(command: DataReplicationCommand) -> R
         RemoveDataServer { server, client } => run_operator(client, async |operator| {
             let server = operator.drain_server(server).await?;
             operator.set_server_mode(server, DataServerMode::Removed).await?;
+            // Until now, a file that lacked another server could get a copy there.
+            operator.wait_for_workers().await?;
             print_diagnostic(format_args!("Removed data server {server}. You can stop it."));
             Ok(())
         }),

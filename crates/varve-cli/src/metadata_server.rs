@@ -15,7 +15,8 @@ use varve_client::{
 };
 use varve_core::{scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    DataRepairStatus, DataSettings, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
+    ShardId,
 };
 
 use varve_host::HostError;
@@ -138,6 +139,10 @@ impl ShardAccess for LedShard {
 
     fn publish_status(&self, status: DataRepairStatus) {
         self.0.submit_call(move |shard| shard.set_data_repair_status(status));
+    }
+
+    fn publish_settings(&self, settings: DataSettings) {
+        self.0.submit_call(move |shard| shard.set_data_settings(settings));
     }
 }
 

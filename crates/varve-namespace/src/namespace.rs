@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use varve_proto::{
-    ACCESS_EXECUTE, Credentials, DataRepairStatus, DirectoryHandle, Errno, FileHandle, InodeId,
-    Name, Node, Permissions, QueueReason, ShardId,
+    ACCESS_EXECUTE, Credentials, DataRepairStatus, DataSettings, DirectoryHandle, Errno,
+    FileHandle, InodeId, Name, Node, Permissions, QueueReason, ShardId,
 };
 
 use crate::cache::{Cache, EntryKey, InodeKey, StripeKey};
@@ -53,6 +53,8 @@ pub struct Namespace {
     pub holds: OpenFileLeases,
     /// The repair worker's latest report, plus the files that have lost a copy since.
     pub data_repair: DataRepairStatus,
+    /// The latest that the repair worker knows. Layouts that contradict them are refused.
+    pub data_settings: DataSettings,
     pub(crate) file_usage: FileUsage,
     pub(crate) file_locks: FileLockTable,
     pub(crate) lock_waits: LockWaits,
@@ -67,6 +69,7 @@ impl Namespace {
             counts,
             holds: OpenFileLeases::default(),
             data_repair: DataRepairStatus::default(),
+            data_settings: DataSettings::default(),
             file_usage: FileUsage::default(),
             file_locks: FileLockTable::default(),
             lock_waits: LockWaits::default(),

@@ -229,6 +229,7 @@ impl<D: Disk> Store<D> {
             scrub_pass_count: scrub.pass_count,
             is_scrub_requested: scrub.is_requested(),
             is_draining: false,
+            is_removed: false,
             settings_version: 0,
             default_copy_count: None,
             failure_domain: None,

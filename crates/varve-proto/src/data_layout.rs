@@ -241,7 +241,7 @@ mod tests {
             domain_index: 0,
         };
         let servers = servers.iter().map(propose_server).collect();
-        LayoutProposal { servers, default_copy_count: 1 }
+        LayoutProposal { servers, default_copy_count: 1, settings_version: 0 }
     }
 
     fn create_layout(servers: &[u16]) -> DataLayout {

@@ -304,6 +304,8 @@ pub struct DataServerStatus {
     pub default_copy_count: Option<u8>,
     /// The server takes no new copies, and its copies move to other servers.
     pub is_draining: bool,
+    /// The server may be stopped at any time. It is also draining.
+    pub is_removed: bool,
     /// A hash of the name in the server's cluster file.
     pub failure_domain: Option<u32>,
 }

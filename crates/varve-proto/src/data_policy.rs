@@ -70,6 +70,8 @@ pub struct LayoutProposal {
     pub servers: Vec<ProposedServer>,
     /// The cluster's `data_replica_count`.
     pub default_copy_count: u8,
+    /// The latest version of the `DataSettings` that the client knew.
+    pub settings_version: u64,
 }
 
 impl LayoutProposal {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::encode_value;
-use crate::{DataServerId, DataServerStatus};
+use crate::{DataServerId, DataServerStatus, LayoutProposal};
 
 /// The low bits of a version distinguish concurrent changes that have the same time.
 const HASH_RANGE: u64 = 1 << 17;
@@ -105,6 +105,22 @@ impl DataSettings {
         status.settings_version = self.get_version();
         status.default_copy_count = self.copy_count.value;
         status.is_draining = self.is_draining(server);
+        status.is_removed = self.is_removed(server);
+    }
+
+    /// Returns whether `proposal` follows these settings, or later ones.
+    pub fn allows_layout(&self, proposal: &LayoutProposal) -> bool {
+        let servers = || proposal.servers.iter().map(|it| it.server);
+        let draining_count = servers().filter(|server| self.is_draining(*server)).count();
+        let (server_count, copy_count) = (proposal.servers.len(), proposal.default_copy_count);
+        // A draining server only adds a copy that the file would otherwise lack.
+        let needs_draining_servers =
+            draining_count < server_count && server_count <= copy_count.into();
+        proposal.is_empty()
+            || (self.copy_count.value.is_none_or(|count| count == copy_count)
+                && !servers().any(|server| self.is_removed(server))
+                && (draining_count == 0 || needs_draining_servers))
+            || proposal.settings_version > self.get_version()
     }
 }
 

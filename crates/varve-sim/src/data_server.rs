@@ -380,7 +380,10 @@ impl DataServerMachine {
                     record_mark("data_server_crashed_after_a_repair_request");
                     return self.crash_process(true, RESTART_DELAY, environment);
                 }
-                if let Some(response) = response {
+                if let Some(mut response) = response {
+                    if let Ok(DataOutput::Status(status)) = &mut response.reply {
+                        self.settings.update_status(self.index, status);
+                    }
                     process.responses.push((socket, tag, response));
                     self.schedule_disk_event(DataServerEvent::Commit, environment);
                 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use varve_proto::{
     ACCESS_EXECUTE, ACCESS_READ, ACCESS_WRITE, Attributes, Change, ChangeOutput, ContentState,
     DataChange, DataPolicy, DirectoryHandle, Errno, FileGeneration, FileHandle, FileKind,
-    FileState, MonotonicTime, Name, NewFile, Node,
+    FileState, LayoutProposal, MonotonicTime, Name, NewFile, Node,
 };
 
 use super::InProcessFile;
@@ -92,7 +92,9 @@ async fn open_inode(
     let mut file_state = client.get_file_state(inode, access).await?;
     if file_state.data.is_none() {
         let layout = choose_layout(&service.engine).await.unwrap_or_default();
-        FileHome { client, service, inode }.change_data(DataChange::Initialize { layout }).await?;
+        let home = FileHome { client, service, inode };
+        let initialize_data = |layout| home.change_data(DataChange::Initialize { layout });
+        submit_layout(layout, initialize_data).await?;
         file_state = client.get_file_state(inode, 0).await?;
     }
     let link_time = if known_file.is_none() && file_state.link_count == 0 {
@@ -102,6 +104,21 @@ async fn open_inode(
         send_time
     };
     Ok(service.register_file(client, inode, file_state, link_time))
+}
+
+/// Calls `submit` with `layout`. The home refuses a layout from before a change of the settings,
+/// which is then left to the first flush.
+async fn submit_layout<T, F: Future<Output = Result<T, Error>>>(
+    layout: LayoutProposal,
+    submit: impl Fn(LayoutProposal) -> F,
+) -> Result<T, Error> {
+    let has_servers = !layout.is_empty();
+    match submit(layout).await {
+        Err(error) if error == Errno::ESTALE && has_servers => {
+            Box::pin(submit(LayoutProposal::default())).await
+        }
+        result => result,
+    }
 }
 
 /// See [`Client::create_open_file`].
@@ -118,15 +135,18 @@ pub(crate) async fn create_file(
     let send_time = client.get_engine().get_time();
     let home = parent.get_entry_shard(&name);
     let _pending = service.pending_creates.start_create(home, service.allocate_sequence());
-    let new_file = match options.write {
-        true => {
-            service.engine.request_initial_grants(layout.servers.iter().map(|it| it.server));
-            NewFile::LeasedRegular { layout, holder: service.holder, is_mappable: options.read }
-        }
-        false => NewFile::OpenRegular { layout },
+    let create_with_layout = |layout: LayoutProposal| {
+        let new_file = match options.write {
+            true => {
+                service.engine.request_initial_grants(layout.servers.iter().map(|it| it.server));
+                NewFile::LeasedRegular { layout, holder: service.holder, is_mappable: options.read }
+            }
+            false => NewFile::OpenRegular { layout },
+        };
+        let change = Change::Create { parent, name: name.clone(), file: new_file.clone(), mode };
+        async move { Ok((client.change(change).await?, new_file)) }
     };
-    let changed =
-        client.change(Change::Create { parent, name, file: new_file.clone(), mode }).await?;
+    let (changed, new_file) = submit_layout(layout, create_with_layout).await?;
     let policy = match changed.output {
         ChangeOutput::CreatedWithPolicy { policy, .. } => policy,
         _ => DataPolicy::default(),

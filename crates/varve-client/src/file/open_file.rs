@@ -22,6 +22,8 @@ use crate::{Client, Error};
 /// about to end. These are the delays before it is checked again.
 const CLAIM_DELAYS: [Duration; 3] =
     [Duration::from_millis(5), Duration::from_millis(25), Duration::from_millis(125)];
+/// The delay before a layout is chosen again after the home has refused one.
+const SETTINGS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct OpenFile {
     pub(super) inode: InodeId,
@@ -217,10 +219,20 @@ impl OpenFile {
     }
 
     pub(super) async fn assign_layout(&self, client: &Client) -> Result<(), Error> {
-        let layout =
-            super::placement::wait_for_layout(&self.service.engine, client.compute_deadline())
-                .await?;
-        self.change_layout(client, DataChange::Initialize { layout }).await
+        let (engine, deadline) = (&self.service.engine, client.compute_deadline());
+        loop {
+            let layout = super::placement::wait_for_layout(engine, deadline).await?;
+            let server = layout.servers[0].server;
+            self.change_layout(client, DataChange::Initialize { layout }).await?;
+            if !self.get_data().layout.is_empty() {
+                return Ok(());
+            } else if engine.get_time() >= deadline {
+                return Err(Error::DataUnavailable { server, cause: crate::Cause::Timeout });
+            }
+            // The home has refused `layout`, because it knows other settings.
+            engine.sleep(SETTINGS_POLL_INTERVAL).await;
+            super::placement::fetch_statuses(engine).await;
+        }
     }
 
     /// Applies `change`, unless the layout has changed since, and reads the resulting layout.

@@ -22,7 +22,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use varve_proto::{
-    DataRepairStatus, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    DataRepairStatus, DataSettings, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep,
+    ShardId,
 };
 
 use self::compare::{Throttle, VerifiedUnits};
@@ -56,6 +57,8 @@ pub trait ShardAccess {
         &self,
     ) -> impl Future<Output = io::Result<Vec<(InodeId, Option<QueueReason>)>>>;
     fn publish_status(&self, status: DataRepairStatus);
+    /// Makes the shard refuse layouts that `settings` do not allow, before any later call.
+    fn publish_settings(&self, settings: DataSettings);
     /// Returns once the changes are durable.
     fn reclaim_files(
         &self,
@@ -109,7 +112,7 @@ pub async fn run_repair_worker(
     };
     tokio::select! {
         biased;
-        never = worker.watch_servers() => Ok(never),
+        never = worker.watch_servers(shard) => Ok(never),
         never = scan::run_scans(&worker, shard) => Ok(never),
         never = scan::run_damage_repairs(&worker, shard) => Ok(never),
         never = queue::run_counts(&worker, shard) => Ok(never),
@@ -137,10 +140,13 @@ impl Worker<'_> {
         }
     }
 
-    async fn watch_servers(&self) -> Infallible {
+    async fn watch_servers(&self, shard: &impl ShardAccess) -> Infallible {
         loop {
             self.service.engine.sleep(POLL_PERIOD).await;
             let servers = self.get_servers().refresh_view(&self.service.engine).await;
+            if servers.settings != self.get_servers().settings {
+                shard.publish_settings(servers.settings.clone());
+            }
             *self.servers.lock() = Arc::new(servers);
         }
     }

@@ -17,7 +17,7 @@ pub(super) fn rank_servers(
     min_count: usize,
     random: &mut Rng,
 ) -> Vec<Candidate> {
-    servers.retain(|(_, status)| !status.is_full());
+    servers.retain(|(_, status)| !status.is_full() && !status.is_removed);
     if servers.iter().any(|(_, status)| !status.is_stalled) {
         servers.retain(|(_, status)| !status.is_stalled);
     }
@@ -42,6 +42,7 @@ pub(super) fn propose_layout(
     default_copy_count: u8,
     random: &mut Rng,
 ) -> LayoutProposal {
+    let settings_version = servers.iter().map(|(_, it)| it.settings_version).max().unwrap_or(0);
     let mut servers = rank_servers(servers, default_copy_count.into(), random);
     let server_count = servers.len().min(MAX_DATA_STRIPE_COUNT);
     // A stripe's copies are on consecutive servers if those are in distinct domains.
@@ -62,7 +63,11 @@ pub(super) fn propose_layout(
         let domain_index = first_index.unwrap_or(index) as u8;
         ProposedServer { server: *server, incarnation: status.incarnation, domain_index }
     };
-    LayoutProposal { servers: (0..server_count).map(propose_server).collect(), default_copy_count }
+    LayoutProposal {
+        servers: (0..server_count).map(propose_server).collect(),
+        default_copy_count,
+        settings_version,
+    }
 }
 
 #[cfg(test)]

@@ -2,8 +2,8 @@
 
 use varve_namespace::Action;
 use varve_proto::{
-    DataRepairStatus, InodeId, LogPosition, QueueReason, ReclaimBatch, ReclaimStep, SessionId,
-    ShardCounters, ShardId, ShardSet, ShardStatus,
+    DataRepairStatus, DataSettings, InodeId, LogPosition, QueueReason, ReclaimBatch, ReclaimStep,
+    SessionId, ShardCounters, ShardId, ShardSet, ShardStatus,
 };
 use varve_txn::coverage::record_mark;
 use varve_txn::{Effects, EngineRecord, Outcome, SettledRange};
@@ -66,6 +66,11 @@ impl ShardStateMachine {
 
     pub fn set_data_repair_status(&mut self, status: DataRepairStatus) {
         self.context.database.namespace.data_repair = status;
+    }
+
+    /// From now on, the shard refuses layouts that `settings` do not allow.
+    pub fn set_data_settings(&mut self, settings: DataSettings) {
+        self.context.database.namespace.data_settings = settings;
     }
 
     /// Returns the changes of the queue of background work that the store may lack, oldest first.

@@ -81,6 +81,12 @@ impl Planner<'_> {
             return self.plan_set_lock(file, holder, eviction_count, request);
         } else if let DataChange::SetAttributes { ref changes, write_time } = *change {
             return self.plan_set_attributes(&Node::File(file), changes, Some(write_time));
+        } else if let DataChange::Initialize { layout }
+        | DataChange::AddSegment { segment: layout, .. } = change
+            && layout.is_valid()
+            && !self.namespace.data_settings.allows_layout(layout)
+        {
+            return Err(Errno::ESTALE.into());
         }
         let mut inode = self.namespace.get_inode(file)?.clone();
         let extension = inode.extension.get_or_insert_default();

@@ -35,6 +35,8 @@ impl Planner<'_> {
             NewFile::OpenRegular { layout } | NewFile::LeasedRegular { layout, .. } => {
                 if !layout.is_valid() {
                     return Err(Errno::EINVAL.into());
+                } else if !self.namespace.data_settings.allows_layout(layout) {
+                    return Err(Errno::ESTALE.into());
                 } else if let NewFile::LeasedRegular { holder, .. } = file {
                     self.namespace.holds.renew_open_leases(*holder, &[]);
                 }

@@ -31,8 +31,11 @@ impl Fixture {
             incarnation: u32::MAX - u32::from(index),
             domain_index: index % 2,
         };
-        let layout =
-            LayoutProposal { servers: (0..8).map(propose_server).collect(), default_copy_count: 2 };
+        let layout = LayoutProposal {
+            servers: (0..8).map(propose_server).collect(),
+            default_copy_count: 2,
+            settings_version: 0,
+        };
         let file = NewFile::LeasedRegular { layout, holder: HOLDER, is_mappable: false };
         let name = create_name("file");
         shard.run_change(Change::Create { parent, name: name.clone(), file, mode: 0o644 }).unwrap();

@@ -7,7 +7,8 @@ use futures::channel::oneshot;
 use varve_client::ShardAccess;
 use varve_core::{ShardStateMachine, scan_files, scan_queue};
 use varve_proto::{
-    DataRepairStatus, FilePage, FileState, InodeId, QueueReason, ReclaimBatch, ReclaimStep, ShardId,
+    DataRepairStatus, DataSettings, FilePage, FileState, InodeId, QueueReason, ReclaimBatch,
+    ReclaimStep, ShardId,
 };
 
 use crate::cluster::Cluster;
@@ -127,5 +128,9 @@ impl ShardAccess for SimulatedShardAccess {
 
     fn publish_status(&self, status: DataRepairStatus) {
         self.status.set(status);
+    }
+
+    fn publish_settings(&self, settings: DataSettings) {
+        self.calls.borrow_mut().push(Box::new(move |shard| shard.set_data_settings(settings)));
     }
 }

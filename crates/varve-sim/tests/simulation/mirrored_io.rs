@@ -6,9 +6,9 @@ use std::rc::Rc;
 
 use varve_client::{File, ShardAccess, run_repair_worker};
 use varve_proto::{
-    AttributeChanges, CopyChange, DataChange, DataRepairStatus, DataServerId, DataState, Errno,
-    FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, STRIPE_UNIT_BYTES, ShardId, Sharing,
-    TimeChange,
+    AttributeChanges, CopyChange, DataChange, DataRepairStatus, DataServerId, DataSettings,
+    DataState, Errno, FilePage, InodeId, QueueReason, ReclaimBatch, ReclaimStep, STRIPE_UNIT_BYTES,
+    ShardId, Sharing, TimeChange,
 };
 use varve_sim::{Cluster, DataFault, Fault, Machine, Task};
 
@@ -163,6 +163,8 @@ impl ShardAccess for SingleFileShard {
     }
 
     fn publish_status(&self, _: DataRepairStatus) {}
+
+    fn publish_settings(&self, _: DataSettings) {}
 
     async fn reclaim_files(&self, _: ReclaimStep, _: Vec<InodeId>) -> io::Result<ReclaimBatch> {
         Ok(ReclaimBatch::default())

@@ -1,8 +1,10 @@
 //! The commands that set the count of copies, and that move copies between data servers.
 
-use varve_client::{Client, Connector, ObjectClient};
+use varve_client::{Client, Connector, Error, ObjectClient};
 use varve_net::Role;
-use varve_proto::{DataServerId, DataSettings};
+use varve_proto::{
+    Change, DataServerId, DataSettings, Errno, LayoutProposal, Name, NewFile, ProposedServer,
+};
 
 use super::*;
 
@@ -217,4 +219,30 @@ async fn removal_fails_if_a_concurrent_command_needs_its_server() {
     cluster.run_successfully(["drain-data-server", "2", "--cancel"]);
     cluster.run_successfully(["set-data-replicas", "3", "--wait"]);
     assert_eq!(count_copies(&cluster, &generate_file(FILE_COUNT - 1).0), [3, 3, 3]);
+}
+
+/// Submits the create of a client that chose `servers` before any change of the settings.
+async fn create_with_layout(client: &Client, servers: &[u16], copy_count: u8) -> Result<(), Error> {
+    let propose_server = |&index: &u16| ProposedServer {
+        server: DataServerId(index),
+        incarnation: 0,
+        domain_index: index as u8,
+    };
+    let servers = servers.iter().map(propose_server).collect();
+    let layout = LayoutProposal { servers, default_copy_count: copy_count, settings_version: 0 };
+    let (parent, name) = (client.get_root(), Name::new("late").unwrap());
+    let file = NewFile::OpenRegular { layout };
+    client.change(Change::Create { parent, name, file, mode: 0o644 }).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn layouts_from_before_a_removal_or_a_new_copy_count_are_refused() {
+    let cluster = start_cluster(3);
+    let client = connect_client(&cluster).await;
+    cluster.run_successfully(["remove-data-server", "0"]);
+    assert_eq!(create_with_layout(&client, &[0, 1, 2], 1).await, Err(Errno::ESTALE.into()));
+    cluster.run_successfully(["set-data-replicas", "2", "--wait"]);
+    assert_eq!(create_with_layout(&client, &[1, 2], 1).await, Err(Errno::ESTALE.into()));
+    assert_eq!(create_with_layout(&client, &[1, 0], 2).await, Err(Errno::ESTALE.into()));
+    assert_eq!(create_with_layout(&client, &[1, 2], 2).await, Ok(()));
 }

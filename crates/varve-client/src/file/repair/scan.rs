@@ -56,6 +56,8 @@ pub(super) async fn run_scans(worker: &Worker<'_>, shard: &impl ShardAccess) -> 
     let (mut retry_delay, mut is_repetition) = (MIN_RETRY_DELAY, false);
     loop {
         let servers = worker.get_servers();
+        // The scan finds the layouts from before these settings, and the shard refuses later ones.
+        shard.publish_settings(servers.settings.clone());
         let mut scan = Scan { worker, counts: ScanCounts::default(), is_complete: true };
         let mut result =
             visit_files(worker, shard, async |files| scan.check_page(files).await).await;
@@ -150,8 +152,9 @@ impl Scan<'_> {
             return;
         }
         let versions = data.copy_versions.list_versions();
-        let is_degraded = data.layout.is_mirrored()
-            && versions.iter().any(|(copy, _)| servers.get_status(copy.server).is_none());
+        let is_degraded = (data.layout.is_mirrored()
+            && versions.iter().any(|(copy, _)| servers.get_status(copy.server).is_none()))
+            || data.layout.list_copies().any(|(_, copy)| servers.is_removed(copy.server));
         let is_moving =
             data.layout.list_copies().any(|(_, it)| servers.settings.is_draining(it.server));
         self.counts.degraded_file_count += u64::from(is_degraded);
